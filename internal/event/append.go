@@ -1,0 +1,164 @@
+package event
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// Limits on one append.
+const (
+	MaxRequestIDBytes = 255
+	MaxEventBytes     = 1 << 20
+	MaxAppendBytes    = 4 << 20
+	MaxAppendEvents   = 10_000
+	// MaxPayloadBytes bounds Append.Payload: MaxAppendBytes plus flags and length prefixes.
+	MaxPayloadBytes = MaxAppendBytes + 10*MaxAppendEvents
+)
+
+// ContentHash distinguishes a resent append from different events under the same request ID.
+type ContentHash uint64
+
+// Append is a request ID with encoded events that commit atomically at consecutive offsets.
+// Values from NewAppend and DecodeAppend are within all limits.
+type Append struct {
+	RequestID string
+	// After is a request ID that must precede this one in the log, or empty.
+	After      string
+	EventCount int
+	// Payload is the concatenated encoded events. It is immutable.
+	Payload []byte
+}
+
+// Receipt locates a committed append.
+type Receipt struct {
+	Offset Offset
+	Count  int
+	// Duplicate is true when an earlier attempt stored the events.
+	Duplicate bool
+}
+
+// NewAppend validates and encodes events. Its errors are *problem.Error.
+func NewAppend(requestID, after string, events ...Event) (Append, error) {
+	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
+	totalBytes, err := request.validate(func(index int) Event { return events[index] })
+	if err != nil {
+		return Append{}, err
+	}
+	encoder := wire.Encoder{Buffer: make([]byte, 0, totalBytes+4*len(events))}
+	for _, current := range events {
+		current.encode(&encoder)
+	}
+	request.Payload = encoder.Buffer
+	return request, nil
+}
+
+// ValidateRequestID returns a *problem.Error that names field unless id is a valid request ID.
+func ValidateRequestID(field, id string) error {
+	switch {
+	case len(id) == 0 || len(id) > MaxRequestIDBytes:
+		return problem.Errorf(problem.InvalidRequest, "%s has %d bytes; use 1 to %d", field, len(id), MaxRequestIDBytes)
+	case !utf8.ValidString(id):
+		return problem.Errorf(problem.InvalidRequest, "%s %q is not valid UTF-8", field, id)
+	case strings.ContainsFunc(id, unicode.IsControl):
+		return problem.Errorf(problem.InvalidRequest, "%s %q contains a control character; remove it", field, id)
+	}
+	return nil
+}
+
+// validate calls getEvent once for each index in order, and returns the events' total size.
+func (a Append) validate(getEvent func(index int) Event) (totalBytes int, err error) {
+	if err := ValidateRequestID("request ID", a.RequestID); err != nil {
+		return 0, err
+	}
+	if a.After != "" {
+		if err := ValidateRequestID("after", a.After); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case a.After == a.RequestID:
+		return 0, problem.Errorf(problem.InvalidRequest, "after equals the request ID %q; name an earlier append", a.After)
+	case a.EventCount == 0:
+		return 0, problem.Errorf(problem.InvalidRequest, "the append has no events; send at least one")
+	case a.EventCount > MaxAppendEvents:
+		return 0, problem.Errorf(problem.TooLarge, "the append has %d events and the limit is %d; split it", a.EventCount, MaxAppendEvents)
+	}
+	for index := range a.EventCount {
+		current := getEvent(index)
+		size := current.Size()
+		if size > MaxEventBytes {
+			return 0, problem.Errorf(problem.TooLarge, "event %d has %d bytes and the limit is %d; send a smaller event", index, size, MaxEventBytes)
+		}
+		for _, header := range current.Headers {
+			if !utf8.ValidString(header.Name) {
+				return 0, problem.Errorf(problem.InvalidRequest, "event %d has a header name that is not valid UTF-8", index)
+			}
+		}
+		totalBytes += size
+	}
+	if totalBytes > MaxAppendBytes {
+		return 0, problem.Errorf(problem.TooLarge, "the append has %d bytes and the limit is %d; split it", totalBytes, MaxAppendBytes)
+	}
+	return totalBytes, nil
+}
+
+// HashContent hashes the events. It covers neither RequestID nor After.
+func (a Append) HashContent() ContentHash { return ContentHash(xxh3.Hash(a.Payload)) }
+
+// Size returns an upper bound on the bytes that the append takes in a frame or in a batch.
+func (a Append) Size() int { return len(a.RequestID) + len(a.After) + len(a.Payload) + 16 }
+
+// Encode writes:
+//
+//	request ID bytes | after bytes | event count uvarint | payload bytes
+func (a Append) Encode(encoder *wire.Encoder) {
+	encoder.PutString(a.RequestID)
+	encoder.PutString(a.After)
+	encoder.PutUvarint(uint64(a.EventCount))
+	encoder.PutBytes(a.Payload)
+}
+
+// DecodeAppend reads and validates what Append.Encode wrote. Payload aliases the decoder's
+// buffer. Its errors are *problem.Error.
+func DecodeAppend(decoder *wire.Decoder) (Append, error) {
+	request := Append{
+		RequestID:  decoder.ReadString(),
+		After:      decoder.ReadString(),
+		EventCount: decoder.ReadCount(),
+		Payload:    decoder.ReadBytes(),
+	}
+	if err := decoder.Err(); err != nil {
+		return Append{}, problem.Convert(err, problem.InvalidRequest)
+	}
+	if len(request.Payload) > MaxPayloadBytes {
+		return Append{}, problem.Errorf(problem.TooLarge, "the payload has %d bytes and the limit is %d; split the append", len(request.Payload), MaxPayloadBytes)
+	}
+	events := wire.NewDecoder(request.Payload)
+	if _, err := request.validate(func(int) Event { return decodeEvent(events) }); err != nil {
+		return Append{}, err
+	}
+	if err := events.Finish(); err != nil {
+		return Append{}, problem.Convert(err, problem.InvalidRequest)
+	}
+	return request, nil
+}
+
+// Encode writes:
+//
+//	offset uvarint | count uvarint | duplicate bool
+func (r Receipt) Encode(encoder *wire.Encoder) {
+	encoder.PutUvarint(uint64(r.Offset))
+	encoder.PutUvarint(uint64(r.Count))
+	encoder.PutBool(r.Duplicate)
+}
+
+// DecodeReceipt reads what Receipt.Encode wrote.
+func DecodeReceipt(decoder *wire.Decoder) Receipt {
+	return Receipt{Offset: Offset(decoder.ReadUvarint()), Count: int(decoder.ReadUvarint()), Duplicate: decoder.ReadBool()}
+}

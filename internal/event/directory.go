@@ -1,0 +1,85 @@
+package event
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// DirectoryEntry describes one append of a batch.
+type DirectoryEntry struct {
+	// RequestID aliases the batch.
+	RequestID   []byte
+	Offset      Offset
+	EventCount  int
+	ContentHash ContentHash
+
+	payloadLength int
+}
+
+func appendDirectory(buffer []byte, appends []Append) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	for i := range appends {
+		request := &appends[i]
+		encoder.PutString(request.RequestID)
+		encoder.PutUvarint(uint64(request.EventCount))
+		encoder.PutUvarint(uint64(len(request.Payload)))
+		encoder.PutUint64(uint64(request.HashContent()))
+	}
+	return encoder.Buffer
+}
+
+func (b Batch) getDirectoryEnd() int { return BatchHeaderBytes + b.readUint32(directoryLengthField) }
+
+// Directory iterates over the batch's appends in log order, without decoding events.
+func (b Batch) Directory() iter.Seq[DirectoryEntry] {
+	return func(yield func(DirectoryEntry) bool) {
+		decoder := wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()])
+		for offset := b.FirstOffset(); decoder.Len() > 0; {
+			entry := DirectoryEntry{
+				RequestID:     decoder.ReadBytes(),
+				Offset:        offset,
+				EventCount:    int(decoder.ReadUvarint()),
+				payloadLength: int(decoder.ReadUvarint()),
+				ContentHash:   ContentHash(decoder.ReadUint64()),
+			}
+			if decoder.Err() != nil || !yield(entry) {
+				return
+			}
+			offset += Offset(entry.EventCount)
+		}
+	}
+}
+
+// AppendRecords decodes the events with offsets in [from, end) and appends them to records.
+// Their byte slices alias the batch.
+func (b Batch) AppendRecords(records []Record, from, end Offset) ([]Record, error) {
+	from, end = max(from, b.FirstOffset()), min(end, b.EndOffset())
+	payloads := wire.NewDecoder(b[b.getDirectoryEnd():])
+	for entry := range b.Directory() {
+		if from >= end {
+			break
+		}
+		events := wire.NewDecoder(payloads.ReadRaw(entry.payloadLength))
+		entryEnd := min(end, entry.Offset+Offset(entry.EventCount))
+		if entryEnd <= from {
+			continue
+		}
+		requestID := string(entry.RequestID)
+		for offset := entry.Offset; offset < entryEnd; offset++ {
+			decoded := decodeEvent(events)
+			if err := events.Err(); err != nil {
+				return nil, fmt.Errorf("%w: event at offset %d: %w", ErrCorruptBatch, offset, err)
+			}
+			if offset == from {
+				records = append(records, Record{Event: decoded, Offset: offset, RequestID: requestID, Timestamp: b.Timestamp()})
+				from++
+			}
+		}
+	}
+	if from < end {
+		return nil, fmt.Errorf("%w: the directory of batch %d lacks offset %d", ErrCorruptBatch, b.Index(), from)
+	}
+	return records, nil
+}

@@ -1,0 +1,107 @@
+package service
+
+import "github.com/quorlog/quorlog/internal/event"
+
+// Role is the job of a member.
+type Role string
+
+// The roles.
+const (
+	RoleVoter    Role = "voter"
+	RoleFollower Role = "follower"
+	RoleGateway  Role = "gateway"
+)
+
+// State is what a member is doing in its role.
+type State string
+
+// The states. Followers and gateways are StateRecovering or StateServing.
+const (
+	StateLeader     State = "leader"
+	StateReplica    State = "replica"
+	StateCandidate  State = "candidate"
+	StateRecovering State = "recovering"
+	StateServing    State = "serving"
+)
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	Name  string `json:"name"`
+	Role  Role   `json:"role"`
+	State State  `json:"state"`
+	// Leader is nil while the member knows no leader.
+	Leader    *string      `json:"leader"`
+	Term      event.Term   `json:"term"`
+	EndOffset event.Offset `json:"end_offset"`
+	HasQuorum bool         `json:"has_quorum"`
+	// WaitingFor names the voters whose absence blocks this member. It is never nil.
+	WaitingFor []string `json:"waiting_for"`
+	// IsReady is true when the member can serve the requests of its role.
+	IsReady bool `json:"ready"`
+	// ClusterID is empty until the member knows it.
+	ClusterID string `json:"cluster_id"`
+	// Warnings each name a condition that needs an operator, and its remedy.
+	Warnings []string `json:"warnings,omitempty"`
+	// AcceptedAttestation is the attestation that this waiting voter would act on, if any.
+	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
+	// CatchUp is set while the member copies history.
+	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
+}
+
+// CatchUpProgress describes a running copy of history.
+type CatchUpProgress struct {
+	EndOffset        event.Offset `json:"end_offset"`
+	TargetEndOffset  event.Offset `json:"target_end_offset"`
+	CopiedBytes      int64        `json:"copied_bytes"`
+	BytesFromLeader  int64        `json:"bytes_from_leader"`
+	BytesPerSecond   float64      `json:"bytes_per_second"`
+	RemainingSeconds float64      `json:"remaining_seconds"`
+}
+
+// Liveness is gossip's verdict on a member.
+type Liveness string
+
+// The verdicts.
+const (
+	Alive   Liveness = "alive"
+	Suspect Liveness = "suspect"
+	Dead    Liveness = "dead"
+	Left    Liveness = "left"
+)
+
+// Member is one element of GET /v1/members.
+type Member struct {
+	Name  string   `json:"name"`
+	Role  Role     `json:"role"`
+	State Liveness `json:"state"`
+	// Phi is nil unless the reporting member observes this one.
+	Phi *float64 `json:"phi"`
+	// Address is the advertised host:port of the native protocol (TCP) and of gossip (UDP).
+	Address string `json:"address"`
+	HTTPURL string `json:"http_url"`
+	// Accusations explain a Suspect or Dead state.
+	Accusations []Accusation `json:"accusations,omitempty"`
+}
+
+// Accusation is one member's evidence against another.
+type Accusation struct {
+	Accuser string `json:"accuser"`
+	Reason  string `json:"reason"`
+}
+
+// Endpoint is a member's name and advertised address.
+type Endpoint struct {
+	Name    string
+	Address string
+}
+
+// Leadership is what a member knows of the leader.
+type Leadership struct {
+	Term event.Term
+	// Leader is empty while no leader is known.
+	Leader string
+	// HasQuorum is true while that leader is believed to reach a majority.
+	HasQuorum bool
+	// Commit is a recent committed tip. It is a hint that may be stale.
+	Commit event.Tip
+}

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"syscall"
+)
+
+// Conn is a framed connection. Any goroutine may send or close; one at a time may receive.
+// An idle Conn holds no receive buffer and runs no goroutine.
+type Conn struct {
+	socket *net.TCPConn
+	raw    syscall.RawConn
+	peer   Hello
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	receiver receiver
+	sender   sender
+}
+
+func newConn(socket *net.TCPConn) (*Conn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	conn := &Conn{socket: socket, raw: raw}
+	conn.ctx, conn.cancel = context.WithCancel(context.Background())
+	conn.receiver.payloadLimit = maxHelloBytes
+	conn.receiver.readCallback = conn.receiver.readSocket
+	conn.sender.queueLimit = defaultQueueLimitBytes
+	return conn, nil
+}
+
+// Peer returns the handshake of the other side.
+func (c *Conn) Peer() Hello { return c.peer }
+
+// Context is cancelled when the connection is closed locally or a write fails.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// SyscallConn gives access to socket options such as TCP_INFO.
+func (c *Conn) SyscallConn() syscall.RawConn { return c.raw }
+
+// Close discards queued frames and interrupts Receive. It is idempotent.
+func (c *Conn) Close() {
+	c.cancel()
+	_ = c.socket.Close() // The only possible error reports a repeated Close.
+}
+
+// Abort is Close that also discards what the kernel has not yet transmitted, and resets the connection.
+func (c *Conn) Abort() {
+	_ = c.socket.SetLinger(0) // Fails only on a closed socket.
+	c.Close()
+}

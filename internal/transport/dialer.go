@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+)
+
+// Dialer opens connections.
+type Dialer struct {
+	Identity *Identity
+	// SourceIP, unless nil, is the local address of outgoing connections. A member that listens
+	// on one address also dials from it, so that firewall rules see one address for each member.
+	SourceIP net.IP
+}
+
+// Dial connects and completes the handshake. ctx bounds both, and has no effect afterwards.
+// The error for a refused connection matches syscall.ECONNREFUSED.
+func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Conn, error) {
+	var dialer net.Dialer
+	if d.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := newConn(socket.(*net.TCPConn))
+	if err != nil {
+		return nil, err
+	}
+	stopCancellation := context.AfterFunc(ctx, conn.Close)
+	if err = conn.sendHello(d.Identity, channel); err == nil {
+		err = conn.receiveHello(d.Identity)
+	}
+	if !stopCancellation() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return conn, nil
+}

@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// Channel selects the protocol of a connection.
+type Channel uint8
+
+// The channels. Their values are part of the wire format.
+const (
+	// ChannelClient is the native client protocol.
+	ChannelClient Channel = iota + 1
+	// ChannelRaft carries Raft messages between voters.
+	ChannelRaft
+	// ChannelWitness lets a voter probe the leader's kernel.
+	ChannelWitness
+	// ChannelUplink carries appends, commit confirmations and leader announcements.
+	ChannelUplink
+	// ChannelFeed streams newly committed batches.
+	ChannelFeed
+	// ChannelHistory serves ranges of committed batches.
+	ChannelHistory
+	// ChannelMembership carries gossip's state exchanges and its observers' idle connections.
+	ChannelMembership
+)
+
+// Each side's first frame has kind 0 and this payload:
+//
+//	"QLOG" | protocol version u8 | channel u8 | cluster ID 16 bytes | name bytes
+//
+// The dialing side sends first. The version covers the messages of every channel.
+const (
+	helloKind       Kind = 0
+	helloMagic           = "QLOG"
+	protocolVersion      = 1
+	maxHelloBytes        = 512
+)
+
+// ErrClusterMismatch reports contact between two different histories.
+var ErrClusterMismatch = errors.New("cluster ID mismatch")
+
+// Hello is one side's handshake.
+type Hello struct {
+	Channel Channel
+	// ClusterID is zero if that side did not know it when the connection opened.
+	ClusterID event.ClusterID
+	// Name is empty for clients.
+	Name string
+}
+
+func (h Hello) encode() []byte {
+	encoder := wire.Encoder{Buffer: []byte(helloMagic)}
+	encoder.PutUint8(protocolVersion)
+	encoder.PutUint8(uint8(h.Channel))
+	h.ClusterID.Encode(&encoder)
+	encoder.PutString(h.Name)
+	return encoder.Buffer
+}
+
+func decodeHello(frame Frame) (Hello, error) {
+	decoder := wire.NewDecoder(frame.Payload)
+	if frame.Kind != helloKind || string(decoder.ReadRaw(len(helloMagic))) != helloMagic {
+		return Hello{}, errors.New("the first frame is not a quorlog handshake")
+	}
+	if version := decoder.ReadUint8(); version != protocolVersion {
+		return Hello{}, fmt.Errorf("the peer has protocol version %d, expected %d", version, protocolVersion)
+	}
+	hello := Hello{Channel: Channel(decoder.ReadUint8()), ClusterID: event.DecodeClusterID(decoder), Name: decoder.ReadString()}
+	return hello, decoder.Finish()
+}
+
+// Identity is what a process states in its handshakes. It is safe for concurrent use.
+type Identity struct {
+	// Name is the member's name, or empty for a client. It is immutable.
+	Name      string
+	clusterID atomic.Pointer[event.ClusterID]
+}
+
+// ClusterID returns the adopted cluster ID, or zero.
+func (i *Identity) ClusterID() event.ClusterID {
+	if id := i.clusterID.Load(); id != nil {
+		return *id
+	}
+	return event.ClusterID{}
+}
+
+// AdoptClusterID fixes the cluster ID for the life of the process if it is unknown, and is
+// CheckClusterID otherwise.
+func (i *Identity) AdoptClusterID(id event.ClusterID) error {
+	if !id.IsZero() && i.clusterID.Load() == nil {
+		i.clusterID.CompareAndSwap(nil, new(id))
+	}
+	return i.CheckClusterID(id)
+}
+
+// CheckClusterID returns ErrClusterMismatch if id and the adopted ID are both known and differ.
+func (i *Identity) CheckClusterID(id event.ClusterID) error {
+	if own := i.ClusterID(); !own.IsZero() && !id.IsZero() && own != id {
+		return fmt.Errorf("%w: the peer belongs to cluster %s, expected %s", ErrClusterMismatch, id, own)
+	}
+	return nil
+}
+
+func (c *Conn) sendHello(identity *Identity, channel Channel) error {
+	return c.Send(helloKind, Hello{Channel: channel, ClusterID: identity.ClusterID(), Name: identity.Name}.encode())
+}
+
+func (c *Conn) receiveHello(identity *Identity) error {
+	frame, err := c.Receive()
+	if errors.Is(err, ErrMalformedFrame) {
+		return fmt.Errorf("the peer does not use the native protocol; check that the port is not an HTTP port: %w", err)
+	}
+	if err != nil {
+		return err
+	}
+	if c.peer, err = decodeHello(frame); err != nil {
+		return err
+	}
+	c.receiver.payloadLimit = MaxPayloadBytes
+	return identity.CheckClusterID(c.peer.ClusterID)
+}

@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+const (
+	scratchBytes = 256 << 10
+	// frameTimeout bounds the time between the first and last byte of a frame.
+	frameTimeout = 30 * time.Second
+	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
+	// length field alone reserves no memory.
+	growthFactor = 16
+)
+
+var scratchPool = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
+
+type receiver struct {
+	// pending holds received bytes that Receive has not returned. Its spare capacity is unshared.
+	pending      []byte
+	payloadLimit int
+	deadline     time.Time
+	readCallback func(descriptor uintptr) bool
+	readError    error
+}
+
+// SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
+// Only the receiving goroutine may call it.
+func (c *Conn) SetReceiveDeadline(deadline time.Time) {
+	c.receiver.deadline = deadline
+	_ = c.socket.SetReadDeadline(deadline) // Fails only on a closed socket, which Receive reports.
+}
+
+// HasBufferedFrame reports whether Receive would return without reading the socket.
+// Receivers use it to flush once for all frames of one read.
+func (c *Conn) HasBufferedFrame() bool {
+	return len(c.receiver.pending) >= getFrameLength(c.receiver.pending)
+}
+
+// Receive blocks until the next frame has arrived. It returns io.EOF if the peer closed the
+// connection between frames. After any error the caller must Close.
+func (c *Conn) Receive() (Frame, error) {
+	r := &c.receiver
+	hasFrameDeadline := false
+	for {
+		length := getFrameLength(r.pending)
+		if payloadLength := length - frameHeaderBytes; payloadLength > r.payloadLimit {
+			return Frame{}, fmt.Errorf("%w: payload has %d bytes and the limit is %d", ErrMalformedFrame, payloadLength, r.payloadLimit)
+		}
+		if len(r.pending) >= length {
+			if hasFrameDeadline {
+				c.SetReceiveDeadline(r.deadline)
+			}
+			encoded := r.pending[:length]
+			if r.pending = r.pending[length:]; len(r.pending) == 0 {
+				r.pending = nil
+			}
+			return parseFrame(encoded)
+		}
+		if len(r.pending) > 0 && !hasFrameDeadline {
+			if deadline := time.Now().Add(frameTimeout); r.deadline.IsZero() || deadline.Before(r.deadline) {
+				hasFrameDeadline = true
+				_ = c.socket.SetReadDeadline(deadline) // A closed socket fails the read below.
+			}
+		}
+		if err := c.raw.Read(r.readCallback); err != nil {
+			return Frame{}, err
+		}
+		if r.readError != nil {
+			return Frame{}, r.readError
+		}
+	}
+}
+
+// readSocket extends pending with one read. It returns false if the socket has no data.
+//
+// The socket is non-blocking, so RawSyscall is safe. It avoids waking the runtime's monitor
+// thread, which dominates the CPU time of a process that handles one packet at a time.
+func (r *receiver) readSocket(descriptor uintptr) bool {
+	target := r.pending[len(r.pending):cap(r.pending)]
+	usesScratch := len(target) == 0
+	if usesScratch {
+		scratch := scratchPool.Get().(*[scratchBytes]byte)
+		defer scratchPool.Put(scratch)
+		target = scratch[:]
+	}
+	result, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
+	count := int(result)
+	switch {
+	case errno == syscall.EAGAIN:
+		return false
+	case errno != 0:
+		r.readError = os.NewSyscallError("read", errno)
+	case count == 0 && len(r.pending) > 0:
+		r.readError = io.ErrUnexpectedEOF
+	case count == 0:
+		r.readError = io.EOF
+	case usesScratch:
+		length := len(r.pending) + count
+		capacity := max(length, min(getFrameLength(r.pending), growthFactor*length))
+		r.pending = append(append(make([]byte, 0, capacity), r.pending...), target[:count]...)
+	default:
+		r.pending = r.pending[:len(r.pending)+count]
+	}
+	return true
+}

@@ -1,0 +1,45 @@
+// Package vfs puts the disk behind an interface, so that tests can crash it.
+package vfs
+
+import "io"
+
+// FS is a file system. Missing paths give errors that match fs.ErrNotExist, and a full disk
+// gives errors that match syscall.ENOSPC. It is safe for concurrent use.
+//
+// Creating, renaming or removing a file is durable only after SyncDirectory.
+type FS interface {
+	// Create opens an empty file for reading and writing, truncating any existing one.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading.
+	Open(path string) (File, error)
+	// OpenReadWrite opens an existing file for reading and writing.
+	OpenReadWrite(path string) (File, error)
+	Remove(path string) error
+	Rename(oldPath, newPath string) error
+	// MkdirAll durably creates a directory and its parents.
+	MkdirAll(path string) error
+	// List returns the sorted names in a directory.
+	List(directory string) ([]string, error)
+	SyncDirectory(directory string) error
+	// Lock takes an exclusive lock on a directory, or fails at once if it is held.
+	Lock(directory string) (io.Closer, error)
+	// GetFreeBytes returns the space available to files in directory.
+	GetFreeBytes(directory string) (int64, error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
+	Allocate(size int64) error
+	// Sync is fdatasync.
+	Sync() error
+	// StartWriteback begins writing a range to the disk. It gives no durability.
+	StartWriteback(offset, length int64) error
+	// DropCache evicts a range's clean pages from the page cache.
+	DropCache(offset, length int64) error
+}
