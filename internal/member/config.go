@@ -1,0 +1,40 @@
+// Package member has what all three roles share: listeners, gossip, the uplink and the APIs.
+package member
+
+import (
+	"log/slog"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Config holds the flags of `quorlog serve`, with defaults applied.
+type Config struct {
+	Role service.Role
+	Name string
+	// ListenAddress is the host:port of the native protocol (TCP) and of gossip (UDP).
+	ListenAddress string
+	// AdvertiseAddress is where other members reach ListenAddress.
+	AdvertiseAddress  string
+	HTTPListenAddress string
+	// IsInsecure permits listeners off loopback.
+	IsInsecure bool
+
+	// DataDirectory holds a voter's log or a follower's cache. Gateways store nothing.
+	DataDirectory string
+	// RuntimeDirectory holds a voter's freshness marker. It is outside DataDirectory.
+	RuntimeDirectory string
+	// Voters is the voter set, on voters only.
+	Voters []service.Endpoint
+	// JoinAddresses are members to join through, on followers and gateways.
+	JoinAddresses []string
+
+	// TailBytes bounds the newest committed batches that are kept in memory.
+	TailBytes int64
+	// CacheBytes bounds a follower's disk cache.
+	CacheBytes int64
+	// IndexMemoryBytes bounds the memory of a voter's request ID index.
+	IndexMemoryBytes int64
+
+	// Logger never blocks its caller.
+	Logger *slog.Logger
+}
