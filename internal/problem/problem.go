@@ -61,6 +61,15 @@ func Convert(err error, defaultCode Code) *Error {
 	return &Error{Code: defaultCode, Detail: err.Error()}
 }
 
+// ConvertForUser is Convert for an error that leaves the cluster: NotLeader becomes NoQuorum.
+func ConvertForUser(err error, defaultCode Code) *Error {
+	converted := Convert(err, defaultCode)
+	if converted.Code == NotLeader {
+		return &Error{Code: NoQuorum, Detail: converted.Detail}
+	}
+	return converted
+}
+
 // Encode writes the code and the detail as two strings.
 func (e *Error) Encode(encoder *wire.Encoder) {
 	encoder.PutString(string(e.Code))

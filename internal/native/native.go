@@ -1,0 +1,51 @@
+// Package native has the codecs of the client protocol, transport.ChannelClient.
+//
+// Every payload starts with a correlation ID. The client chooses it, and the server repeats it
+// in the reply, so requests can be pipelined and answered in any order:
+//
+//	correlation ID uvarint | body
+//
+// A pipelined append looks like this:
+//
+//	request := native.Request{Kind: native.KindAppend, ID: 1, Timeout: timeout, Append: scan}
+//	err := conn.Send(request.Kind, request.Encode(nil))
+//	...
+//	frame, err := conn.Receive()
+//	reply, err := native.DecodeReply(frame) // reply.ID, and reply.Receipt or reply.Problem
+//
+// The protocol version in the transport handshake covers these formats.
+package native
+
+import (
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// CorrelationID pairs replies with a request on one connection.
+type CorrelationID uint64
+
+// The kinds of request, each with the kind of its successful reply.
+const (
+	KindAppend   transport.Kind = iota + 1 // KindReceipt
+	KindRead                               // KindPage
+	KindTail                               // any number of KindPage; KindProblem ends the stream
+	KindFind                               // KindReceipt
+	KindStatus                             // KindDocument: service.Status
+	KindMembers                            // KindDocument: []service.Member
+	KindDiscover                           // KindDocument: Discovery
+	KindAttest                             // KindDone
+	KindPing                               // KindDone
+)
+
+// The kinds of reply. Any request may be answered with KindProblem.
+const (
+	KindReceipt transport.Kind = iota + 64
+	KindPage
+	KindDocument
+	KindDone
+	KindProblem
+)
+
+// Discovery holds the addresses of a few live members of each role. Unlike the member list,
+// its size does not grow with the cluster.
+type Discovery map[service.Role][]string

@@ -1,0 +1,124 @@
+package native
+
+import (
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// Reply is a message from a server. Kind selects which of the last four fields is used.
+//
+//	correlation ID uvarint | body
+//
+//	KindReceipt   event.Receipt
+//	KindPage      from uvarint | next offset uvarint | end offset uvarint | is leader read bool |
+//	              consecutive event.Batch values, to the end of the payload
+//	KindDocument  JSON, to the end of the payload
+//	KindDone      empty
+//	KindProblem   problem.Error
+type Reply struct {
+	Kind transport.Kind
+	ID   CorrelationID
+
+	Receipt  event.Receipt
+	Page     service.Page
+	Document []byte
+	Problem  *problem.Error
+}
+
+// maxPageBatchBytes leaves room in a frame for the fields before a page's batches.
+const maxPageBatchBytes = transport.MaxPayloadBytes - 64
+
+// Err returns Problem as an error, which is nil for a successful reply.
+func (r *Reply) Err() error {
+	if r.Problem == nil {
+		return nil
+	}
+	return r.Problem
+}
+
+// Queue adds the reply to the send queue of conn, without copying large batches.
+// A page must fit one frame; see SplitPage.
+func (r *Reply) Queue(conn *transport.Conn) error {
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 32)}
+	encoder.PutUvarint(uint64(r.ID))
+	switch r.Kind {
+	case KindReceipt:
+		r.Receipt.Encode(&encoder)
+	case KindDocument:
+		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
+	case KindProblem:
+		r.Problem.Encode(&encoder)
+	case KindPage:
+		encoder.PutUvarint(uint64(r.Page.From))
+		encoder.PutUvarint(uint64(r.Page.NextOffset))
+		encoder.PutUvarint(uint64(r.Page.EndOffset))
+		encoder.PutBool(r.Page.IsLeaderRead)
+		parts := append(make([][]byte, 0, 1+len(r.Page.Batches)), encoder.Buffer)
+		for _, batch := range r.Page.Batches {
+			parts = append(parts, batch)
+		}
+		return conn.Queue(r.Kind, parts...)
+	}
+	return conn.Queue(r.Kind, encoder.Buffer)
+}
+
+// DecodeReply decodes a frame, which the result aliases. For a page it verifies the checksums,
+// their chain, and that the batches cover the page's offsets.
+func DecodeReply(frame transport.Frame) (Reply, error) {
+	decoder := wire.NewDecoder(frame.Payload)
+	reply := Reply{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}
+	switch frame.Kind {
+	case KindReceipt:
+		reply.Receipt = event.DecodeReceipt(decoder)
+	case KindPage:
+		reply.Page = decodePage(decoder)
+	case KindDocument:
+		reply.Document = decoder.ReadRaw(decoder.Len())
+	case KindProblem:
+		reply.Problem = problem.Decode(decoder)
+	case KindDone:
+	default:
+		decoder.Failf("frame kind %d is not a reply", frame.Kind)
+	}
+	return reply, decoder.Finish()
+}
+
+func decodePage(decoder *wire.Decoder) service.Page {
+	page := service.Page{
+		From:         event.Offset(decoder.ReadUvarint()),
+		NextOffset:   event.Offset(decoder.ReadUvarint()),
+		EndOffset:    event.Offset(decoder.ReadUvarint()),
+		IsLeaderRead: decoder.ReadBool(),
+	}
+	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
+	switch {
+	case err != nil:
+		decoder.Failf("%v", err)
+	case page.From == page.NextOffset:
+	case page.From > page.NextOffset || len(batches) == 0 ||
+		batches[0].FirstOffset() > page.From || batches[len(batches)-1].EndOffset() < page.NextOffset:
+		decoder.Failf("the page's %d batches do not cover offsets [%d, %d)", len(batches), page.From, page.NextOffset)
+	}
+	page.Batches = batches
+	return page
+}
+
+// SplitPage returns the longest prefix of page that fits one frame, and the remainder,
+// which has no batches if all of page fits.
+func SplitPage(page service.Page) (prefix, remainder service.Page) {
+	prefix, remainder = page, page
+	byteCount := 0
+	for i, batch := range page.Batches {
+		if byteCount += len(batch); byteCount > maxPageBatchBytes {
+			boundary := min(max(batch.FirstOffset(), page.From), page.NextOffset)
+			prefix.Batches, prefix.NextOffset = page.Batches[:i], boundary
+			remainder.Batches, remainder.From = page.Batches[i:], boundary
+			return prefix, remainder
+		}
+	}
+	remainder.Batches, remainder.From = nil, page.NextOffset
+	return prefix, remainder
+}

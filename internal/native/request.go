@@ -1,0 +1,127 @@
+package native
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// Request is a message from a client. Kind selects which of the last four fields is used.
+//
+//	correlation ID uvarint | timeout ms uvarint | body
+//
+//	KindAppend  event.Append
+//	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
+//	            wait ms uvarint | consistency u8 | min end offset uvarint
+//	KindTail    from uvarint
+//	KindFind    request ID bytes
+//	KindAttest  attestation bytes
+//	other kinds have an empty body
+type Request struct {
+	Kind transport.Kind
+	ID   CorrelationID
+	// Timeout counts from the request's arrival and excludes Read.Wait. Zero selects
+	// service.DefaultTimeout, and values above service.MaxTimeout are lowered to it.
+	Timeout time.Duration
+
+	Append event.Append
+	// Read must be normalized for KindRead. KindTail uses only Read.From.
+	Read service.ReadRequest
+	// RequestID is the subject of KindFind.
+	RequestID   string
+	Attestation service.Attestation
+}
+
+// Encode appends the frame payload to buffer.
+func (r *Request) Encode(buffer []byte) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	encoder.PutUvarint(uint64(r.ID))
+	encodeDuration(&encoder, r.Timeout)
+	switch r.Kind {
+	case KindAppend:
+		r.Append.Encode(&encoder)
+	case KindRead:
+		encodeRead(&encoder, r.Read)
+	case KindTail:
+		encoder.PutUvarint(uint64(r.Read.From))
+	case KindFind:
+		encoder.PutString(r.RequestID)
+	case KindAttest:
+		encoder.PutString(string(r.Attestation))
+	}
+	return encoder.Buffer
+}
+
+// DecodeRequest decodes and validates a frame. Append.Payload aliases it. An error is a
+// *problem.Error, and comes with the correlation ID (0 if unreadable) to send it to.
+func DecodeRequest(frame transport.Frame) (Request, error) {
+	decoder := wire.NewDecoder(frame.Payload)
+	request := Request{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}
+	if request.Timeout = min(decodeDuration(decoder), service.MaxTimeout); request.Timeout == 0 {
+		request.Timeout = service.DefaultTimeout
+	}
+	var err error
+	switch frame.Kind {
+	case KindAppend:
+		request.Append, err = event.DecodeAppend(decoder)
+	case KindRead:
+		request.Read, err = decodeRead(decoder).Normalize()
+	case KindTail:
+		request.Read.From = event.Offset(decoder.ReadUvarint())
+	case KindFind:
+		request.RequestID = decoder.ReadString()
+		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindAttest:
+		request.Attestation = service.Attestation(decoder.ReadString())
+		if request.Attestation != service.AttestNotRestored && request.Attestation != service.AttestTakeover {
+			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
+				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
+		}
+	case KindStatus, KindMembers, KindDiscover, KindPing:
+	default:
+		decoder.Failf("frame kind %d is not a request", frame.Kind)
+	}
+	// A truncated body also fails validation, but the truncation is the cause.
+	if (err == nil || decoder.Err() != nil) && decoder.Finish() != nil {
+		err = problem.Convert(decoder.Err(), problem.InvalidRequest)
+	}
+	return request, err
+}
+
+func encodeRead(encoder *wire.Encoder, request service.ReadRequest) {
+	encoder.PutUvarint(uint64(request.From))
+	encoder.PutBool(!request.Since.IsZero())
+	if !request.Since.IsZero() {
+		encoder.PutUint64(uint64(request.Since.UnixNano()))
+	}
+	encoder.PutUvarint(uint64(request.Limit))
+	encodeDuration(encoder, request.Wait)
+	encoder.PutUint8(uint8(request.Consistency))
+	encoder.PutUvarint(uint64(request.MinEndOffset))
+}
+
+func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
+	request.From = event.Offset(decoder.ReadUvarint())
+	if decoder.ReadBool() {
+		request.Since = event.Timestamp(decoder.ReadUint64()).Time()
+	}
+	request.Limit = int(min(decoder.ReadUvarint(), math.MaxInt32))
+	request.Wait = decodeDuration(decoder)
+	request.Consistency = service.Consistency(decoder.ReadUint8())
+	request.MinEndOffset = event.Offset(decoder.ReadUvarint())
+	return request
+}
+
+// encodeDuration rounds up, so that a short timeout does not become 0, the default.
+func encodeDuration(encoder *wire.Encoder, duration time.Duration) {
+	encoder.PutUvarint((uint64(max(duration, 0)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond))
+}
+
+func decodeDuration(decoder *wire.Decoder) time.Duration {
+	return time.Duration(min(decoder.ReadUvarint(), math.MaxUint32)) * time.Millisecond
+}

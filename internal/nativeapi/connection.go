@@ -1,0 +1,177 @@
+package nativeapi
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// maxBacklogBytes is the amount of unsent replies above which a connection takes no request
+// and reads no page. It bounds the memory held for a client that does not read.
+const maxBacklogBytes = 256 << 10
+
+var errDraining = problem.Errorf(problem.Overloaded, "this member is shutting down; retry through another member")
+
+// connection is the state of one client. While it is idle, only its receiving goroutine exists.
+type connection struct {
+	server *Server
+	conn   *transport.Conn
+	// queries is nil until the first query. Only the receiving goroutine uses the field.
+	queries *queryRunner
+	// hasBufferedRequest is true while another request is already received, so more replies are due.
+	hasBufferedRequest atomic.Bool
+
+	mutex              sync.Mutex
+	hasAppended        bool
+	pendingAppendCount int
+	// answered, unless nil, is closed when pendingAppendCount reaches 0.
+	answered chan struct{}
+}
+
+func (c *connection) serveRequests() error {
+	defer func() {
+		if c.queries != nil {
+			c.queries.stop()
+		}
+	}()
+	for {
+		if err := c.conn.WaitForQueue(context.Background(), maxBacklogBytes); err != nil {
+			return err
+		}
+		frame, err := c.conn.Receive()
+		if err != nil {
+			return err
+		}
+		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
+		c.handleFrame(frame)
+	}
+}
+
+func (c *connection) handleFrame(frame transport.Frame) {
+	request, err := native.DecodeRequest(frame)
+	if err != nil {
+		c.sendError(request.ID, err, problem.InvalidRequest)
+		return
+	}
+	backend := &c.server.backend
+	switch request.Kind {
+	case native.KindAppend:
+		c.startAppend(request.ID, request.Append, request.Timeout)
+	case native.KindRead, native.KindTail, native.KindFind:
+		if c.queries == nil {
+			c.queries = newQueryRunner(c)
+		}
+		c.queries.startQuery(request)
+	case native.KindStatus:
+		c.sendDocument(request.ID, backend.GetStatus())
+	case native.KindMembers:
+		c.sendDocument(request.ID, backend.ListMembers())
+	case native.KindDiscover:
+		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
+	case native.KindAttest:
+		if err := backend.Attest(request.Attestation); err != nil {
+			c.sendError(request.ID, err, problem.InvalidRequest)
+			return
+		}
+		c.sendReply(&native.Reply{Kind: native.KindDone, ID: request.ID})
+	case native.KindPing:
+		c.sendReply(&native.Reply{Kind: native.KindDone, ID: request.ID})
+	}
+}
+
+func (c *connection) startAppend(id native.CorrelationID, request event.Append, timeout time.Duration) {
+	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
+	c.mutex.Lock()
+	if c.server.isDraining.Load() {
+		c.mutex.Unlock()
+		c.sendError(id, errDraining, problem.Overloaded)
+		return
+	}
+	c.hasAppended = true
+	c.pendingAppendCount++
+	c.mutex.Unlock()
+	c.server.backend.Append(request, time.Now().Add(timeout), func(receipt event.Receipt, err error) {
+		c.finishAppend(id, receipt, err)
+	})
+}
+
+func (c *connection) finishAppend(id native.CorrelationID, receipt event.Receipt, err error) {
+	reply := native.Reply{Kind: native.KindReceipt, ID: id, Receipt: receipt}
+	if err != nil {
+		reply.Kind, reply.Problem = native.KindProblem, problem.ConvertForUser(err, problem.OutcomeUnknown)
+	}
+	c.queueReply(&reply)
+	c.mutex.Lock()
+	c.pendingAppendCount--
+	hasPendingAppend := c.pendingAppendCount > 0
+	if !hasPendingAppend && c.answered != nil {
+		close(c.answered)
+		c.answered = nil
+	}
+	c.mutex.Unlock()
+	c.flushReplies(hasPendingAppend)
+}
+
+// waitUntilAnswered waits until the kernel has the reply to every accepted append.
+func (c *connection) waitUntilAnswered(ctx context.Context) {
+	c.mutex.Lock()
+	if c.pendingAppendCount > 0 && c.answered == nil {
+		c.answered = make(chan struct{})
+	}
+	answered, hasAppended := c.answered, c.hasAppended
+	c.mutex.Unlock()
+	if answered != nil {
+		select {
+		case <-answered:
+		case <-c.conn.Context().Done():
+		case <-ctx.Done():
+		}
+	}
+	// The queue of a connection that only reads may never be empty, and holds no receipt.
+	if hasAppended {
+		_ = c.conn.WaitForQueue(ctx, 0) // After an error nothing more can be delivered.
+	}
+}
+
+func (c *connection) sendDocument(id native.CorrelationID, value any) {
+	document, err := json.Marshal(value)
+	if err != nil {
+		c.server.logger.Error("cannot encode a reply", "error", err)
+		c.conn.Close()
+		return
+	}
+	c.sendReply(&native.Reply{Kind: native.KindDocument, ID: id, Document: document})
+}
+
+func (c *connection) sendError(id native.CorrelationID, err error, defaultCode problem.Code) {
+	c.sendReply(&native.Reply{Kind: native.KindProblem, ID: id, Problem: problem.ConvertForUser(err, defaultCode)})
+}
+
+func (c *connection) sendReply(reply *native.Reply) {
+	c.queueReply(reply)
+	c.flushReplies(false)
+}
+
+// queueReply closes the connection if it cannot queue reply, so that the client does not wait for it.
+func (c *connection) queueReply(reply *native.Reply) {
+	if reply.Queue(c.conn) != nil {
+		c.conn.Close()
+	}
+}
+
+// flushReplies writes a single reply at once, which saves a goroutine wake-up, and lets the
+// replies of a burst share one write.
+func (c *connection) flushReplies(hasPendingAppend bool) {
+	if hasPendingAppend || c.hasBufferedRequest.Load() {
+		c.conn.FlushAsync()
+	} else {
+		c.conn.Flush()
+	}
+}

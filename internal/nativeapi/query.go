@@ -1,0 +1,91 @@
+package nativeapi
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const maxConcurrentFinds = 64
+
+// queryRunner runs the requests of one connection that block. Reads and tails run one at a
+// time, so that a connection holds one page in memory.
+type queryRunner struct {
+	*connection
+	ctx    context.Context
+	cancel context.CancelFunc
+	reads  errgroup.Group
+	finds  errgroup.Group
+}
+
+func newQueryRunner(parent *connection) *queryRunner {
+	runner := &queryRunner{connection: parent}
+	runner.ctx, runner.cancel = context.WithCancel(parent.conn.Context())
+	runner.reads.SetLimit(1)
+	runner.finds.SetLimit(maxConcurrentFinds)
+	return runner
+}
+
+// startQuery blocks while the connection is at its limit for the kind of request.
+func (r *queryRunner) startQuery(request native.Request) {
+	group, serve := &r.reads, r.serveRead
+	switch request.Kind {
+	case native.KindTail:
+		serve = r.serveTail
+	case native.KindFind:
+		group, serve = &r.finds, r.serveFind
+	}
+	group.Go(func() error {
+		if err := serve(&request); err != nil && r.ctx.Err() == nil {
+			r.sendError(request.ID, err, problem.Lagging)
+		}
+		return nil
+	})
+}
+
+func (r *queryRunner) stop() {
+	r.cancel()
+	_, _ = r.reads.Wait(), r.finds.Wait() // Queries send their errors to the client and return nil.
+}
+
+func (r *queryRunner) serveFind(request *native.Request) error {
+	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
+	defer cancel()
+	receipt, err := r.server.backend.FindRequest(ctx, request.RequestID)
+	if err == nil {
+		r.sendReply(&native.Reply{Kind: native.KindReceipt, ID: request.ID, Receipt: receipt})
+	}
+	return err
+}
+
+func (r *queryRunner) serveRead(request *native.Request) error {
+	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout+request.Read.Wait)
+	defer cancel()
+	page, err := r.server.backend.Read(ctx, request.Read)
+	if err != nil {
+		return err
+	}
+	page, _ = native.SplitPage(page)
+	return r.sendPage(request.ID, page)
+}
+
+func (r *queryRunner) serveTail(request *native.Request) error {
+	return r.server.backend.Tail(r.ctx, request.Read.From, func(remainder service.Page) error {
+		for {
+			var page service.Page
+			page, remainder = native.SplitPage(remainder)
+			if err := r.sendPage(request.ID, page); err != nil || len(remainder.Batches) == 0 {
+				return err
+			}
+		}
+	})
+}
+
+func (r *queryRunner) sendPage(id native.CorrelationID, page service.Page) error {
+	r.sendReply(&native.Reply{Kind: native.KindPage, ID: id, Page: page})
+	return r.conn.WaitForQueue(r.ctx, maxBacklogBytes)
+}

@@ -1,0 +1,63 @@
+// Package nativeapi serves the native client protocol from a service.Backend.
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// Server serves connections of transport.ChannelClient.
+type Server struct {
+	backend    service.Backend
+	logger     *slog.Logger
+	discovery  discoveryCache
+	isDraining atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// NewServer returns a Server. It starts no goroutine.
+func NewServer(backend service.Backend, logger *slog.Logger) *Server {
+	return &Server{backend: backend, logger: logger, connections: make(map[*connection]struct{})}
+}
+
+// ServeConn is the transport.Handler of transport.ChannelClient.
+func (s *Server) ServeConn(conn *transport.Conn) {
+	current := &connection{server: s, conn: conn}
+	s.mutex.Lock()
+	s.connections[current] = struct{}{}
+	s.mutex.Unlock()
+
+	if err := current.serveRequests(); errors.Is(err, io.EOF) {
+		// A client that has closed only its sending side still gets its receipts.
+		current.waitUntilAnswered(context.Background())
+	} else {
+		s.logger.Debug("closing a client connection", "error", err)
+	}
+
+	s.mutex.Lock()
+	delete(s.connections, current)
+	s.mutex.Unlock()
+}
+
+// Drain refuses new appends from now on, and waits until the accepted ones are answered and
+// their replies are flushed, or until ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	s.isDraining.Store(true)
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, current := range connections {
+		current.waitUntilAnswered(ctx)
+	}
+}
