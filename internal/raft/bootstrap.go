@@ -1,0 +1,147 @@
+package raft
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// bootstrap forms a new cluster, which requires every voter to be new:
+//
+//  1. Each voter draws a fresh nonce, learns the others', and proposes their hash as the cluster ID.
+//  2. Once all propose the same ID, each makes it durable.
+//  3. Once all have made it durable, each is verified.
+//
+// The fresh nonce makes messages from an earlier attempt useless, so wiped voters cannot form a
+// second cluster with voters that missed the first election.
+type bootstrap struct {
+	founders  Vector
+	proposals [MaxVoters]event.ClusterID
+	isSynced  [MaxVoters]bool
+	// abandoned are this voter's earlier proposals. It never returns to one, because others may
+	// have overwritten that ID on the strength of its later proposal.
+	abandoned []event.ClusterID
+	written   barrier
+	resendAt  clock.Instant
+}
+
+func (r *Replica) startBootstrap() {
+	r.phase = PhaseBootstrapping
+	r.bootstrap.founders[r.config.Self] = Incarnation{Number: 1, Nonce: r.drawNonce(), Address: r.config.Address}
+	r.updateProposal()
+	r.advanceBootstrap()
+}
+
+// admitCluster handles bootstrap, and reports whether message belongs to this voter's cluster.
+func (r *Replica) admitCluster(message *Message) bool {
+	if message.Kind == KindBootstrap {
+		if !r.state.IsEstablished {
+			r.handleBootstrap(message)
+		}
+		if r.phase != PhaseBootstrapping {
+			r.replyToProcess(message, Message{Kind: KindPresence})
+		}
+		return false
+	}
+	if r.state.IsEstablished || message.ClusterID.IsZero() {
+		return r.state.IsEstablished && message.ClusterID == r.state.ClusterID
+	}
+	// Any other message under the proposed ID proves that its sender saw all voters sync that ID.
+	isFounder := message.ClusterID == r.bootstrap.proposals[r.config.Self]
+	if isFounder && r.phase == PhaseBootstrapping {
+		r.finishBootstrap()
+	}
+	if !message.Flags.Has(FlagEstablished) {
+		return isFounder
+	}
+	r.state.IsEstablished = true
+	if isFounder {
+		r.persistState()
+		return true
+	}
+	if r.state.ClusterID != message.ClusterID {
+		r.state = HardState{ClusterID: message.ClusterID, IsEstablished: true, HasLostData: true}
+	}
+	r.announced = r.state.Vector[r.config.Self]
+	r.startAsking()
+	return true
+}
+
+func (r *Replica) handleBootstrap(message *Message) {
+	b, from := &r.bootstrap, message.From
+	b.proposals[from], b.isSynced[from] = message.ClusterID, message.Flags.Has(FlagSynced)
+	if b.founders[from] != message.Vector[from] {
+		b.founders[from] = message.Vector[from]
+		r.updateProposal()
+	}
+	r.advanceBootstrap()
+}
+
+func (r *Replica) updateProposal() {
+	b, self := &r.bootstrap, r.config.Self
+	// A voter that knows that it lost data is not new, so it only waits for an established peer.
+	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.founders[id].Nonce == 0 }) == 0 {
+		b.abandoned = append(b.abandoned, b.proposals[self])
+		if slices.Contains(b.abandoned, b.hashFounders()) {
+			b.founders[self].Nonce = r.drawNonce()
+		}
+		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(), false, 0
+		r.phase = PhaseBootstrapping
+		r.leaveRoles()
+	}
+	r.broadcastProposal()
+}
+
+func (b *bootstrap) hashFounders() event.ClusterID {
+	var encoder wire.Encoder
+	b.founders.encode(&encoder)
+	digest := sha256.Sum256(encoder.Buffer)
+	return event.ClusterID(digest[:])
+}
+
+func (r *Replica) advanceBootstrap() {
+	b, self := &r.bootstrap, r.config.Self
+	proposal := b.proposals[self]
+	if r.phase != PhaseBootstrapping || proposal.IsZero() || r.countPeers(func(id VoterID) bool { return b.proposals[id] != proposal }) > 0 {
+		return
+	}
+	if b.written == 0 {
+		r.state = HardState{ClusterID: proposal, Vector: b.founders}
+		b.written = r.persistState()
+	}
+	if !r.isPassed(b.written) {
+		return
+	}
+	if !b.isSynced[self] {
+		b.isSynced[self] = true
+		r.broadcastProposal()
+	}
+	if r.countPeers(func(id VoterID) bool { return !b.isSynced[id] }) == 0 {
+		r.finishBootstrap()
+	}
+}
+
+func (r *Replica) finishBootstrap() {
+	r.phase, r.announced = PhaseVerified, r.state.Vector[r.config.Self]
+	r.awaitLeader(0)
+}
+
+func (r *Replica) tickBootstrap() {
+	if r.now >= r.bootstrap.resendAt {
+		r.broadcastProposal()
+	}
+}
+
+func (r *Replica) broadcastProposal() {
+	b, self := &r.bootstrap, r.config.Self
+	b.resendAt = r.now.Add(resendInterval)
+	for _, id := range r.peerIDs {
+		r.effects.Messages = append(r.effects.Messages, Message{
+			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce,
+			ClusterID: b.proposals[self], Vector: b.founders, Flags: flagIf(b.isSynced[self], FlagSynced),
+		})
+	}
+}

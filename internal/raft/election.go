@@ -1,0 +1,185 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	// rankDelay separates the candidacies of consecutive ranks, to avoid split votes.
+	rankDelay = 15 * time.Millisecond
+	// deferenceDelay is how long a voter lets another candidate go first.
+	deferenceDelay = 60 * time.Millisecond
+	// electionTimeout is the time that a campaign gets. It doubles with each consecutive failure.
+	electionTimeout     = 200 * time.Millisecond
+	maxTimeoutDoublings = 4
+	// startupDelay lets a restarted voter hear a working leader before it supports an election.
+	startupDelay = 200 * time.Millisecond
+	// preVoteLifetime bounds how old the evidence of a pre-vote majority can be.
+	preVoteLifetime = 250 * time.Millisecond
+	// maxCandidateDiskDelay keeps a voter with a stalled disk from starting a term that it cannot finish.
+	maxCandidateDiskDelay = 250 * time.Millisecond
+)
+
+// election is a voter's state while it knows no leader. It is reset for each term.
+type election struct {
+	// standAt is when this voter starts to ask for pre-votes.
+	standAt clock.Instant
+	// quietUntil is when it starts to grant them.
+	quietUntil clock.Instant
+
+	isPreVoting  bool
+	resendAt     clock.Instant
+	isCandidate  bool
+	failureCount int
+	// voteWritten delays a candidate's requests, or a voter's grant, until the vote is durable.
+	// Otherwise a crash could let it vote, or lead, twice in one term.
+	voteWritten barrier
+	ballots     [MaxVoters]ballot
+}
+
+// ballot is the state of an election with respect to one peer.
+type ballot struct {
+	preVoteExpiresAt clock.Instant
+	hasGrantedVote   bool
+	// answer is this voter's last answer to the peer's pre-vote request.
+	answer NoticeKind
+}
+
+func (r *Replica) canLead() bool {
+	return r.phase == PhaseVerified && !r.health.IsUnfitToLead && r.getDiskDelay() < maxCandidateDiskDelay
+}
+
+// awaitLeader abstains from pre-votes for delay, and then stands in rank order.
+func (r *Replica) awaitLeader(delay time.Duration) {
+	r.election.quietUntil = r.now.Add(delay)
+	r.postponeCandidacy(delay)
+}
+
+func (r *Replica) postponeCandidacy(delay time.Duration) {
+	r.election.isPreVoting = false
+	r.election.standAt = r.now.Add(delay + time.Duration(r.following.rank)*rankDelay)
+}
+
+func (r *Replica) tickElection() {
+	e := &r.election
+	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canLead() {
+		return
+	}
+	if !e.isPreVoting && r.now >= e.standAt {
+		e.isPreVoting, e.standAt, e.resendAt = true, r.now, r.now
+		r.addNotice(NoticePreVoteStarted, NoVoter)
+	}
+	if r.now < e.resendAt {
+		return
+	}
+	e.resendAt = r.now.Add(resendInterval)
+	if e.isCandidate {
+		r.broadcast(Message{Kind: KindVote})
+	}
+	if e.isPreVoting {
+		// The other voters get their own evidence within milliseconds, so early retries are quick.
+		e.resendAt = r.now.Add(min(resendInterval, r.now.Sub(e.standAt)/4))
+		r.broadcast(Message{Kind: KindPreVote, Rank: r.following.rank})
+		r.countPreVotes()
+	}
+}
+
+func (r *Replica) handlePreVote(message *Message) {
+	e := &r.election
+	// Of two equal voters that stand at the same moment, exactly one must yield.
+	hasPrecedence := e.isPreVoting && r.now.Sub(e.standAt) < deferenceDelay && message.Last == r.log.getLast() &&
+		(r.following.rank < message.Rank || r.following.rank == message.Rank && r.config.Self < message.From)
+	var answer NoticeKind
+	switch {
+	case r.leading != nil || r.following.leader != NoVoter:
+		answer = NoticeDeclinedLeaderLive
+	case message.Last.IsBehind(r.log.getLast()):
+		answer = NoticeDeclinedLogBehind
+	case r.phase != PhaseVerified || r.now < e.quietUntil || hasPrecedence:
+		return
+	default:
+		answer = NoticePreVoteGranted
+		r.send(message.From, Message{Kind: KindPreVoteReply, Flags: FlagGranted})
+	}
+	if ballot := &e.ballots[message.From]; ballot.answer != answer {
+		ballot.answer = answer
+		r.addNotice(answer, message.From)
+		// Deferring only once keeps a candidate that reaches no majority from blocking this one.
+		if answer == NoticePreVoteGranted {
+			r.postponeCandidacy(deferenceDelay)
+		}
+	}
+}
+
+func (r *Replica) handlePreVoteReply(message *Message) {
+	if r.election.isPreVoting && message.Flags.Has(FlagGranted) {
+		r.election.ballots[message.From].preVoteExpiresAt = r.now.Add(preVoteLifetime)
+		r.countPreVotes()
+	}
+}
+
+func (r *Replica) countPreVotes() {
+	if r.canLead() && r.isMajorityWithSelf(func(id VoterID) bool { return r.now < r.election.ballots[id].preVoteExpiresAt }) {
+		r.startCampaign()
+	}
+}
+
+func (r *Replica) startCampaign() {
+	r.enterTerm(r.state.Term + 1)
+	r.election.isCandidate = true
+	r.castVote(r.config.Self)
+	r.addNotice(NoticeCampaignStarted, NoVoter)
+}
+
+func (r *Replica) castVote(candidate VoterID) {
+	r.state.HasVoted, r.state.VotedFor = true, candidate
+	r.election.voteWritten = r.persistState()
+	r.election.isPreVoting, r.election.quietUntil = false, clock.Never
+}
+
+// releaseVote acts on a vote once it is durable.
+func (r *Replica) releaseVote() {
+	e := &r.election
+	if !r.isPassed(e.voteWritten) {
+		return
+	}
+	timeout := electionTimeout << min(e.failureCount, maxTimeoutDoublings)
+	e.voteWritten, e.failureCount = 0, e.failureCount+1
+	r.awaitLeader(timeout)
+	e.standAt = e.standAt.Add(time.Duration(r.config.Random.Int64N(int64(timeout / 2))))
+	if e.isCandidate {
+		e.resendAt = r.now.Add(resendInterval)
+		r.broadcast(Message{Kind: KindVote})
+		r.countVotes()
+	} else {
+		r.send(r.state.VotedFor, Message{Kind: KindVoteReply, Flags: FlagGranted})
+	}
+}
+
+// handleVote applies no leader stickiness: a campaign starts only after a majority of pre-votes
+// or a resignation, and its higher term would depose the leader in any case.
+func (r *Replica) handleVote(message *Message) {
+	switch {
+	case r.phase != PhaseVerified || message.Last.IsBehind(r.log.getLast()):
+	case !r.state.HasVoted:
+		r.castVote(message.From)
+		r.addNotice(NoticeVoteGranted, message.From)
+	case r.state.VotedFor == message.From && len(r.writes.pending) == 0:
+		r.send(message.From, Message{Kind: KindVoteReply, Flags: FlagGranted})
+	}
+}
+
+func (r *Replica) handleVoteReply(message *Message) {
+	if r.election.isCandidate && message.Flags.Has(FlagGranted) {
+		r.election.ballots[message.From].hasGrantedVote = true
+		r.countVotes()
+	}
+}
+
+func (r *Replica) countVotes() {
+	if r.isMajorityWithSelf(func(id VoterID) bool { return r.election.ballots[id].hasGrantedVote }) {
+		r.becomeLeader()
+	}
+}

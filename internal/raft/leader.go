@@ -1,0 +1,141 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// ReadRound numbers the leader's heartbeat broadcasts.
+type ReadRound uint64
+
+// leading is the state of a leader.
+type leading struct {
+	// firstIndex is the empty batch that starts the term.
+	firstIndex  event.Index
+	progress    [MaxVoters]progress
+	heartbeatAt clock.Instant
+	// confirmedRound is the last round that a majority has answered.
+	confirmedRound ReadRound
+	// requestedRound is the last round that a read waits for.
+	requestedRound ReadRound
+	transfer       transfer
+}
+
+func (r *Replica) becomeLeader() {
+	r.election = election{}
+	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1}
+	for _, id := range r.peerIDs {
+		r.resetProgress(id)
+	}
+	r.addNotice(NoticeElected, NoVoter)
+	// The nonce's low bits in place of a time make the checksum chains of different clusters differ.
+	r.Propose(r.now, event.BuildBatch(r.log.getLast(), r.state.Term, r.log.commitIndex, event.Timestamp(uint32(r.nonce)), nil))
+	r.broadcastHeartbeat()
+}
+
+// Propose appends batch to the leader's log, and writes and replicates it in parallel.
+// It returns false, with no effect, if this voter does not lead the batch's term.
+func (r *Replica) Propose(now clock.Instant, batch event.Batch) bool {
+	r.advanceTime(now)
+	if r.leading == nil || batch.Term() != r.state.Term {
+		return false
+	}
+	if !batch.Follows(r.log.getLast()) || batch.CommitIndex() > r.log.commitIndex {
+		panic("raft: the proposed batch does not extend the log")
+	}
+	r.storeBatches([]event.Batch{batch})
+	for _, id := range r.peerIDs {
+		r.replicate(id)
+	}
+	return true
+}
+
+// RequestRead returns the round that confirms a read which begins now. Once
+// Summary.ConfirmedRound reaches it, Summary.Commit covers every earlier acknowledgement.
+// A read never joins a round that was already sent: replies to that round may predate a newer leader.
+func (r *Replica) RequestRead(now clock.Instant) (round ReadRound, isLeader bool) {
+	r.advanceTime(now)
+	if r.leading == nil {
+		return 0, false
+	}
+	round = r.heartbeatRound + 1
+	r.leading.requestedRound = round
+	r.confirmRounds()
+	return round, true
+}
+
+// getQuorumValue returns the highest value that a majority has reached, given this voter's own.
+func getQuorumValue[T ~uint64](r *Replica, own T, getValue func(*progress) T) T {
+	values := append(make([]T, 0, MaxVoters), own)
+	for _, id := range r.peerIDs {
+		values = append(values, getValue(&r.leading.progress[id]))
+	}
+	slices.Sort(values)
+	return values[len(values)-r.majority]
+}
+
+func (r *Replica) confirmRounds() {
+	l := r.leading
+	l.confirmedRound = max(l.confirmedRound, getQuorumValue(r, r.heartbeatRound, func(p *progress) ReadRound { return p.answeredRound }))
+	if l.confirmedRound == r.heartbeatRound && l.requestedRound > r.heartbeatRound {
+		r.broadcastHeartbeat()
+	}
+}
+
+// advanceCommit commits what any majority has made durable; the leader's disk is just one of
+// them. A batch of an earlier term commits only beneath one of this term.
+func (r *Replica) advanceCommit() {
+	index := getQuorumValue(r, r.log.durableIndex, func(p *progress) event.Index { return p.durableIndex })
+	if index <= r.log.commitIndex || index < r.leading.firstIndex {
+		return
+	}
+	r.commitThrough(index)
+	if index == r.log.getLastIndex() {
+		// No batch is about to carry the new commit index, and the followers' feeds wait for it.
+		for _, id := range r.peerIDs {
+			r.sendEmptyAppend(id)
+		}
+	}
+}
+
+func (r *Replica) tickLeader() {
+	if !r.isMajorityWithSelf(r.isResponsive) {
+		r.addNotice(NoticeQuorumLost, NoVoter)
+		r.resign(NoVoter)
+		return
+	}
+	if r.now >= r.leading.heartbeatAt {
+		r.leading.heartbeatAt = r.now.Add(HeartbeatInterval - TickInterval/2)
+		for _, id := range r.peerIDs {
+			r.probeForLoss(id)
+		}
+		r.broadcastHeartbeat()
+	}
+	r.tickTransfer()
+}
+
+func (r *Replica) isResponsive(id VoterID) bool {
+	return r.now.Sub(r.leading.progress[id].repliedAt) < PauseAllowance
+}
+
+func (r *Replica) broadcastHeartbeat() {
+	r.heartbeatRound++
+	isQuorumWaiting := !r.isMajorityWithSelf(r.isReplicating)
+	for rank, id := range r.rankSuccessors() {
+		isLagging := r.leading.progress[id].isLagging
+		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent)
+		r.send(id, Message{Kind: KindHeartbeat, Round: uint64(r.heartbeatRound), Rank: uint8(rank), Flags: flags})
+	}
+	r.confirmRounds()
+}
+
+// isStorageExhausted reports whether full disks leave no majority that can store new batches.
+func (r *Replica) isStorageExhausted() bool {
+	usableCount := r.countPeers(func(id VoterID) bool { return r.isResponsive(id) && !r.contacts[id].flags.Has(FlagStorageFull) })
+	if !r.health.IsStorageFull {
+		usableCount++
+	}
+	return usableCount < r.majority && r.isMajorityWithSelf(r.isResponsive)
+}

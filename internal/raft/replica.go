@@ -1,0 +1,278 @@
+// Package raft decides who may write the log and what is committed.
+//
+// It is Raft with pre-vote, check-quorum, leadership transfer and ReadIndex, extended so that a
+// voter may lose or silently roll back its disk: see recovery.go. A Replica does no I/O, starts
+// no goroutine and reads no clock. Its driver gives it messages, time and finished disk writes,
+// and performs its Effects.
+package raft
+
+import (
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// Phase is how far a voter is from having proof that it has forgotten nothing.
+type Phase uint8
+
+// The phases, in the order that a voter passes them.
+const (
+	// PhaseBootstrapping waits for all voters to be new, or for one that knows the cluster.
+	PhaseBootstrapping Phase = iota
+	// PhaseAsking learns the voter's highest earlier incarnation.
+	PhaseAsking
+	// PhaseFencing makes a higher incarnation durable at other voters.
+	PhaseFencing
+	// PhaseRestoring stores and acknowledges batches, but does not vote.
+	PhaseRestoring
+	// PhaseVerified is an ordinary Raft voter.
+	PhaseVerified
+	// PhaseRetired ignores all input, because another machine has this voter's name.
+	PhaseRetired
+)
+
+// Health is what the driver knows about local resources.
+type Health struct {
+	// IsUnfitToLead prevents campaigns, for unrepaired damage or an incomplete request ID index.
+	IsUnfitToLead bool
+	IsStorageFull bool
+}
+
+// Replica is one voter's protocol state. It is not safe for concurrent use.
+type Replica struct {
+	config   Config
+	peerIDs  []VoterID
+	majority int
+	nonce    Nonce
+	now      clock.Instant
+	health   Health
+	effects  Effects
+
+	// state includes changes that are not durable yet.
+	state HardState
+	// announced is this voter's entry in the vectors that it sends: the highest of its
+	// incarnations that is durable here or that a peer has reported.
+	announced Incarnation
+	log       tail
+	writes    writeQueue
+	phase     Phase
+
+	contacts   [MaxVoters]contact
+	presenceAt clock.Instant
+
+	bootstrap bootstrap
+	recovery  recovery
+	following following
+	election  election
+	// leading is nil unless this voter leads state.Term.
+	leading *leading
+	// heartbeatRound rises across terms, so that a ReadRound is never reused.
+	heartbeatRound ReadRound
+}
+
+// contact is the latest message from a peer. It guides timing decisions and is never counted.
+type contact struct {
+	expiresAt    clock.Instant
+	flags        Flags
+	last, commit event.Tip
+}
+
+// NewReplica starts a voter from what its disk holds.
+func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
+	r := &Replica{
+		config: config, majority: config.VoterCount/2 + 1, now: now,
+		state: image.State, announced: image.State.Vector[config.Self], log: newTail(image),
+		following: following{leader: NoVoter, contactAt: now, rank: uint8(config.Self)},
+	}
+	r.nonce = r.drawNonce()
+	for id := range VoterID(config.VoterCount) {
+		if id != config.Self {
+			r.peerIDs = append(r.peerIDs, id)
+		}
+	}
+	r.state.HasLostData = r.state.HasLostData || image.Freshness == FreshnessLost
+	switch {
+	case r.state.IsRetired:
+		r.phase = PhaseRetired
+	case !r.state.IsEstablished:
+		r.startBootstrap()
+	case image.Freshness == FreshnessProven && r.announced.Address == config.Address:
+		r.phase = PhaseVerified
+		r.awaitLeader(startupDelay)
+	default:
+		r.recovery.isIntact = image.Freshness == FreshnessProven
+		r.startAsking()
+	}
+	return r
+}
+
+// Tick advances time.
+func (r *Replica) Tick(now clock.Instant) {
+	r.advanceTime(now)
+	switch r.phase {
+	case PhaseRetired:
+		return
+	case PhaseBootstrapping:
+		r.tickBootstrap()
+		return
+	case PhaseAsking, PhaseFencing:
+		r.tickRecovery()
+	case PhaseRestoring:
+		r.tickFollower()
+		r.tickRestore()
+	case PhaseVerified:
+		if r.leading != nil {
+			r.tickLeader()
+		} else {
+			r.tickFollower()
+			r.tickElection()
+		}
+	}
+	if now >= r.presenceAt {
+		r.presenceAt = now.Add(presenceInterval)
+		r.broadcast(Message{Kind: KindPresence})
+	}
+}
+
+// SetHealth replaces the driver's report on local resources.
+func (r *Replica) SetHealth(health Health) { r.health = health }
+
+// Step processes a message from another voter.
+func (r *Replica) Step(now clock.Instant, message *Message) {
+	r.advanceTime(now)
+	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) || !r.admitCluster(message) {
+		return
+	}
+	if r.mergeVector(&message.Vector); r.phase == PhaseRetired {
+		return
+	}
+	if message.Kind != KindAsk && message.Vector[message.From].isBefore(r.state.Vector[message.From]) {
+		r.replyToProcess(message, Message{Kind: KindPresence})
+		return
+	}
+	if message.Kind != KindAsk {
+		r.contacts[message.From] = contact{expiresAt: now.Add(PauseAllowance), flags: message.Flags, last: message.Last, commit: message.Commit}
+	}
+	switch message.Kind {
+	case KindPresence:
+	case KindAsk:
+		r.handleAsk(message)
+	case KindAskReply:
+		r.handleAskReply(message)
+	case KindFence:
+		r.handleFence(message)
+	case KindFenceReply:
+		r.handleFenceReply(message)
+	case KindCopy:
+		r.handleCopy(message)
+	default:
+		r.stepFenced(message)
+	}
+}
+
+// stepFenced processes the messages that require a completed fence.
+func (r *Replica) stepFenced(message *Message) {
+	if !r.isFenced() {
+		return
+	}
+	if message.Vector[r.config.Self].isBefore(r.announced) {
+		r.replyToProcess(message, Message{Kind: KindPresence})
+		return
+	}
+	r.observeTerm(message.Term)
+	if message.Kind == KindCopyReply {
+		r.handleCopyReply(message)
+		return
+	}
+	if message.Term < r.state.Term {
+		if message.Kind == KindHeartbeat || message.Kind == KindPreVote || message.Kind == KindVote {
+			r.send(message.From, Message{Kind: KindVoteReply}) // A refusal, which carries the newer term.
+		}
+		return
+	}
+	switch message.Kind {
+	case KindPreVote:
+		r.handlePreVote(message)
+	case KindPreVoteReply:
+		r.handlePreVoteReply(message)
+	case KindVote:
+		r.handleVote(message)
+	case KindVoteReply:
+		r.handleVoteReply(message)
+	case KindAppend:
+		r.handleAppend(message)
+	case KindHeartbeat:
+		r.handleHeartbeat(message)
+	case KindResign:
+		r.handleResign(message)
+	case KindAppendReply, KindAppendRejection, KindHeartbeatReply:
+		if r.leading != nil {
+			r.handleFollowerReply(message)
+		}
+	}
+}
+
+// observeTerm moves to term if it is newer, leaving time for its election to finish.
+func (r *Replica) observeTerm(term event.Term) {
+	if term > r.state.Term {
+		r.enterTerm(term)
+		r.persistState()
+		r.awaitLeader(electionTimeout)
+	}
+}
+
+func (r *Replica) enterTerm(term event.Term) {
+	r.leaveRoles()
+	r.state.Term, r.state.HasVoted, r.state.IsEstablished = term, false, true
+}
+
+// leaveRoles forgets the leader, any leadership and any candidacy.
+func (r *Replica) leaveRoles() {
+	rank := r.following.rank
+	if r.leading != nil {
+		rank = MaxVoters // A deposed leader stands last.
+	}
+	r.leading = nil
+	r.following = following{leader: NoVoter, contactAt: r.now, rank: rank}
+	r.election = election{failureCount: r.election.failureCount}
+}
+
+// advanceTime discounts this process's own pauses, during which silence proves nothing.
+func (r *Replica) advanceTime(now clock.Instant) {
+	if gap := now.Sub(r.now); gap > ownPauseThreshold {
+		pause := gap - HeartbeatInterval
+		r.following.contactAt = r.following.contactAt.Add(pause)
+		for _, id := range r.peerIDs {
+			r.contacts[id].expiresAt = r.contacts[id].expiresAt.Add(pause)
+			if r.leading != nil {
+				r.leading.progress[id].repliedAt = r.leading.progress[id].repliedAt.Add(pause)
+			}
+		}
+	}
+	r.now = now
+}
+
+func (r *Replica) isPeer(id VoterID) bool {
+	return id >= 0 && int(id) < r.config.VoterCount && id != r.config.Self
+}
+
+func (r *Replica) isFenced() bool { return r.phase == PhaseRestoring || r.phase == PhaseVerified }
+
+func (r *Replica) isInContact(id VoterID) bool { return r.now < r.contacts[id].expiresAt }
+
+// countPeers counts the other voters that satisfy predicate.
+func (r *Replica) countPeers(predicate func(VoterID) bool) int {
+	count := 0
+	for _, id := range r.peerIDs {
+		if predicate(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// isMajorityWithSelf reports whether this voter and the peers that satisfy predicate are a majority.
+func (r *Replica) isMajorityWithSelf(predicate func(VoterID) bool) bool {
+	return 1+r.countPeers(predicate) >= r.majority
+}
+
+func (r *Replica) drawNonce() Nonce { return Nonce(r.config.Random.Uint64() | 1) }

@@ -1,0 +1,84 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+const (
+	// TransferTimeout bounds how long proposals pause for a transfer that does not complete.
+	TransferTimeout = 500 * time.Millisecond
+	// maxLeaderDiskDelay is how long a leader commits on the other disks before it transfers.
+	maxLeaderDiskDelay = 3 * time.Second
+	// transferRetryDelay separates the transfers that a stalled disk causes.
+	transferRetryDelay = 5 * time.Second
+)
+
+// transfer hands leadership over once every proposed batch has committed, so that no append's
+// outcome is left unknown. The driver proposes nothing while Summary.IsTransferring is true.
+type transfer struct {
+	isActive bool
+	deadline clock.Instant
+	retryAt  clock.Instant
+}
+
+// StartTransfer begins a transfer. It returns false if this voter does not lead, or if no other
+// voter could take over.
+func (r *Replica) StartTransfer(now clock.Instant) bool {
+	r.advanceTime(now)
+	if r.leading == nil || r.countPeers(r.canSucceed) == 0 {
+		return false
+	}
+	r.leading.transfer = transfer{isActive: true, deadline: now.Add(TransferTimeout), retryAt: now.Add(transferRetryDelay)}
+	r.finishTransfer()
+	return true
+}
+
+func (r *Replica) canSucceed(id VoterID) bool {
+	return r.isReplicating(id) && r.contacts[id].flags.Has(FlagCanLead)
+}
+
+// rankSuccessors orders the other voters: those that can lead first, most complete log first.
+func (r *Replica) rankSuccessors() []VoterID {
+	getScore := func(id VoterID) event.Index {
+		if !r.canSucceed(id) {
+			return 0
+		}
+		return 1 + r.leading.progress[id].durableIndex
+	}
+	return slices.SortedStableFunc(slices.Values(r.peerIDs), func(a, b VoterID) int { return cmp.Compare(getScore(b), getScore(a)) })
+}
+
+func (r *Replica) tickTransfer() {
+	t := &r.leading.transfer
+	if t.isActive {
+		t.isActive = r.now < t.deadline
+		r.finishTransfer()
+		return
+	}
+	// This voter cannot make its vote durable, so the successor needs a majority without it.
+	if r.now >= t.retryAt && (r.getDiskDelay() >= maxLeaderDiskDelay || r.isBacklogged()) && r.countPeers(r.canSucceed) >= r.majority {
+		r.addNotice(NoticeDiskStalled, NoVoter)
+		r.StartTransfer(r.now)
+	}
+}
+
+func (r *Replica) finishTransfer() {
+	if !r.leading.transfer.isActive || r.log.commitIndex < r.log.getLastIndex() {
+		return
+	}
+	if successor := r.rankSuccessors()[0]; r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
+		r.addNotice(NoticeTransferred, successor)
+		r.resign(successor)
+	}
+}
+
+func (r *Replica) resign(successor VoterID) {
+	r.broadcast(Message{Kind: KindResign, Successor: successor})
+	r.leaveRoles()
+	r.postponeCandidacy(electionTimeout)
+}
