@@ -1,7 +1,13 @@
 // Package vfs puts the disk behind an interface, so that tests can crash it.
 package vfs
 
-import "io"
+import (
+	"errors"
+	"io"
+)
+
+// ErrLocked is wrapped by the error of FS.Lock when the lock is held.
+var ErrLocked = errors.New("directory is locked by another process")
 
 // FS is a file system. Missing paths give errors that match fs.ErrNotExist, and a full disk
 // gives errors that match syscall.ENOSPC. It is safe for concurrent use.
@@ -21,7 +27,8 @@ type FS interface {
 	// List returns the sorted names in a directory.
 	List(directory string) ([]string, error)
 	SyncDirectory(directory string) error
-	// Lock takes an exclusive lock on a directory, or fails at once if it is held.
+	// Lock takes an exclusive lock on a directory, or fails at once with ErrLocked.
+	// It writes nothing.
 	Lock(directory string) (io.Closer, error)
 	// GetFreeBytes returns the space available to files in directory.
 	GetFreeBytes(directory string) (int64, error)
@@ -40,6 +47,9 @@ type File interface {
 	Sync() error
 	// StartWriteback begins writing a range to the disk. It gives no durability.
 	StartWriteback(offset, length int64) error
-	// DropCache evicts a range's clean pages from the page cache.
+	// DropCache evicts a range's clean pages from the page cache. A length of 0 extends the
+	// range to the end of the file.
 	DropCache(offset, length int64) error
+	// DisableReadahead limits reads through this File to the requested pages.
+	DisableReadahead() error
 }

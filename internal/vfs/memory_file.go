@@ -1,0 +1,128 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+)
+
+type memoryFile struct {
+	memory        *Memory
+	path          string
+	inode         *inode
+	processNumber uint64
+	isWritable    bool
+	isClosed      bool
+}
+
+func (f *memoryFile) isOpen() bool { return !f.isClosed && f.processNumber == f.memory.processNumber }
+
+func (f *memoryFile) runOperation(operation Operation, action func() error) error {
+	return f.memory.runOperation(operation, f.path, func() error {
+		if !f.isOpen() {
+			return fs.ErrClosed
+		}
+		return action()
+	})
+}
+
+func (f *memoryFile) applyChange(change fileChange) error {
+	if !f.isWritable {
+		return syscall.EBADF
+	}
+	if change.offset < 0 {
+		return syscall.EINVAL
+	}
+	growthBytes := change.getEnd() - f.inode.cached.size
+	if growthBytes > 0 && f.memory.capacityBytes != defaultCapacityBytes && growthBytes > f.memory.countFreeBytes() {
+		return syscall.ENOSPC
+	}
+	f.inode.recordChange(change)
+	return nil
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	err = f.runOperation(OperationRead, func() error {
+		if offset < 0 {
+			return syscall.EINVAL
+		}
+		length = f.inode.cached.readAt(buffer, offset)
+		return nil
+	})
+	if err == nil && length < len(buffer) {
+		err = io.EOF
+	}
+	return length, err
+}
+
+func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	err := f.runOperation(OperationWrite, func() error {
+		return f.applyChange(fileChange{offset: offset, data: slices.Clone(data)})
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (f *memoryFile) Close() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.isClosed {
+		return &fs.PathError{Op: "close", Path: f.path, Err: fs.ErrClosed}
+	}
+	f.isClosed = true
+	return nil
+}
+
+func (f *memoryFile) Size() (size int64, err error) {
+	err = f.runOperation(OperationStat, func() error {
+		size = f.inode.cached.size
+		return nil
+	})
+	return size, err
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.runOperation(OperationTruncate, func() error { return f.applyChange(fileChange{isResize: true, offset: size}) })
+}
+
+func (f *memoryFile) Allocate(size int64) error {
+	return f.runOperation(OperationAllocate, func() error {
+		if size <= f.inode.cached.size {
+			return nil
+		}
+		return f.applyChange(fileChange{isResize: true, offset: size})
+	})
+}
+
+func (f *memoryFile) Sync() error {
+	err := f.runOperation(OperationSync, func() error {
+		f.inode.syncChanges(false)
+		return nil
+	})
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+		f.memory.mutex.Lock()
+		defer f.memory.mutex.Unlock()
+		if f.isOpen() {
+			f.inode.syncChanges(true)
+		}
+	}
+	return err
+}
+
+func (f *memoryFile) StartWriteback(_, _ int64) error {
+	return f.runOperation(OperationWriteback, func() error { return nil })
+}
+
+// DropCache evicts the clean pages of the whole file, whatever the range.
+func (f *memoryFile) DropCache(_, _ int64) error {
+	return f.runOperation(OperationDropCache, func() error {
+		f.inode.reloadCache()
+		return nil
+	})
+}
+
+func (f *memoryFile) DisableReadahead() error { return nil }
