@@ -46,6 +46,11 @@ const (
 	KindProblem
 )
 
-// Discovery holds the addresses of a few live members of each role. Unlike the member list,
-// its size does not grow with the cluster.
-type Discovery map[service.Role][]string
+// Discovery tells a client where else it can connect. Unlike the member list, its size does not
+// grow with the cluster.
+type Discovery struct {
+	// Role is that of the answering member.
+	Role service.Role `json:"role"`
+	// Addresses holds a few live members of each role.
+	Addresses map[service.Role][]string `json:"addresses"`
+}

@@ -39,6 +39,21 @@ func (r *Reply) Err() error {
 	return r.Problem
 }
 
+// Answers reports whether the reply has a kind that a request of requestKind can get.
+func (r *Reply) Answers(requestKind transport.Kind) bool {
+	switch r.Kind {
+	case KindReceipt:
+		return requestKind == KindAppend || requestKind == KindFind
+	case KindPage:
+		return requestKind == KindRead || requestKind == KindTail
+	case KindDocument:
+		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover
+	case KindDone:
+		return requestKind == KindAttest || requestKind == KindPing
+	}
+	return r.Kind == KindProblem
+}
+
 // Queue adds the reply to the send queue of conn, without copying large batches.
 // A page must fit one frame; see SplitPage.
 func (r *Reply) Queue(conn *transport.Conn) error {

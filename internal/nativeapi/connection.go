@@ -17,7 +17,7 @@ import (
 // and reads no page. It bounds the memory held for a client that does not read.
 const maxBacklogBytes = 256 << 10
 
-var errDraining = problem.Errorf(problem.Overloaded, "this member is shutting down; retry through another member")
+var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
 
 // connection is the state of one client. While it is idle, only its receiving goroutine exists.
 type connection struct {
@@ -91,7 +91,7 @@ func (c *connection) startAppend(id native.CorrelationID, request event.Append, 
 	c.mutex.Lock()
 	if c.server.isDraining.Load() {
 		c.mutex.Unlock()
-		c.sendError(id, errDraining, problem.Overloaded)
+		c.sendError(id, errDraining, problem.NoQuorum)
 		return
 	}
 	c.hasAppended = true

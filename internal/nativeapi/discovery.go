@@ -26,14 +26,16 @@ func (c *discoveryCache) getSample(inspector service.Inspector) native.Discovery
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); now.After(c.expiry) {
-		c.sample, c.expiry = native.Discovery{}, now.Add(discoveryCacheLifetime)
+		addresses := make(map[service.Role][]string)
 		members := inspector.ListMembers()
 		for _, index := range rand.Perm(len(members)) {
 			member := &members[index]
-			if member.State == service.Alive && len(c.sample[member.Role]) < discoveryAddressesPerRole {
-				c.sample[member.Role] = append(c.sample[member.Role], member.Address)
+			if member.State == service.Alive && len(addresses[member.Role]) < discoveryAddressesPerRole {
+				addresses[member.Role] = append(addresses[member.Role], member.Address)
 			}
 		}
+		c.sample = native.Discovery{Role: inspector.GetStatus().Role, Addresses: addresses}
+		c.expiry = now.Add(discoveryCacheLifetime)
 	}
 	return c.sample
 }

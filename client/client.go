@@ -1,0 +1,92 @@
+// Package client is the Go client of quorlog, on the native TCP protocol.
+//
+// [Client.Append] stores events and waits for their offset. A [Producer] pipelines appends and
+// keeps their order. [Client.Read] returns a page of events, and [Client.Tail] iterates over
+// them as they commit.
+//
+// Every call retries by itself, through other servers and with the same request ID, so an
+// append is stored at most once. A client's view of the log never moves backward, and never
+// switches to a different history.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Defaults of [Config].
+const (
+	DefaultTimeout        = 30 * time.Second
+	DefaultSilenceTimeout = 2 * time.Second
+)
+
+// Config configures a [Client]. Only Servers is required.
+type Config struct {
+	// Servers holds native-protocol addresses (host:port) of members of any role, in order of
+	// preference. The client also learns of other members, and uses them when these fail.
+	Servers []string
+	// Timeout bounds a call whose context has no deadline, retries included. It also bounds how
+	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.
+	Timeout time.Duration
+	// SilenceTimeout is how long a server may stay silent, with requests and a ping outstanding,
+	// before the client retries through another. Zero selects DefaultSilenceTimeout.
+	SilenceTimeout time.Duration
+	// DisableDiscovery restricts the client to Servers.
+	DisableDiscovery bool
+}
+
+// Client is a handle to one cluster. It is safe for concurrent use.
+type Client struct {
+	timeout time.Duration
+	// ctx ends when the client is closed.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	servers  *serverSet
+	sessions *sessionPool
+	view     view
+}
+
+// New validates config and returns a Client, which connects on first use.
+func New(config Config) (*Client, error) {
+	if len(config.Servers) == 0 {
+		return nil, errors.New("the list of servers is empty; give the host:port of at least one member")
+	}
+	for _, address := range config.Servers {
+		if err := validateAddress(address); err != nil {
+			return nil, err
+		}
+	}
+	if config.Timeout < 0 || config.SilenceTimeout < 0 {
+		return nil, fmt.Errorf("the timeout is %s and the silence timeout is %s; neither may be negative", config.Timeout, config.SilenceTimeout)
+	}
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, DefaultSilenceTimeout)
+	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout)}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.servers = newServerSet(client.ctx, config)
+	client.sessions = newSessionPool(client.servers)
+	return client, nil
+}
+
+// Close closes all connections. Calls in progress and later calls fail with [ErrClosed], so
+// flush producers first. It always returns nil.
+func (c *Client) Close() error {
+	c.cancel()
+	return nil
+}
+
+func validateAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil || strings.ContainsAny(address, "/ ") {
+		return fmt.Errorf("server address %q is not host:port; use a native-protocol address such as 127.0.0.1:7400", address)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// connectTimeout allows for two lost SYN segments.
+	connectTimeout = 4 * time.Second
+	// hedgeDelay is how long one connection attempt runs before the next starts beside it.
+	hedgeDelay = 250 * time.Millisecond
+)
+
+// errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
+// probably has wrong addresses, whereas one that has is probably seeing a restart.
+var errNeverConnected = errors.New("check the server addresses and that the cluster is running")
+
+// dialServer connects to address, whether or not that member has joined a cluster.
+func (s *serverSet) dialServer(ctx context.Context, address string) (*session, error) {
+	conn, err := transport.Dialer{Identity: &s.identity}.Dial(ctx, address, transport.ChannelClient)
+	if errors.Is(err, transport.ErrClusterMismatch) {
+		return nil, fmt.Errorf("%w: %w", ErrHistoryMismatch, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	return startSession(s.ctx, address, conn, s.silenceTimeout), nil
+}
+
+// openDataSession connects to a member of the pinned cluster, and learns of other members.
+func (s *serverSet) openDataSession(ctx context.Context, address string) (*session, error) {
+	opened, err := s.dialServer(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.identifyServer(ctx, opened); err != nil {
+		opened.close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (s *serverSet) identifyServer(ctx context.Context, opened *session) error {
+	var discovery native.Discovery
+	if err := opened.fetchDocument(ctx, native.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
+	}
+	s.recordDiscovery(opened.address, discovery)
+	// A member without a cluster ID could join a different cluster while the connection is open.
+	clusterID := opened.conn.Peer().ClusterID
+	if clusterID.IsZero() {
+		return fmt.Errorf("%w: the member at %s has not joined a cluster yet; check that the voters are running", ErrNoQuorum, opened.address)
+	}
+	if err := s.identity.AdoptClusterID(clusterID); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrHistoryMismatch, opened.address, err)
+	}
+	return nil
+}
+
+// connectForRole opens a data session to the best server for requests that suit preferredRole.
+func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*session, error) {
+	opened, err := s.connectToFirst(ctx, s.listCandidates(preferredRole), s.openDataSession)
+	if err != nil || preferredRole != service.RoleGateway {
+		return opened, err
+	}
+	// A server's role is known only once it is connected, and followers are the last choice for appends.
+	candidates := s.listCandidates(preferredRole)
+	for _, candidate := range candidates[1:] {
+		if candidate.address == opened.address && candidate.role == service.RoleFollower && candidates[0].role != service.RoleFollower {
+			opened.close()
+			return s.connectToFirst(ctx, candidates, s.openDataSession)
+		}
+	}
+	return opened, nil
+}
+
+// connectToFirst tries candidates in order, overlapping slow attempts, and returns the first
+// session that opens.
+func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, open func(context.Context, string) (*session, error)) (*session, error) {
+	type result struct {
+		address string
+		session *session
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	connect := func(address string) {
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, max(connectTimeout, s.silenceTimeout))
+		defer cancelAttempt()
+		opened, err := open(attemptCtx, address)
+		select {
+		case results <- result{address, opened, err}:
+		case <-ctx.Done():
+			if err == nil {
+				opened.close()
+			}
+		}
+	}
+	var failure error
+	for startedCount, failedCount := 0, 0; failedCount < len(candidates); {
+		var hedge <-chan time.Time
+		if startedCount < len(candidates) {
+			go connect(candidates[startedCount].address)
+			startedCount++
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case received := <-results:
+			if received.err == nil {
+				return received.session, nil
+			}
+			s.recordFailure(received.address)
+			failedCount++
+			// The answer of a server explains more than a failed connection.
+			if failure == nil || !errors.Is(received.err, ErrUnreachable) {
+				failure = received.err
+			}
+		case <-hedge:
+			s.recordFailure(candidates[startedCount-1].address)
+		case <-ctx.Done():
+			return nil, newConnectTimeoutError(ctx)
+		case <-s.ctx.Done():
+			return nil, ErrClosed
+		}
+	}
+	if len(candidates) > 1 {
+		failure = fmt.Errorf("%w (tried %d addresses)", failure, len(candidates))
+	}
+	if errors.Is(failure, ErrUnreachable) && !s.hasEverConnected() {
+		failure = fmt.Errorf("%w; %w", failure, errNeverConnected)
+	}
+	return nil, failure
+}
+
+func newConnectTimeoutError(ctx context.Context) error {
+	return fmt.Errorf("%w: no handshake completed: %w", ErrUnreachable, ctx.Err())
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// GetStatus returns the status of the member at address, or of any reachable server if address
+// is empty. It needs no quorum and does not retry.
+func (c *Client) GetStatus(ctx context.Context, address string) (Status, error) {
+	var status Status
+	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		return current.fetchDocument(ctx, native.KindStatus, &status)
+	})
+	return status, err
+}
+
+// ListMembers returns all members as the one at address sees them, or as any reachable server
+// does if address is empty. It needs no quorum and does not retry.
+func (c *Client) ListMembers(ctx context.Context, address string) ([]Member, error) {
+	var members []Member
+	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		return current.fetchDocument(ctx, native.KindMembers, &members)
+	})
+	return members, err
+}
+
+// Attest gives an operator's statement to the waiting voter at address. A false statement can
+// lose acknowledged events.
+func (c *Client) Attest(ctx context.Context, address string, attestation Attestation) error {
+	if err := validateAddress(address); err != nil {
+		return err
+	}
+	return c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		_, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindAttest, Attestation: attestation})
+		return err
+	})
+}
+
+func (c *Client) inspectServer(ctx context.Context, address string, inspect func(context.Context, *session) error) error {
+	if err := c.getStopReason(ctx); err != nil {
+		return err
+	}
+	candidates := []server{{address: address}}
+	if address == "" {
+		candidates = c.servers.listCandidates(service.RoleVoter)
+	} else if err := validateAddress(address); err != nil {
+		return err
+	}
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	current, err := c.servers.connectToFirst(ctx, candidates, c.servers.dialServer)
+	if err != nil {
+		return err
+	}
+	defer current.close()
+	return inspect(ctx, current)
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const maxIdleReadSessions = 16
+
+// sessionPool holds a client's connections. All appends share one. Each read or tail has one to
+// itself, so that a large page or a slow consumer delays nothing else.
+type sessionPool struct {
+	servers          *serverSet
+	appendSession    atomic.Pointer[session]
+	connecting       singleflight.Group
+	idleReadSessions chan *session
+}
+
+func newSessionPool(servers *serverSet) *sessionPool {
+	return &sessionPool{servers: servers, idleReadSessions: make(chan *session, maxIdleReadSessions)}
+}
+
+func (p *sessionPool) loadAppendSession() *session {
+	if current := p.appendSession.Load(); current != nil && current.isUsable() {
+		return current
+	}
+	return nil
+}
+
+func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
+	if current := p.loadAppendSession(); current != nil {
+		return current, nil
+	}
+	// The attempt outlives ctx, because other callers share it.
+	results := p.connecting.DoChan("", func() (any, error) {
+		if current := p.loadAppendSession(); current != nil {
+			return current, nil
+		}
+		opened, err := p.servers.connectForRole(p.servers.ctx, service.RoleGateway)
+		p.appendSession.Store(opened)
+		return opened, err
+	})
+	select {
+	case result := <-results:
+		return result.Val.(*session), result.Err
+	case <-ctx.Done():
+		return nil, newConnectTimeoutError(ctx)
+	}
+}
+
+// acquireReadSession returns a session for the caller alone, until releaseReadSession.
+func (p *sessionPool) acquireReadSession(ctx context.Context) (*session, error) {
+	for {
+		select {
+		case idle := <-p.idleReadSessions:
+			// Without the second test, each idle connection to a hung server would cost a silence timeout.
+			if idle.isUsable() && !p.servers.hasFailedSince(idle.address, idle.openTime) {
+				return idle, nil
+			}
+			idle.close()
+		default:
+			return p.servers.connectForRole(ctx, service.RoleFollower)
+		}
+	}
+}
+
+// releaseReadSession takes back a session whose last call returned err.
+func (p *sessionPool) releaseReadSession(used *session, err error) {
+	p.reportError(used, err)
+	// A call that ended without the server's answer may still occupy the connection.
+	if (err == nil || isRefusal(err)) && used.isUsable() {
+		select {
+		case p.idleReadSessions <- used:
+			return
+		default:
+		}
+	}
+	used.close()
+}
+
+// reportError directs later calls to another server if err is a failure of the one behind used.
+func (p *sessionPool) reportError(used *session, err error) {
+	if isServerFailure(err) {
+		p.servers.recordFailure(used.address)
+		used.retire()
+	}
+}

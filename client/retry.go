@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// minAttemptDuration is the least time before the deadline at which a retry starts. A retry
+	// that the deadline interrupts would turn a refused append into an unknown one.
+	minAttemptDuration = 150 * time.Millisecond
+	// maxReplyMargin is how long before the deadline the server is asked to answer.
+	maxReplyMargin = 250 * time.Millisecond
+)
+
+// backoff produces retry delays: none at first, then exponential with jitter.
+type backoff struct {
+	limit time.Duration
+}
+
+func (b *backoff) takeDelay() time.Duration {
+	delay := b.limit/2 + rand.N(b.limit/2+1)
+	b.limit = min(max(2*b.limit, minRetryDelay), maxRetryDelay)
+	return delay
+}
+
+// scheduleRetry returns the time of the next attempt after lastError, or the final error if
+// lastError is permanent or deadline leaves no time.
+func (b *backoff) scheduleRetry(deadline time.Time, lastError error) (time.Time, error) {
+	if !isRetryable(lastError) {
+		return time.Time{}, lastError
+	}
+	retryTime := time.Now().Add(b.takeDelay())
+	if deadline.Sub(retryTime) < minAttemptDuration {
+		return time.Time{}, addStopReason(lastError, context.DeadlineExceeded)
+	}
+	return retryTime, nil
+}
+
+func addStopReason(lastError, reason error) error {
+	switch {
+	case lastError == nil:
+		return reason
+	case errors.Is(lastError, reason):
+		return lastError
+	}
+	return fmt.Errorf("%w (retries stopped: %w)", lastError, reason)
+}
+
+// getAttemptTimeout returns the timeout to send, so that the server's answer, which states the
+// cause and the outcome, arrives before deadline.
+func getAttemptTimeout(deadline time.Time) time.Duration {
+	remaining := time.Until(deadline)
+	return min(max(remaining-maxReplyMargin, remaining/2, time.Millisecond), service.DefaultTimeout)
+}
+
+func (c *Client) applyTimeout(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.timeout+wait)
+}
+
+// getStopReason returns nil while both ctx and the client are live.
+func (c *Client) getStopReason(ctx context.Context) error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// runAttempts calls attempt until it succeeds, fails permanently, or ctx, which has a deadline, ends.
+func (c *Client) runAttempts(ctx context.Context, attempt func() error) error {
+	deadline, _ := ctx.Deadline()
+	var delays backoff
+	var lastError error
+	for c.getStopReason(ctx) == nil {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if isRetryable(err) {
+			lastError = err
+		}
+		if c.getStopReason(ctx) != nil {
+			break
+		}
+		retryTime, err := delays.scheduleRetry(deadline, err)
+		if err != nil {
+			return err
+		}
+		c.sleepUntil(ctx, retryTime)
+	}
+	return addStopReason(lastError, c.getStopReason(ctx))
+}
+
+func (c *Client) sleepUntil(ctx context.Context, wakeTime time.Time) {
+	select {
+	case <-time.After(time.Until(wakeTime)):
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	}
+}

@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+var errSessionRetired = errors.New("the client closed the connection")
+
+// replyHandler receives a reply or an error, on the session's receiving goroutine. It is called
+// exactly once, except that a tail's handler gets each page before its error.
+type replyHandler func(reply native.Reply, err error)
+
+type pendingCall struct {
+	handler replyHandler
+	kind    transport.Kind
+	// timeout is how long after its arrival the server must answer the request.
+	timeout time.Duration
+	// deadline is zero until a ping has proven that the request arrived.
+	deadline time.Time
+}
+
+// session multiplexes requests on one connection.
+type session struct {
+	address  string
+	conn     *transport.Conn
+	openTime time.Time
+	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
+	isHistoryVerified bool
+
+	mutex     sync.Mutex
+	lastID    native.CorrelationID
+	calls     map[native.CorrelationID]pendingCall
+	buffer    []byte
+	watchdog  watchdog
+	isRetired bool
+	// failure is why the connection closed, and matches ErrUnreachable.
+	failure error
+}
+
+// startSession takes ownership of conn, and closes it at the latest when ctx ends.
+func startSession(ctx context.Context, address string, conn *transport.Conn, silenceTimeout time.Duration) *session {
+	s := &session{address: address, conn: conn, openTime: time.Now(), calls: make(map[native.CorrelationID]pendingCall)}
+	s.watchdog.silenceTimeout = silenceTimeout
+	stopClosing := context.AfterFunc(ctx, s.close)
+	go func() {
+		defer stopClosing()
+		err := s.receiveReplies()
+		s.mutex.Lock()
+		s.failLocked(err)
+		calls := s.calls
+		s.calls = nil
+		s.mutex.Unlock()
+		for _, call := range calls {
+			call.handler(native.Reply{}, s.failure)
+		}
+	}()
+	return s
+}
+
+// startCall sends request without blocking. After an error, no byte of it has left the process
+// and handler is not called.
+func (s *session) startCall(request *native.Request, handler replyHandler) error {
+	s.mutex.Lock()
+	err := s.queueLocked(request)
+	if err == nil {
+		s.calls[request.ID] = pendingCall{handler: handler, kind: request.Kind, timeout: request.Timeout + request.Read.Wait}
+		s.armWatchdogLocked()
+	}
+	isPipelined := len(s.calls) > 1
+	s.mutex.Unlock()
+	if isPipelined {
+		s.conn.FlushAsync()
+	} else {
+		s.conn.Flush()
+	}
+	return err
+}
+
+func (s *session) queueLocked(request *native.Request) error {
+	if s.failure != nil {
+		return s.failure
+	}
+	s.lastID++
+	request.ID = s.lastID
+	payload := request.Encode(s.buffer[:0])
+	if s.buffer = payload; !transport.IsCopied(payload) {
+		s.buffer = nil
+	}
+	if err := s.conn.Queue(request.Kind, payload); errors.Is(err, transport.ErrQueueFull) {
+		return fmt.Errorf("%w: connection to %s: %w; send fewer appends at once", ErrOverloaded, s.address, err)
+	} else if err != nil {
+		s.failLocked(err)
+	}
+	return s.failure
+}
+
+// roundTrip sends request with a timeout derived from the deadline of ctx, and waits for the
+// reply. isSent is false if the request never left the process.
+func (s *session) roundTrip(ctx context.Context, request native.Request) (reply native.Reply, isSent bool, err error) {
+	type result struct {
+		reply native.Reply
+		err   error
+	}
+	results := make(chan result, 1)
+	deadline, _ := ctx.Deadline()
+	request.Timeout = getAttemptTimeout(deadline.Add(-request.Read.Wait))
+	if err := s.startCall(&request, func(reply native.Reply, err error) { results <- result{reply, err} }); err != nil {
+		return native.Reply{}, false, err
+	}
+	select {
+	case received := <-results:
+		return received.reply, true, received.err
+	case <-ctx.Done():
+		return native.Reply{}, true, ctx.Err()
+	}
+}
+
+func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, document any) error {
+	reply, _, err := s.roundTrip(ctx, native.Request{Kind: kind})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Document, document)
+}
+
+func (s *session) receiveReplies() error {
+	for {
+		frame, err := s.conn.Receive()
+		if err != nil {
+			return err
+		}
+		reply, err := native.DecodeReply(frame)
+		if err != nil {
+			return err
+		}
+		handler, err := s.takeHandler(&reply)
+		if err != nil {
+			return err
+		}
+		if handler != nil {
+			s.watchdog.isInHandler.Store(true)
+			handler(reply, reply.Err())
+			s.watchdog.isInHandler.Store(false)
+		}
+	}
+}
+
+// takeHandler returns nil for the reply to a ping.
+func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.watchdog.silentCheckCount = 0
+	if reply.ID == s.watchdog.pingID {
+		return nil, s.finishPingLocked()
+	}
+	call, exists := s.calls[reply.ID]
+	if !exists || !reply.Answers(call.kind) {
+		return nil, fmt.Errorf("unexpected reply of kind %d with correlation ID %d", reply.Kind, reply.ID)
+	}
+	if call.kind == native.KindTail && reply.Kind == native.KindPage {
+		call.deadline = time.Time{}
+		s.calls[reply.ID] = call
+	} else {
+		delete(s.calls, reply.ID)
+		s.closeIfDrainedLocked()
+	}
+	return call.handler, nil
+}
+
+func (s *session) isUsable() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure == nil && !s.isRetired
+}
+
+// retire closes the session once its calls are answered. Closing it earlier would make their
+// outcomes unknown.
+func (s *session) retire() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRetired = true
+	s.closeIfDrainedLocked()
+}
+
+func (s *session) closeIfDrainedLocked() {
+	if s.isRetired && len(s.calls) == 0 {
+		s.failLocked(errSessionRetired)
+	}
+}
+
+func (s *session) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failLocked(errSessionRetired)
+}
+
+func (s *session) failLocked(cause error) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("%w: connection to %s failed: %w", ErrUnreachable, s.address, cause)
+		s.conn.Abort()
+	}
+}

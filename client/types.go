@@ -1,0 +1,70 @@
+package client
+
+import (
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+type (
+	// Offset numbers events from 0, without gaps.
+	Offset = event.Offset
+	// Timestamp is nanoseconds since the Unix epoch. Its Time method returns a time.Time.
+	Timestamp = event.Timestamp
+	// Event is what a producer stores: Data, an optional Key and optional Headers.
+	Event = event.Event
+	// Header is a Name and a Value. Names may repeat.
+	Header = event.Header
+	// Record is a committed Event with its Offset, RequestID and Timestamp.
+	Record = event.Record
+	// Receipt locates a committed append by its first Offset and its event Count. Duplicate is
+	// true if an earlier attempt stored it, which may be an attempt of the same call.
+	Receipt = event.Receipt
+
+	// ReadRequest selects a page by From or Since, Limit, Wait, Consistency and MinEndOffset.
+	ReadRequest = service.ReadRequest
+	// Consistency selects how current a read must be.
+	Consistency = service.Consistency
+
+	// Status is one member's view of itself and of the leader.
+	Status = service.Status
+	// CatchUpProgress describes a member's running copy of history.
+	CatchUpProgress = service.CatchUpProgress
+	// Member is one member as another sees it.
+	Member = service.Member
+	// Accusation is one member's evidence against another.
+	Accusation = service.Accusation
+	// Role is "voter", "follower" or "gateway".
+	Role = service.Role
+	// State is "leader", "replica", "candidate", "recovering" or "serving".
+	State = service.State
+	// Liveness is "alive", "suspect", "dead" or "left".
+	Liveness = service.Liveness
+	// Attestation is an operator's statement that lets a waiting voter proceed.
+	Attestation = service.Attestation
+)
+
+// The consistency levels.
+const (
+	// ConsistencyDefault is ConsistencyFollower on followers and ConsistencyLeader elsewhere.
+	ConsistencyDefault = service.ConsistencyDefault
+	// ConsistencyLeader includes every append acknowledged to any client before the read began.
+	ConsistencyLeader = service.ConsistencyLeader
+	// ConsistencyFollower may lag, but includes all that this client has appended or read.
+	ConsistencyFollower = service.ConsistencyFollower
+)
+
+// The attestations.
+const (
+	// AttestNotRestored states that the voter's disk was not restored from an image.
+	AttestNotRestored = service.AttestNotRestored
+	// AttestTakeover states that the machine that had the voter's name is permanently lost.
+	AttestTakeover = service.AttestTakeover
+)
+
+// Limits on one append.
+const (
+	MaxRequestIDBytes = event.MaxRequestIDBytes
+	MaxEventBytes     = event.MaxEventBytes
+	MaxAppendBytes    = event.MaxAppendBytes
+	MaxAppendEvents   = event.MaxAppendEvents
+)

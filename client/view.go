@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// view is how much of the log a client has seen. Neither field moves backward.
+type view struct {
+	mutex sync.Mutex
+	// endOffset is the MinEndOffset of later reads.
+	endOffset Offset
+	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
+	tip event.Tip
+}
+
+func (v *view) getPosition() (endOffset Offset, tip event.Tip) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.endOffset, v.tip
+}
+
+func (v *view) observeReceipt(receipt Receipt) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.endOffset = max(v.endOffset, receipt.Offset+Offset(receipt.Count))
+}
+
+// observePage extends the view, or fails if page contradicts it.
+func (v *view) observePage(page service.Page) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, batch := range page.Batches {
+		if batch.Index() == v.tip.Index && batch.Tip() != v.tip || batch.Index() == v.tip.Index+1 && !batch.Follows(v.tip) {
+			return newHistoryError(v.tip)
+		}
+		if batch.Index() > v.tip.Index && batch.EventCount() > 0 {
+			v.tip = batch.Tip()
+		}
+	}
+	// An empty page's NextOffset repeats the request's From, which may lie beyond the log.
+	if page.NextOffset > page.From {
+		v.endOffset = max(v.endOffset, page.NextOffset)
+	}
+	if page.IsLeaderRead {
+		v.endOffset = max(v.endOffset, page.EndOffset)
+	}
+	return nil
+}
+
+// verifyHistory checks, once for each connection, that the server's log includes the view.
+// The cluster ID alone would miss a cluster whose disks were all restored from older images.
+func (v *view) verifyHistory(ctx context.Context, current *session) error {
+	if _, tip := v.getPosition(); !current.isHistoryVerified && tip.EndOffset > 0 {
+		request := ReadRequest{From: tip.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: tip.EndOffset}
+		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
+			return newHistoryError(tip)
+		}
+	}
+	current.isHistoryVerified = true
+	return nil
+}
+
+func newHistoryError(tip event.Tip) error {
+	return fmt.Errorf("%w: its log through offset %d differs from what this client read; find out whether the cluster was restored before reading on",
+		ErrHistoryMismatch, max(tip.EndOffset, 1)-1)
+}
