@@ -1,0 +1,39 @@
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const warningInterval = 30 * time.Second
+
+// throttledWarning logs at most once per warningInterval, so that a peer cannot flood the log.
+type throttledWarning struct {
+	nextInstant atomic.Int64
+}
+
+func (w *throttledWarning) log(logger *slog.Logger, message string, attributes ...any) {
+	now, next := clock.Now(), w.nextInstant.Load()
+	if int64(now) >= next && w.nextInstant.CompareAndSwap(next, int64(now.Add(warningInterval))) {
+		logger.Warn(message, attributes...)
+	}
+}
+
+// logChange uses the info level only on the accusers, so that one failure gives a few lines in
+// the whole cluster rather than one on every member.
+func (s *Service) logChange(ctx context.Context, changed service.Member) {
+	level := slog.LevelDebug
+	if slices.ContainsFunc(changed.Accusations, func(a service.Accusation) bool { return a.Accuser == s.config.Name }) {
+		level = slog.LevelInfo
+	}
+	if s.config.Logger.Enabled(ctx, level) {
+		s.config.Logger.Log(ctx, level, "member state changed",
+			"peer", changed.Name, "state", changed.State, "address", changed.Address, "accusations", changed.Accusations)
+	}
+}

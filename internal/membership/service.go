@@ -1,0 +1,184 @@
+// Package membership drives the gossip protocol of package swim with real sockets and time.
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/swim"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// Config holds a Service's parameters.
+type Config struct {
+	Name string
+	Role service.Role
+	// Address is the advertised host:port of Socket and of the TCP listener.
+	Address string
+	HTTPURL string
+	// SeedAddresses are members to join through. They may be down, and may include this member.
+	SeedAddresses []string
+	// Socket must stay open until Run returns. The caller closes it.
+	Socket *net.UDPConn
+	Dialer transport.Dialer
+	Logger *slog.Logger
+}
+
+// Validate returns an error if gossip cannot carry the name, role or addresses.
+func (c Config) Validate() error { return c.getProfile().Validate() }
+
+func (c Config) getProfile() swim.Profile {
+	return swim.Profile{Name: c.Name, Role: c.Role, Address: c.Address, HTTPURL: c.HTTPURL}
+}
+
+// Service is a member's view of the cluster. It is safe for concurrent use.
+//
+// One goroutine receives packets, runs the timers and performs all effects. Its only timer is
+// the socket's read deadline, so a packet or a tick costs one wake-up.
+type Service struct {
+	config Config
+	// mutex guards node and the socket's read deadline. It is never held during I/O or a callback.
+	mutex sync.Mutex
+	node  *swim.Node
+
+	packetWarning, exchangeWarning throttledWarning
+
+	// The fields below belong to Run.
+	subscribers  []func(service.Member)
+	watchCancels map[service.Endpoint]context.CancelFunc
+	goroutines   sync.WaitGroup
+}
+
+// New returns a Service that lists only this member until it runs. config must be valid.
+func New(config Config) *Service {
+	return &Service{
+		config: config,
+		node: swim.New(swim.Config{
+			Profile:       config.getProfile(),
+			ProcessID:     uint64(time.Now().UnixNano()),
+			SeedAddresses: config.SeedAddresses,
+			Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		}, clock.Now()),
+		watchCancels: map[service.Endpoint]context.CancelFunc{},
+	}
+}
+
+// Subscribe registers a callback for each change of another member's state or address. Call it
+// before Run. Callbacks run in order on one goroutine; they may call the Service and must not block.
+func (s *Service) Subscribe(callback func(service.Member)) {
+	s.subscribers = append(s.subscribers, callback)
+}
+
+// ListMembers returns every known member, this one included, sorted by name.
+func (s *Service) ListMembers() []service.Member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.ListMembers(clock.Now())
+}
+
+// ListEndpoints returns the alive and suspect members of role, sorted by name. It returns
+// voters in every state. The result is cached, and must not be modified.
+func (s *Service) ListEndpoints(role service.Role) []service.Endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.ListEndpoints(role)
+}
+
+// Run takes part in gossip until ctx ends, and then announces that this member has left.
+func (s *Service) Run(ctx context.Context) {
+	defer s.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := s.runLoop(ctx); err != nil {
+		s.config.Logger.Error("gossip stopped", "error", err)
+	}
+}
+
+func (s *Service) runLoop(ctx context.Context) error {
+	socket, err := newPacketSocket(s.config.Socket, s.handlePacket)
+	if err = errors.Join(err, s.config.Validate()); err != nil {
+		return err
+	}
+	sender := newSender(socket, net.DefaultResolver.LookupNetIP, &s.goroutines, s.config.Logger)
+	defer context.AfterFunc(ctx, func() { s.updateNode(func(clock.Instant) {}) })()
+	for {
+		s.performEffects(ctx, sender, s.advanceNode())
+		// This check follows advanceNode, which may overwrite the wake-up for the end of ctx.
+		if ctx.Err() != nil {
+			break
+		}
+		if err := socket.receivePackets(); err != nil {
+			return err
+		}
+	}
+	var announcements []swim.Message
+	s.updateNode(func(clock.Instant) { announcements = s.node.Leave() })
+	sender.sendPackets(ctx, announcements)
+	return nil
+}
+
+func (s *Service) handlePacket(payload []byte) {
+	s.mutex.Lock()
+	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
+	err := s.node.HandlePacket(clock.Now(), payload)
+	s.mutex.Unlock()
+	if err != nil {
+		s.packetWarning.log(s.config.Logger, "ignored a gossip packet", "error", err)
+	}
+}
+
+func (s *Service) advanceNode() swim.Effects {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
+	now := time.Now()
+	effects := s.node.Advance(clock.FromTime(now))
+	s.setWakeTime(now.Add(s.node.Deadline().Sub(clock.FromTime(now))))
+	return effects
+}
+
+// updateNode runs update with exclusive access to the node, and wakes the loop to perform the effects.
+func (s *Service) updateNode(update func(now clock.Instant)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	update(clock.FromTime(now))
+	s.setWakeTime(now)
+}
+
+func (s *Service) setWakeTime(wakeTime time.Time) {
+	_ = s.config.Socket.SetReadDeadline(wakeTime) // Fails only on a closed socket, which the loop reports.
+}
+
+func (s *Service) performEffects(ctx context.Context, sender *sender, effects swim.Effects) {
+	sender.sendPackets(ctx, effects.Packets)
+	for _, request := range effects.Exchanges {
+		s.goroutines.Go(func() { s.exchangeState(ctx, request) })
+	}
+	for _, endpoint := range effects.StoppedWatches {
+		s.watchCancels[endpoint]()
+		delete(s.watchCancels, endpoint)
+	}
+	for _, endpoint := range effects.StartedWatches {
+		watchContext, cancel := context.WithCancel(ctx)
+		s.watchCancels[endpoint] = cancel
+		s.goroutines.Go(func() { s.watchMember(watchContext, endpoint) })
+	}
+	for _, changed := range effects.Changes {
+		s.logChange(ctx, changed)
+		for _, callback := range s.subscribers {
+			callback(changed)
+		}
+	}
+	if effects.DuplicateAddress != "" {
+		s.config.Logger.Error("another live process has this member's name, so the cluster does not list this one; stop one of them or change --name",
+			"name", s.config.Name, "other_address", effects.DuplicateAddress)
+	}
+}

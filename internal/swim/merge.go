@@ -1,0 +1,107 @@
+package swim
+
+// decisiveRefusals is the number of observers whose refused connections prove a death.
+const decisiveRefusals = 2
+
+// source is where a record came from, which decides how far a death verdict is trusted.
+type source uint8
+
+const (
+	// sourceLocal is this node's own verdict.
+	sourceLocal source = iota
+	// sourceGossip is at most seconds old.
+	sourceGossip
+	// sourceExchange has any age.
+	sourceExchange
+)
+
+// mergeGossip applies r and, if it was new, gossips it.
+func (n *Node) mergeGossip(r record) {
+	if m := n.mergeRecord(r, sourceGossip); m != nil {
+		n.queue.push(m)
+	}
+}
+
+// mergeRecord applies r, and returns the peer whose record changed, or nil.
+func (n *Node) mergeRecord(r record, origin source) *member {
+	m := n.byName[r.Name]
+	switch m {
+	case nil:
+		return n.admitPeer(r)
+	case n.self:
+		n.mergeOwnRecord(r)
+		return nil
+	}
+	switch order := r.compare(&m.record); {
+	case order < 0:
+		return nil
+	case order == 0:
+		if m.state != stateSuspect || !m.mergeAccusations(r.accusations) {
+			return nil
+		}
+		r = m.record
+	}
+	// In a cluster of two there is only one observer.
+	isRefused := r.countRefusals() >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
+	if r.state == stateSuspect && isRefused {
+		r.state = stateDead
+	}
+	n.replaceRecord(m, r, origin == sourceLocal || origin == sourceGossip && isRefused)
+	return m
+}
+
+func (r *record) mergeAccusations(accusations []accusation) (hasChanged bool) {
+	for _, a := range accusations {
+		hasChanged = r.addAccusation(a) || hasChanged
+	}
+	return hasChanged
+}
+
+func (n *Node) admitPeer(r record) *member {
+	if len(n.byName) >= maxMembers || r.age >= retentionAge {
+		return nil
+	}
+	m := n.addPeer(r)
+	m.changedAt = n.now.Add(-r.age)
+	n.areRingsStale = true
+	n.publishChange(m)
+	return m
+}
+
+// replaceRecord installs r, which supersedes or extends m's record. Unless isProven, a death
+// is listed only after verification.
+func (n *Node) replaceRecord(m *member, r record, isProven bool) {
+	listed := r.state
+	if r.state == stateDead && m.listedState.isLive() && !isProven {
+		listed = m.listedState
+		n.startVerification(m, &r)
+	}
+	if r.compare(&m.record) > 0 {
+		m.changedAt = n.now.Add(-r.age)
+	}
+	hasNewProfile := r.Profile != m.Profile
+	if hasNewProfile || r.processID != m.processID {
+		n.areRingsStale = true
+	}
+	n.setRecord(m, r)
+	if r.state == stateAlive {
+		n.confirmLiveness(m)
+	}
+	if hasNewProfile || listed != m.listedState {
+		n.listState(m, listed)
+	}
+}
+
+// listState makes listed the state of m that users see.
+func (n *Node) listState(m *member, listed state) {
+	if listed.isLive() != m.listedState.isLive() {
+		n.areRingsStale = true
+	}
+	n.setListedState(m, listed)
+	n.publishChange(m)
+}
+
+func (n *Node) publishChange(m *member) {
+	clear(n.endpointCache)
+	n.effects.Changes = append(n.effects.Changes, n.describeMember(m, n.now))
+}

@@ -1,0 +1,225 @@
+// Package swim is the membership protocol: SWIM with Lifeguard's three extensions, and
+// phi-accrual heartbeats to fixed observers.
+//
+// A silent member passes through these steps:
+//
+//  1. Its observers' phi crosses the threshold (heartbeat.go, ring.go).
+//  2. Their direct and indirect probes fail (probe.go).
+//  3. They accuse it, and declare it dead unless it refutes in time (suspicion.go).
+//  4. Gossip spreads the verdict (gossip.go), and each member lists it once its own pings have
+//     failed too (verification.go).
+//
+// Two observers' refused connections replace all four steps. State exchanges repair what gossip
+// misses (exchange.go).
+//
+// The package does no I/O and reads no clock. Equal inputs give equal effects.
+package swim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// tickInterval is the heartbeat period, and the only timer of an idle node.
+	tickInterval = time.Second
+	// roundInterval is the period of the timer that runs while there is gossip or a pending
+	// timeout. Timeouts count rounds, so a pause of the node itself cannot expire them.
+	roundInterval = 50 * time.Millisecond
+	// pauseThreshold is the timer delay from which the node considers itself to have been paused.
+	pauseThreshold   = 250 * time.Millisecond
+	randomProbeTicks = 3
+)
+
+// Config holds a node's parameters.
+type Config struct {
+	// Profile must be valid.
+	Profile Profile
+	// ProcessID distinguishes processes that use one name. It should rise with the start
+	// time, so that a running process keeps its name against a later duplicate.
+	ProcessID     uint64
+	SeedAddresses []string
+	Random        *rand.Rand
+}
+
+// Message is a payload and its destination.
+type Message struct {
+	Address string
+	Payload []byte
+}
+
+// Effects is the work that a node asks of its driver.
+type Effects struct {
+	// Packets are sent over UDP, for HandlePacket.
+	Packets []Message
+	// Exchanges are requests for AnswerExchange, sent over TCP. Each must end in one call of
+	// FinishExchange or FailExchange.
+	Exchanges []Message
+	// Changes has the members whose state or profile changed, in order.
+	Changes []service.Member
+	// StartedWatches and StoppedWatches change the set of members to which the driver holds an
+	// idle connection, for ReportRefusal. Apply StoppedWatches first.
+	StartedWatches, StoppedWatches []service.Endpoint
+	// DuplicateAddress, unless empty, is the address of a live process that holds this node's name.
+	DuplicateAddress string
+}
+
+// Node is one member's protocol state. It is not safe for concurrent use. After any inputs,
+// and at Deadline, the driver calls Advance and performs the effects.
+type Node struct {
+	view
+	random    *rand.Rand
+	clusterID event.ClusterID
+	effects   Effects
+	// now is the time of the current input.
+	now clock.Instant
+	// nextRound is clock.Never while no round is needed.
+	nextTick, nextRound, nextExchange clock.Instant
+	tickCount, lastSequence           uint64
+
+	seeds     []seed
+	queue     gossipQueue
+	health    localHealth
+	conflict  nameConflict
+	observers []*member
+	subjects  []*subject
+	// areRingsStale is true if the live members changed after observers and subjects were computed.
+	areRingsStale bool
+	probes        []*probe
+	relays        []*relay
+	suspicions    []*suspicion
+	verifications []*verification
+	endpointCache map[service.Role][]service.Endpoint
+}
+
+// New returns a node that knows only itself.
+func New(config Config, now clock.Instant) *Node {
+	return &Node{
+		view:   newView(record{Profile: config.Profile, processID: config.ProcessID}),
+		random: config.Random,
+		// A random phase keeps members that start together from sending together.
+		nextTick:      now.Add(time.Duration(config.Random.Int64N(int64(tickInterval)))),
+		nextRound:     clock.Never,
+		seeds:         newSeeds(config.SeedAddresses, now),
+		endpointCache: map[service.Role][]service.Endpoint{},
+	}
+}
+
+// SetClusterID sets the ID that packets carry and are checked against. It is zero until known.
+func (n *Node) SetClusterID(id event.ClusterID) { n.clusterID = id }
+
+// Deadline returns when Advance is due if no input arrives.
+func (n *Node) Deadline() clock.Instant {
+	return min(n.nextTick, n.nextRound, n.getSeedDeadline(), n.getPhiDeadline())
+}
+
+// Advance runs the timers that are due, and returns all effects since the previous call.
+// The driver first delivers the packets that have already arrived.
+func (n *Node) Advance(now clock.Instant) Effects {
+	n.now = now
+	if now.Sub(min(n.nextTick, n.nextRound)) > pauseThreshold {
+		n.discardSilence()
+	}
+	if now >= n.nextTick {
+		n.runTick()
+	}
+	if now >= n.nextRound {
+		n.runRound()
+	}
+	n.contactSeeds()
+	n.probeSilentSubjects()
+	if !n.needsRound() {
+		n.nextRound = clock.Never
+	} else if n.nextRound == clock.Never {
+		n.nextRound = now.Add(roundInterval / 2)
+	}
+	effects := n.effects
+	n.effects = Effects{}
+	return effects
+}
+
+// discardSilence drops the evidence that a pause of this node may have produced.
+func (n *Node) discardSilence() {
+	n.probes = nil
+	for _, s := range n.subjects {
+		s.detector.ResetSilence(n.now)
+	}
+	for _, s := range n.suspicions {
+		s.elapsedRounds = 0
+	}
+}
+
+func (n *Node) runTick() {
+	n.nextTick = n.now.Add(tickInterval - n.now.Sub(n.nextTick)%tickInterval)
+	n.tickCount++
+	n.sendHeartbeats()
+	// Random probes find a member whose observers all failed with it.
+	if n.tickCount%randomProbeTicks == 0 {
+		for _, m := range n.livePeers.sample(n.random, 1, nil) {
+			n.startProbe(m, reasonProbeFailed)
+		}
+	}
+	n.purgeDeparted(n.now)
+	// Pings to departed members end a partition. Each gets about one per tick from the whole cluster.
+	if n.random.IntN(len(n.livePeers.members)+1) < len(n.departedPeers.members) {
+		n.sendToMember(n.departedPeers.sample(n.random, 1, nil)[0], packet{kind: kindPing})
+	}
+}
+
+func (n *Node) needsRound() bool {
+	return n.areRingsStale || n.conflict.holder != nil ||
+		n.queue.members.Len()+len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
+}
+
+func (n *Node) runRound() {
+	n.nextRound = n.now.Add(roundInterval)
+	n.advanceProbes()
+	n.advanceRelays()
+	n.advanceSuspicions()
+	n.advanceVerifications()
+	n.advanceConflict()
+	n.sendGossip()
+	if n.areRingsStale {
+		n.updateRings()
+	}
+}
+
+func (n *Node) encodePacket(p packet) []byte {
+	p.clusterID, p.digest, p.sender = n.clusterID, n.digest, n.self.record
+	return p.encode()
+}
+
+func (n *Node) sendPacket(address string, p packet) {
+	n.effects.Packets = append(n.effects.Packets, Message{Address: address, Payload: n.encodePacket(p)})
+}
+
+func (n *Node) multicastPacket(receivers []*member, p packet) {
+	payload := n.encodePacket(p)
+	for _, m := range receivers {
+		n.effects.Packets = append(n.effects.Packets, Message{Address: m.Address, Payload: payload})
+	}
+}
+
+// sendToMember attaches any accusation of receiver, so that its answer already carries the
+// refutation. This is Lifeguard's buddy system.
+func (n *Node) sendToMember(receiver *member, p packet) {
+	if receiver.state != stateAlive {
+		p.records = []record{receiver.exportRecord(n.now)}
+	}
+	n.sendPacket(receiver.Address, p)
+}
+
+// Leave returns the packets that announce a graceful exit. Advance must not be called afterwards.
+func (n *Node) Leave() []Message {
+	left := n.self.record
+	left.state = stateLeft
+	n.setRecord(n.self, left)
+	// The observers come first, because they are about to find the port closed.
+	n.multicastPacket(n.observers, packet{kind: kindGossip})
+	n.multicastPacket(n.livePeers.sample(n.random, gossipFanout*gossipRounds, nil), packet{kind: kindGossip})
+	return n.effects.Packets
+}

@@ -1,0 +1,155 @@
+package swim
+
+import "slices"
+
+const (
+	// A probe makes one direct attempt, and two that are both direct and indirect.
+	probeAttempts      = 3
+	probeAttemptRounds = 5
+	relaysPerAttempt   = 3
+	// relayRounds is below probeAttemptRounds, so that a nack arrives within the attempt.
+	relayRounds = 4
+	maxRelays   = 256
+)
+
+// probe is SWIM's test of one member. Only its failure starts a suspicion.
+type probe struct {
+	target                        *member
+	cause                         reason
+	sequence                      uint64
+	attemptCount, remainingRounds int
+	// isNackMissing is true while relays were asked and none has answered.
+	isNackMissing bool
+}
+
+// relay is a ping sent for another member's probe.
+type relay struct {
+	target                      *member
+	requesterAddress            string
+	sequence, requesterSequence uint64
+	remainingRounds             int
+}
+
+func (n *Node) allocateSequence() uint64 {
+	n.lastSequence++
+	return n.lastSequence
+}
+
+func (n *Node) canProbe(target *member) bool {
+	return target.state.isLive() && !n.isAccusing(target) &&
+		!slices.ContainsFunc(n.probes, func(p *probe) bool { return p.target == target })
+}
+
+func (n *Node) startProbe(target *member, cause reason) {
+	if n.canProbe(target) {
+		p := &probe{target: target, cause: cause, sequence: n.allocateSequence()}
+		n.probes = append(n.probes, p)
+		n.sendAttempt(p)
+	}
+}
+
+func (n *Node) sendAttempt(p *probe) {
+	n.sendToMember(p.target, packet{kind: kindPing, sequence: p.sequence})
+	if p.attemptCount > 0 {
+		relays := n.livePeers.sample(n.random, relaysPerAttempt, p.target)
+		n.multicastPacket(relays, packet{kind: kindIndirectPing, sequence: p.sequence, target: p.target.Name, records: []record{p.target.record}})
+		if p.attemptCount == 1 {
+			p.isNackMissing = len(relays) > 0
+		}
+	}
+	p.attemptCount++
+	p.remainingRounds = n.health.scaleTimeout(probeAttemptRounds)
+}
+
+func (n *Node) advanceProbes() {
+	var failed []*probe
+	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool {
+		p.remainingRounds--
+		switch {
+		case !p.target.state.isLive():
+			return true
+		case p.remainingRounds > 0:
+			return false
+		case p.attemptCount < probeAttempts:
+			n.sendAttempt(p)
+			return false
+		}
+		failed = append(failed, p)
+		return true
+	})
+	for _, p := range failed {
+		if p.isNackMissing {
+			n.health.raisePenalty()
+		}
+		n.accuseMember(p.target, p.cause)
+	}
+}
+
+// findProbe also matches the name, because another member may have taken over the target's address.
+func (n *Node) findProbe(answer *packet) *probe {
+	for _, p := range n.probes {
+		if p.sequence == answer.sequence && p.target.Name == answer.target {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) finishProbe(ack *packet) {
+	if p := n.findProbe(ack); p != nil {
+		n.health.lowerPenalty()
+		n.confirmLiveness(p.target)
+	}
+}
+
+func (n *Node) handleNack(nack *packet) {
+	if p := n.findProbe(nack); p != nil {
+		p.isNackMissing = false
+	}
+}
+
+// confirmLiveness follows an ack or a new incarnation of m.
+func (n *Node) confirmLiveness(m *member) {
+	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool { return p.target == m })
+	if s := n.findSubject(m.Name); s != nil {
+		s.detector.ResetSilence(n.now)
+		s.minClockOffset = unknownClockOffset
+	}
+}
+
+func (n *Node) startRelay(request *packet) {
+	target := n.findPeer(request.target)
+	if target == nil || len(n.relays) >= maxRelays {
+		return
+	}
+	r := &relay{
+		target:            target,
+		requesterAddress:  request.sender.Address,
+		sequence:          n.allocateSequence(),
+		requesterSequence: request.sequence,
+		remainingRounds:   relayRounds,
+	}
+	n.relays = append(n.relays, r)
+	n.sendToMember(target, packet{kind: kindPing, sequence: r.sequence})
+}
+
+func (n *Node) finishRelay(ack *packet) {
+	n.relays = slices.DeleteFunc(n.relays, func(r *relay) bool {
+		if r.sequence != ack.sequence || r.target.Name != ack.sender.Name {
+			return false
+		}
+		n.sendPacket(r.requesterAddress, packet{kind: kindAck, sequence: r.requesterSequence, target: r.target.Name, records: []record{ack.sender}})
+		return true
+	})
+}
+
+func (n *Node) advanceRelays() {
+	n.relays = slices.DeleteFunc(n.relays, func(r *relay) bool {
+		r.remainingRounds--
+		if r.remainingRounds > 0 {
+			return false
+		}
+		n.sendPacket(r.requesterAddress, packet{kind: kindNack, sequence: r.requesterSequence, target: r.target.Name})
+		return true
+	})
+}

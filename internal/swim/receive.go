@@ -1,0 +1,76 @@
+package swim
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+// HandlePacket processes a UDP payload, which it does not retain. A packet that is malformed
+// or belongs to another cluster has no effect and returns an error.
+func (n *Node) HandlePacket(now clock.Instant, payload []byte) error {
+	n.now = now
+	p, err := decodePacket(payload)
+	if err != nil {
+		return err
+	}
+	if p.clusterID != n.clusterID && !p.clusterID.IsZero() && !n.clusterID.IsZero() {
+		return fmt.Errorf("member %q at %q belongs to cluster %s, expected %s", p.sender.Name, p.sender.Address, p.clusterID, n.clusterID)
+	}
+	n.observeNameHolder(&p.sender)
+	sender := n.mergePacket(&p)
+	// A sender whose own record is superseded gets the newer one, to refute it.
+	var correction []record
+	if sender != nil && sender.compare(&p.sender) > 0 {
+		correction = []record{sender.exportRecord(now)}
+	}
+	switch p.kind {
+	case kindPing:
+		n.sendPacket(p.sender.Address, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
+	case kindHeartbeat:
+		n.handleHeartbeat(&p)
+		if correction != nil {
+			n.sendPacket(p.sender.Address, packet{kind: kindGossip, records: correction})
+		}
+	case kindIndirectPing:
+		n.startRelay(&p)
+	case kindAck:
+		n.finishProbe(&p)
+		n.finishRelay(&p)
+	case kindNack:
+		n.handleNack(&p)
+	case kindAccusation:
+		if target := n.findPeer(p.target); target != nil && target.state == stateSuspect {
+			n.startProbe(target, reasonProbeFailed)
+		}
+	}
+	return nil
+}
+
+// mergePacket applies a packet's records and digest. It returns the sender, or nil if that is not a peer.
+func (n *Node) mergePacket(p *packet) *member {
+	known := n.findPeer(p.sender.Name)
+	// A process without a cluster ID joins through its seeds only. Otherwise one that reuses
+	// the port of another cluster's dead member would be pinged, and merge the two clusters.
+	if p.clusterID != n.clusterID && (known == nil || known.processID != p.sender.processID) {
+		return nil
+	}
+	sender, hasJoined := n.mergeSender(p.sender)
+	for _, r := range p.records {
+		n.mergeGossip(r)
+	}
+	if sender != nil && (hasJoined || p.kind == kindHeartbeat || p.kind == kindAck) {
+		n.compareDigest(sender, p.digest, hasJoined)
+	}
+	return sender
+}
+
+// mergeSender applies the record that a process sent about itself. hasJoined is true if it was
+// unknown or departed, and is now live.
+func (n *Node) mergeSender(r record) (sender *member, hasJoined bool) {
+	known := n.findPeer(r.Name)
+	wasLive := known != nil && known.state.isLive()
+	n.mergeGossip(r)
+	sender = n.findPeer(r.Name)
+	return sender, !wasLive && sender != nil && sender.state.isLive()
+}

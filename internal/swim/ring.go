@@ -1,0 +1,73 @@
+package swim
+
+import "slices"
+
+const (
+	// ringCount is the number of hash rings. Each gives a member one observer.
+	ringCount = 5
+	// ringWindow is how many successors are searched for one on another host. Without the
+	// bound, the only member of a second host would observe the whole cluster.
+	ringWindow = 4
+)
+
+// nearestMembers retains the ringWindow members with the least distance, nearest first.
+type nearestMembers struct {
+	members   [ringWindow]*member
+	distances [ringWindow]uint64
+}
+
+func (n *nearestMembers) offer(m *member, distance uint64) {
+	for i := ringWindow - 1; i >= 0 && (n.members[i] == nil || distance < n.distances[i]); i-- {
+		if i+1 < ringWindow {
+			n.members[i+1], n.distances[i+1] = n.members[i], n.distances[i]
+		}
+		n.members[i], n.distances[i] = m, distance
+	}
+}
+
+// findRingNeighbors returns the live members that observe center, and those that it observes.
+// Members with equal views compute the same relation.
+func (v *view) findRingNeighbors(center *member) (observers, subjects []*member) {
+	others := slices.Concat(v.livePeers.members, []*member{v.self})
+	others = slices.DeleteFunc(others, func(m *member) bool { return m == center })
+	if len(others) <= ringCount {
+		return others, others
+	}
+	for ring := range uint64(ringCount) {
+		var successors, predecessors nearestMembers
+		origin := mixBits(center.nameHash + ring)
+		for _, m := range others {
+			distance := mixBits(m.nameHash+ring) - origin
+			successors.offer(m, distance)
+			predecessors.offer(m, -distance)
+		}
+		slices.Reverse(predecessors.members[:])
+		arc := slices.Concat(predecessors.members[:], []*member{center}, successors.members[:])
+		observers = appendDistinct(observers, selectObserver(arc[ringWindow:]))
+		for i := range ringWindow {
+			if selectObserver(arc[i:]) == center {
+				subjects = appendDistinct(subjects, arc[i])
+			}
+		}
+	}
+	return observers, subjects
+}
+
+// selectObserver returns the observer of arc[0] among its successors arc[1:].
+func selectObserver(arc []*member) *member {
+	for _, m := range arc[1 : 1+ringWindow] {
+		if m.hostHash != arc[0].hostHash {
+			return m
+		}
+	}
+	return arc[1]
+}
+
+func appendDistinct(members []*member, added ...*member) []*member {
+	for _, m := range added {
+		if !slices.Contains(members, m) {
+			members = append(members, m)
+		}
+	}
+	return members
+}

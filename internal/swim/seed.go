@@ -1,0 +1,81 @@
+package swim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	minSeedBackoff = 20 * time.Millisecond
+	// maxJoinBackoff applies while the node knows no live peer, and maxSeedBackoff otherwise.
+	maxJoinBackoff = 500 * time.Millisecond
+	maxSeedBackoff = 10 * time.Second
+)
+
+// seed is an address to join through. It is contacted whenever its member is not live, which
+// merges views even after a partition so long that both sides purged each other.
+type seed struct {
+	address string
+	// name is the member that last answered at address, or empty.
+	name string
+	// nextAttempt is clock.Never during an exchange.
+	nextAttempt clock.Instant
+	backoff     time.Duration
+}
+
+func newSeeds(addresses []string, now clock.Instant) []seed {
+	var seeds []seed
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		seeds = append(seeds, seed{address: address, nextAttempt: now})
+	}
+	return seeds
+}
+
+func (n *Node) contactSeeds() {
+	for i := range n.seeds {
+		s := &n.seeds[i]
+		if n.now < s.nextAttempt {
+			continue
+		}
+		if m := n.byName[s.name]; m != nil && m.listedState.isLive() {
+			n.scheduleSeed(s)
+			continue
+		}
+		s.nextAttempt = clock.Never
+		n.startExchange(s.address, nil)
+	}
+}
+
+// finishSeedAttempt records the end of an exchange. name is empty if it failed.
+func (n *Node) finishSeedAttempt(address, name string) {
+	for i := range n.seeds {
+		if s := &n.seeds[i]; s.address == address {
+			if name != "" {
+				s.name, s.backoff = name, maxSeedBackoff
+			}
+			n.scheduleSeed(s)
+		}
+	}
+}
+
+func (n *Node) scheduleSeed(s *seed) {
+	limit := maxSeedBackoff
+	if len(n.livePeers.members) == 0 {
+		limit = maxJoinBackoff
+	}
+	s.backoff = min(max(2*s.backoff, minSeedBackoff), limit)
+	s.nextAttempt = n.now.Add(s.backoff - time.Duration(n.random.Int64N(int64(s.backoff/2))))
+}
+
+// getSeedDeadline omits the seeds that have answered; ticks are frequent enough for those.
+func (n *Node) getSeedDeadline() clock.Instant {
+	deadline := clock.Never
+	for _, s := range n.seeds {
+		if s.name == "" {
+			deadline = min(deadline, s.nextAttempt)
+		}
+	}
+	return deadline
+}
