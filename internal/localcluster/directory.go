@@ -1,0 +1,64 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// lockDirectory creates directory and locks it until unlock is called or the process exits.
+func lockDirectory(directory string) (unlock func(), err error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("a cluster is already running in %s; stop it, or choose another --data-dir and --base-port", directory)
+		}
+		return nil, fmt.Errorf("lock %s: %w", directory, err)
+	}
+	return func() {
+		// Close alone leaves the lock held by any child that is between fork and exec.
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
+		file.Close()
+	}, nil
+}
+
+func getVoterCountPath(config Config) string { return filepath.Join(config.Directory, "voter-count") }
+
+// checkVoterCount rejects a directory that was created with another voter set.
+func checkVoterCount(config Config) error {
+	content, err := os.ReadFile(getVoterCountPath(config))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if recorded := strings.TrimSpace(string(content)); recorded != "" && recorded != strconv.Itoa(config.VoterCount) {
+		return fmt.Errorf("--voters is %d, but the cluster in %s has a fixed voter set; pass --voters %s, or choose another --data-dir",
+			config.VoterCount, config.Directory, recorded)
+	}
+	return nil
+}
+
+func recordVoterCount(config Config) error {
+	return os.WriteFile(getVoterCountPath(config), fmt.Appendln(nil, config.VoterCount), 0o644)
+}
+
+// emptyDirectory removes the content of directory, which itself may be a mount point.
+func emptyDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package localcluster
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// Roles get separate CPUs from these sizes up. Otherwise the wake-ups of hundreds of
+	// gateways queue ahead of the voters, on the critical path of every append.
+	minPinnedCPUCount    = 16
+	minPinnedMemberCount = 100
+
+	// All followers together use about this much disk and tail memory.
+	totalCacheMiB        = 4096
+	totalFollowerTailMiB = 1024
+)
+
+// listAllowedCPUs returns the CPUs on which this process may run.
+func listAllowedCPUs() ([]int, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("get CPU affinity: %w", err)
+	}
+	var cpus []int
+	for cpu := 0; len(cpus) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// listSizingFlags returns the flags that give a member its share of the machine. A Go process
+// with idle threads wakes one for each packet, so members of a numerous role get few threads.
+func listSizingFlags(config Config, role service.Role, cpus []int) []string {
+	voterEnd, followerEnd := len(cpus)*5/16, len(cpus)*9/16
+	var threadCount int
+	var roleCPUs []int
+	var flags []string
+	switch role {
+	case service.RoleVoter:
+		threadCount, roleCPUs = clamp(len(cpus)/4, 2, 8), cpus[:voterEnd]
+		flags = []string{"--index-memory", formatMiB(256)}
+	case service.RoleFollower:
+		threadCount, roleCPUs = clamp(len(cpus)/2/config.FollowerCount, 1, 4), cpus[voterEnd:followerEnd]
+		flags = []string{
+			"--tail-size", formatMiB(clamp(totalFollowerTailMiB/config.FollowerCount, 16, 64)),
+			"--cache-size", formatMiB(clamp(totalCacheMiB/config.FollowerCount, 64, 1024)),
+		}
+	case service.RoleGateway:
+		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:]
+	}
+	flags = append(flags, "--threads", strconv.Itoa(threadCount))
+	if len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount {
+		flags = append(flags, "--cpus", formatCPUList(roleCPUs))
+	}
+	return flags
+}
+
+func clamp(value, lowest, highest int) int { return min(max(value, lowest), highest) }
+
+func formatMiB(count int) string { return strconv.Itoa(count) + "MiB" }
+
+func formatCPUList(cpus []int) string {
+	numbers := make([]string, len(cpus))
+	for index, cpu := range cpus {
+		numbers[index] = strconv.Itoa(cpu)
+	}
+	return strings.Join(numbers, ",")
+}
