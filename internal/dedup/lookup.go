@@ -1,0 +1,134 @@
+package dedup
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// Original describes the append that a request ID names in the log.
+type Original struct {
+	Offset      event.Offset
+	EventCount  int
+	ContentHash event.ContentHash
+}
+
+// Result is the answer of Lookup. The zero value proves nothing.
+type Result struct {
+	IsFound bool
+	// Original is set if IsFound.
+	Original Original
+	// AbsentBefore, unless IsFound, is an offset before which no append has the request ID.
+	// The caller must compare it with the part of the log that it needs covered.
+	AbsentBefore event.Offset
+}
+
+// BatchReader returns the committed batch that holds the event at offset.
+type BatchReader func(offset event.Offset) (event.Batch, error)
+
+func (x *Index) hashRequestID(requestID string) uint64 {
+	return x.hash(x.key, unsafe.Slice(unsafe.StringData(requestID), len(requestID)))
+}
+
+// Probe returns an offset before which no append has requestID, from memory alone. It returns
+// 0 when only Lookup can tell.
+func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
+	hash := x.hashRequestID(requestID)
+	mask := newFilterMask(hash)
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	// The offset is read first: read last, it could cover a batch inserted during the search.
+	absentBefore = x.getIndexedOffsetLocked()
+	for _, current := range x.runs {
+		if current.filter.mayContain(hash, &mask) {
+			return 0
+		}
+	}
+	var buffer [1]event.Offset
+	for _, current := range x.tables {
+		if len(current.appendOffsets(buffer[:0], hash)) > 0 {
+			return 0
+		}
+	}
+	return absentBefore
+}
+
+// candidates is what memory knows about one hash.
+type candidates struct {
+	generation    uint64
+	indexedOffset event.Offset
+	tableOffsets  []event.Offset
+	// runs may hold the hash. Each has a reference that the lookup must release.
+	runs []*run
+}
+
+func (x *Index) collectCandidates(hash uint64) candidates {
+	mask := newFilterMask(hash)
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	found := candidates{generation: x.generation, indexedOffset: x.getIndexedOffsetLocked()}
+	if found.indexedOffset == 0 {
+		return found
+	}
+	for _, current := range x.tables {
+		found.tableOffsets = current.appendOffsets(found.tableOffsets, hash)
+	}
+	for _, current := range x.runs {
+		if current.filter.mayContain(hash, &mask) {
+			current.referenceCount.Add(1)
+			found.runs = append(found.runs, current)
+		}
+	}
+	return found
+}
+
+// Lookup finds requestID, reading runs and the log as needed. Its errors are readBatch's.
+// On finding damage it returns the zero Result, and IsMaintenanceDue becomes true.
+func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) {
+	hash := x.hashRequestID(requestID)
+	found := x.collectCandidates(hash)
+	defer func() {
+		for _, current := range found.runs {
+			current.release()
+		}
+	}()
+	for offsets, unreadRuns := found.tableOffsets, found.runs; ; unreadRuns = unreadRuns[1:] {
+		for _, offset := range offsets {
+			batch, err := readBatch(offset)
+			if err != nil {
+				return Result{}, fmt.Errorf("read the log at offset %d: %w", offset, err)
+			}
+			stored, exists := findDirectoryEntry(batch, offset)
+			if !exists || x.hash(x.key, stored.RequestID) != hash {
+				x.markDamaged(found.generation, fmt.Errorf("%w: its entry for offset %d differs from the log", ErrDamaged, offset))
+				return Result{}, nil
+			}
+			if string(stored.RequestID) == requestID {
+				return Result{IsFound: true, Original: NewOriginal(stored)}, nil
+			}
+		}
+		if len(unreadRuns) == 0 {
+			return Result{AbsentBefore: found.indexedOffset}, nil
+		}
+		var damage error
+		if offsets, damage = unreadRuns[0].findOffsets(hash); damage != nil {
+			x.markDamaged(found.generation, damage)
+			return Result{}, nil
+		}
+	}
+}
+
+// NewOriginal returns the Original that a batch's directory entry describes.
+func NewOriginal(stored event.DirectoryEntry) Original {
+	return Original{Offset: stored.Offset, EventCount: stored.EventCount, ContentHash: stored.ContentHash}
+}
+
+func findDirectoryEntry(batch event.Batch, offset event.Offset) (event.DirectoryEntry, bool) {
+	for stored := range batch.Directory() {
+		if stored.Offset == offset {
+			return stored, true
+		}
+	}
+	return event.DirectoryEntry{}, false
+}

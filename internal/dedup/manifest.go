@@ -1,0 +1,72 @@
+package dedup
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+const (
+	// formatVersion covers the manifest and the run files. Another version causes a rebuild.
+	formatVersion = 1
+	// maxStoredCount keeps arithmetic on decoded counts from overflowing.
+	maxStoredCount = 1 << 48
+)
+
+// manifest names the runs that together hold every request ID of the log that ends at tip.
+//
+//	version u32 | key 2 x u64 | tip | run count uvarint | runs | XXH3 of the preceding bytes u64
+//	run: number uvarint | salt u64 | entry count uvarint | filter pages uvarint | entry pages uvarint
+type manifest struct {
+	key  Key
+	tip  event.Tip
+	runs []runDescriptor
+}
+
+func (m manifest) encode() []byte {
+	var encoder wire.Encoder
+	encoder.PutUint32(formatVersion)
+	encoder.PutUint64(m.key[0])
+	encoder.PutUint64(m.key[1])
+	m.tip.Encode(&encoder)
+	encoder.PutUvarint(uint64(len(m.runs)))
+	for _, descriptor := range m.runs {
+		encoder.PutUvarint(descriptor.number)
+		encoder.PutUint64(descriptor.salt)
+		encoder.PutUvarint(uint64(descriptor.entryCount))
+		encoder.PutUvarint(uint64(descriptor.filterPageCount))
+		encoder.PutUvarint(uint64(descriptor.entryPageCount))
+	}
+	encoder.PutUint64(xxh3.Hash(encoder.Buffer))
+	return encoder.Buffer
+}
+
+func decodeManifest(encoded []byte) (manifest, error) {
+	decoder := wire.NewDecoder(encoded)
+	if version := decoder.ReadUint32(); version != formatVersion {
+		decoder.Failf("format version is %d, expected %d", version, formatVersion)
+	}
+	decoded := manifest{key: Key{decoder.ReadUint64(), decoder.ReadUint64()}, tip: event.DecodeTip(decoder)}
+	for range decoder.ReadCount() {
+		decoded.runs = append(decoded.runs, runDescriptor{
+			number:          decoder.ReadUvarint(),
+			salt:            decoder.ReadUint64(),
+			entryCount:      decodePositiveCount(decoder),
+			filterPageCount: decodePositiveCount(decoder),
+			entryPageCount:  decodePositiveCount(decoder),
+		})
+	}
+	if expected := xxh3.Hash(encoded[:len(encoded)-decoder.Len()]); decoder.ReadUint64() != expected {
+		decoder.Failf("checksum mismatch")
+	}
+	return decoded, decoder.Finish()
+}
+
+func decodePositiveCount(decoder *wire.Decoder) int {
+	count := decoder.ReadUvarint()
+	if count == 0 || count > maxStoredCount {
+		decoder.Failf("count is %d, expected 1 to %d", count, maxStoredCount)
+	}
+	return int(count)
+}

@@ -1,0 +1,36 @@
+package dedup
+
+import "math/bits"
+
+const (
+	// tierRunCount runs of one tier are merged. A tier spans a factor of four in entry count.
+	tierRunCount = 4
+	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
+	// only when they add at least 1/maxRewriteRatio to it.
+	maxRewriteRatio = 16
+)
+
+func getTier(source *run) int { return bits.Len(uint(source.entryCount)) / 2 }
+
+// selectMergeInputs returns the prefix of runs, which is ordered smallest first, to merge next.
+//
+// While filters fit in memory, an extra run costs a lookup only a cache miss, so runs are merged
+// by tier, which writes each entry once for each tier. Each run without a filter costs a disk
+// read, so once the runs below some run fill most of filterBudgetBytes, they are merged into it.
+func selectMergeInputs(runs []*run, filterBudgetBytes, maxOutputBytes int64) []*run {
+	var inputCount, smallerEntryCount int
+	var smallerFilterBytes, outputBytes int64
+	for i, current := range runs {
+		if outputBytes += int64(current.getPageCount()) * pageBytes; outputBytes > maxOutputBytes {
+			break
+		}
+		isTierFull := i+1 >= tierRunCount && getTier(runs[i+1-tierRunCount]) == getTier(current)
+		isOverBudget := smallerFilterBytes > filterBudgetBytes*3/4 && smallerEntryCount*maxRewriteRatio >= current.entryCount
+		if isTierFull || isOverBudget {
+			inputCount = i + 1
+		}
+		smallerEntryCount += current.entryCount
+		smallerFilterBytes += int64(current.filterPageCount) * filterPageBytes
+	}
+	return runs[:inputCount]
+}

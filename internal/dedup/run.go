@@ -1,0 +1,154 @@
+package dedup
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const (
+	// meanPageEntries leaves two standard deviations of free space in an entry page.
+	meanPageEntries = 224
+	// transferPages is the size of a sequential read or write: 256 KiB.
+	transferPages = 64
+)
+
+// runDescriptor is what the manifest records about a run.
+type runDescriptor struct {
+	number uint64
+	// salt derives from the checksums of the indexed batches, so it identifies the contents.
+	salt            uint64
+	entryCount      int
+	filterPageCount int
+	entryPageCount  int
+}
+
+func (d runDescriptor) getPageCount() int     { return d.filterPageCount + d.entryPageCount }
+func (d runDescriptor) getHomePageCount() int { return divideRoundingUp(d.entryCount, meanPageEntries) }
+
+// getHomePage returns the first page that may hold hash. An entry is in a later page only if
+// all pages from its home page to that one are full. The position is computed, so a run needs
+// no page index in memory.
+func (d runDescriptor) getHomePage(hash uint64) int {
+	return d.filterPageCount + scaleHash(hash, d.getHomePageCount())
+}
+
+// run is an immutable file of entries in hash order.
+type run struct {
+	runDescriptor
+	file   vfs.File
+	filter filter
+	// referenceCount counts the index and each lookup that is reading file.
+	referenceCount atomic.Int32
+}
+
+func newRun(descriptor runDescriptor, file vfs.File) *run {
+	created := &run{runDescriptor: descriptor, file: file, filter: filter{blockCount: descriptor.filterPageCount * filterPageBlocks}}
+	created.referenceCount.Store(1)
+	return created
+}
+
+// insertRun returns a copy of runs, which is ordered smallest first, that includes added.
+func insertRun(runs []*run, added *run) []*run {
+	position := sort.Search(len(runs), func(i int) bool { return runs[i].entryCount > added.entryCount })
+	return slices.Insert(slices.Clone(runs), position, added)
+}
+
+func (r *run) release() {
+	if r.referenceCount.Add(-1) == 0 {
+		_ = r.file.Close() // The contents were synced when the run was written.
+	}
+}
+
+// retire frees a run that has been removed from Index.runs.
+func (r *run) retire() {
+	r.filter.memory.free()
+	r.release()
+}
+
+// readPages fills buffer with verified pages. Its errors wrap ErrDamaged.
+func (r *run) readPages(buffer pageBuffer, firstPage int) error {
+	_, err := r.file.ReadAt(buffer, int64(firstPage)*pageBytes)
+	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
+		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, formatRunName(r.number), err)
+	}
+	return nil
+}
+
+var pagePool = sync.Pool{New: func() any { return new(page) }}
+
+// findOffsets returns the offset of every entry with hash. Its errors wrap ErrDamaged.
+func (r *run) findOffsets(hash uint64) (offsets []event.Offset, err error) {
+	current, _ := pagePool.Get().(*page)
+	defer pagePool.Put(current)
+	for pageNumber := r.getHomePage(hash); pageNumber < r.getPageCount(); pageNumber++ {
+		if err := r.readPages(current[:], pageNumber); err != nil {
+			return nil, err
+		}
+		entryCount := current.getEntryCount()
+		index := sort.Search(entryCount, func(i int) bool { return current.getEntry(i).hash >= hash })
+		for ; index < entryCount && current.getEntry(index).hash == hash; index++ {
+			offsets = append(offsets, current.getEntry(index).offset)
+		}
+		if index < maxPageEntries {
+			break
+		}
+	}
+	return offsets, nil
+}
+
+// pageScanner reads the pages in [nextPage, endPage) of a run sequentially.
+type pageScanner struct {
+	run               *run
+	nextPage, endPage int
+	buffer, unread    pageBuffer
+}
+
+func newPageScanner(source *run, firstPage, endPage int) *pageScanner {
+	return &pageScanner{run: source, nextPage: firstPage, endPage: endPage, buffer: newPageBuffer(min(transferPages, endPage-firstPage))}
+}
+
+func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
+
+// readNext returns a page that is valid until the next call.
+func (s *pageScanner) readNext() (*page, error) {
+	if len(s.unread) == 0 {
+		filled := s.buffer[:min(len(s.buffer), (s.endPage-s.nextPage)*pageBytes)]
+		if err := s.run.readPages(filled, s.nextPage); err != nil {
+			return nil, err
+		}
+		s.unread = filled
+	}
+	current := s.unread.getPage(0)
+	s.unread = s.unread[pageBytes:]
+	s.nextPage++
+	return current, nil
+}
+
+// runSource reads all entries of a run.
+type runSource struct{ scanner *pageScanner }
+
+func newRunSource(source *run) runSource {
+	return runSource{scanner: newPageScanner(source, source.filterPageCount, source.getPageCount())}
+}
+
+func (s runSource) appendNext(buffer []entry) ([]entry, error) {
+	for initialLength := len(buffer); len(buffer) == initialLength && s.scanner.hasNext(); {
+		current, err := s.scanner.readNext()
+		if err != nil {
+			return nil, err
+		}
+		for i := range current.getEntryCount() {
+			buffer = append(buffer, current.getEntry(i))
+		}
+	}
+	return buffer, nil
+}

@@ -1,0 +1,122 @@
+package intake
+
+import (
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/sequencer"
+)
+
+type controlKind uint8
+
+const (
+	controlLead controlKind = iota
+	controlCommit
+	controlStepDown
+	controlAdmission
+	controlStop
+)
+
+// control is one call from the voter.
+type control struct {
+	kind      controlKind
+	tip       event.Tip
+	admission Admission
+}
+
+// completedLookup is a worker's result for the sequencer that asked, whose term may be over.
+type completedLookup struct {
+	requester *sequencer.Sequencer
+	requestID string
+	result    dedup.Result
+	err       error
+}
+
+// inputs is what arrived during one step of the driver.
+type inputs struct {
+	controls []control
+	lookups  []completedLookup
+	requests []sequencer.Request
+}
+
+// reset keeps the slices' capacity.
+func (i *inputs) reset() {
+	clear(i.lookups)
+	clear(i.requests)
+	i.controls, i.lookups, i.requests = i.controls[:0], i.lookups[:0], i.requests[:0]
+}
+
+// inbox passes inputs to the driver. Its mutex is held only to append to a slice or to swap
+// slices, so that neither connection goroutines nor the Raft mutex wait for sequencing.
+type inbox struct {
+	wakeup          signal
+	maxRequestBytes int
+
+	mutex        sync.Mutex
+	queued       inputs
+	requestBytes int
+	isLeading    bool
+	isStopped    bool
+}
+
+func newInbox(maxRequestBytes int) *inbox {
+	return &inbox{wakeup: newSignal(), maxRequestBytes: maxRequestBytes}
+}
+
+func (b *inbox) addRequest(request *sequencer.Request) (err error) {
+	isFirst := false
+	b.mutex.Lock()
+	switch {
+	case !b.isLeading:
+		err = sequencer.ErrNotLeader
+	case b.requestBytes >= b.maxRequestBytes:
+		err = sequencer.ErrQueueFull
+	default:
+		isFirst = len(b.queued.requests) == 0
+		b.queued.requests = append(b.queued.requests, *request)
+		b.requestBytes += sequencer.GetQueuedBytes(&request.Append)
+	}
+	b.mutex.Unlock()
+	if isFirst {
+		b.wakeup.notify()
+	}
+	return err
+}
+
+// addControl lets a control supersede a directly preceding one of the same kind.
+func (b *inbox) addControl(added control) {
+	defer b.wakeup.notify()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isStopped {
+		return
+	}
+	if added.kind != controlCommit && added.kind != controlAdmission {
+		b.isLeading, b.isStopped = added.kind == controlLead, added.kind == controlStop
+	}
+	if last := len(b.queued.controls) - 1; last >= 0 && b.queued.controls[last].kind == added.kind {
+		b.queued.controls = b.queued.controls[:last]
+	}
+	b.queued.controls = append(b.queued.controls, added)
+}
+
+func (b *inbox) addLookup(added completedLookup) {
+	b.mutex.Lock()
+	b.queued.lookups = append(b.queued.lookups, added)
+	b.mutex.Unlock()
+	b.wakeup.notify()
+}
+
+// swapInputs exchanges the queued inputs with the empty ones in target.
+func (b *inbox) swapInputs(target *inputs) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	*target, b.queued, b.requestBytes = b.queued, *target, 0
+}
+
+func (b *inbox) isLeader() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isLeading
+}

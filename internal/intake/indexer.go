@@ -1,0 +1,95 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/dedup"
+)
+
+const (
+	readBytes             = 4 << 20
+	readRetryDelay        = 250 * time.Millisecond
+	maintenanceRetryDelay = time.Second
+	// maxStepDelay limits flushes and merges to about 28 MB/s, which leaves the disk to the log.
+	// Each further unit of backlog halves the delay, so maintenance keeps up with any insert rate.
+	maxStepDelay = 10 * time.Millisecond
+)
+
+// indexer keeps the index current. Inserting and maintenance run on separate goroutines, so a
+// stalled flush delays no insert until the memory tables are full.
+type indexer struct {
+	index  *dedup.Index
+	log    Log
+	logger *slog.Logger
+
+	maintenanceDue  signal
+	maintenanceDone signal
+	// progress is notified after inserts.
+	progress broadcast
+	// cancelRead interrupts followLog's wait for a batch that an emptied index no longer expects.
+	cancelRead atomic.Pointer[context.CancelFunc]
+}
+
+func newIndexer(index *dedup.Index, log Log, logger *slog.Logger) *indexer {
+	return &indexer{index: index, log: log, logger: logger, maintenanceDue: newSignal(), maintenanceDone: newSignal()}
+}
+
+func (x *indexer) requestMaintenanceIfDue() {
+	if x.index.IsMaintenanceDue() {
+		x.maintenanceDue.notify()
+	}
+}
+
+func (x *indexer) followLog(ctx context.Context) {
+	for ctx.Err() == nil {
+		readCtx, cancel := context.WithCancel(ctx)
+		x.cancelRead.Store(&cancel)
+		for readCtx.Err() == nil {
+			x.insertNextBatches(readCtx)
+		}
+		cancel()
+	}
+}
+
+func (x *indexer) insertNextBatches(ctx context.Context) {
+	from := x.index.GetNextIndex()
+	batches, err := x.log.ReadBatches(ctx, from, readBytes)
+	if err != nil && ctx.Err() == nil {
+		x.logger.Warn("cannot read the log for the request ID index; retrying", "batch_index", from, "error", err)
+		waitForDuration(ctx, readRetryDelay)
+	}
+	for _, batch := range batches {
+		for x.index.Insert(batch) != nil && ctx.Err() == nil {
+			x.progress.notify()
+			x.maintenanceDue.notify()
+			waitForChannel(ctx, x.maintenanceDone)
+		}
+	}
+	x.progress.notify()
+	x.requestMaintenanceIfDue()
+}
+
+func (x *indexer) maintainIndex(ctx context.Context) {
+	for ctx.Err() == nil {
+		backlog, err := x.index.Maintain()
+		x.maintenanceDone.notify()
+		switch {
+		case errors.Is(err, dedup.ErrDamaged):
+			x.logger.Warn("rebuilding the request ID index from the log", "error", err)
+			if cancel := x.cancelRead.Load(); cancel != nil {
+				(*cancel)()
+			}
+		case err != nil:
+			x.logger.Warn("cannot write the request ID index; retrying", "error", err)
+			waitForDuration(ctx, maintenanceRetryDelay)
+		case backlog > 0:
+			waitForDuration(ctx, maxStepDelay>>(backlog-1))
+		default:
+			waitForChannel(ctx, x.maintenanceDue)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+// Package intake runs a voter's exactly-once path. On every voter it keeps the request ID index
+// current. On the leader it drives the sequencer:
+//
+//	Append (probes the index) -> inbox -> sequencing goroutine -> Propose
+//	Commit                    -> inbox -> sequencing goroutine -> callbacks
+//
+// Lookups that need the disk or the log leave that path for a pool of workers.
+package intake
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/sequencer"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// Admission tells the Pipeline whether the log can take new batches.
+type Admission = sequencer.Admission
+
+// The admission states.
+const (
+	AdmissionOpen        = sequencer.AdmissionOpen
+	AdmissionPaused      = sequencer.AdmissionPaused
+	AdmissionStorageFull = sequencer.AdmissionStorageFull
+)
+
+// An index within both distances of the log is current.
+const (
+	maxCurrentLagBatches = 1024
+	maxCurrentLagEvents  = 200_000
+)
+
+// Log is the committed log.
+type Log interface {
+	Tip() event.Tip
+	// ReadBatches waits until from is committed, and returns at least that batch.
+	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
+	// ReadBatchAt returns the batch that holds the committed event at offset.
+	ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error)
+}
+
+// Config holds the arguments of New.
+type Config struct {
+	FS             vfs.FS
+	IndexDirectory string
+	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
+	IndexMemoryBytes int64
+	Log              Log
+	// Propose appends a batch to the replicated log. It returns false only if the voter no
+	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
+	Propose func(event.Batch) bool
+	Logger  *slog.Logger
+}
+
+// Pipeline implements service.Appender and service.RequestFinder for a voter.
+//
+// Lead, Commit, StepDown and SetAdmission must be called in the order of their causes. They
+// never block, and call neither Propose nor a callback.
+type Pipeline struct {
+	config  Config
+	index   *dedup.Index
+	inbox   *inbox
+	indexer *indexer
+	lookups *lookupPool
+	// findSlots keeps FindRequest from occupying all lookup workers.
+	findSlots *semaphore.Weighted
+	stopped   chan struct{}
+}
+
+// New opens the index. Run closes it.
+func New(config Config) (*Pipeline, error) {
+	indexConfig := dedup.Config{FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes}
+	if err := binary.Read(rand.Reader, binary.LittleEndian, &indexConfig.Key); err != nil {
+		return nil, fmt.Errorf("generate the request ID index's key: %w", err)
+	}
+	index, err := dedup.Open(indexConfig)
+	if err != nil {
+		return nil, err
+	}
+	inbox := newInbox(sequencer.GetDefaultLimits().MaxPendingBytes)
+	indexer := newIndexer(index, config.Log, config.Logger)
+	return &Pipeline{
+		config:    config,
+		index:     index,
+		inbox:     inbox,
+		indexer:   indexer,
+		lookups:   newLookupPool(indexer),
+		findSlots: semaphore.NewWeighted(lookupWorkerCount / 4),
+		stopped:   make(chan struct{}),
+	}, nil
+}
+
+// Run works until ctx ends, and answers every accepted append before it returns. The index is
+// derived data, so its failures are logged and retried, and Run returns nil.
+func (p *Pipeline) Run(ctx context.Context) error {
+	defer p.index.Close()
+	var group sync.WaitGroup
+	group.Go(func() { p.indexer.followLog(ctx) })
+	group.Go(func() { p.indexer.maintainIndex(ctx) })
+	for range lookupWorkerCount {
+		group.Go(func() { p.lookups.serveJobs(ctx) })
+	}
+	group.Go((&driver{Pipeline: p}).run)
+	<-ctx.Done()
+	p.inbox.addControl(control{kind: controlStop})
+	close(p.stopped)
+	group.Wait()
+	return nil
+}
+
+// Append implements service.Appender. It fails with problem.NotLeader when the voter does not
+// lead and has not ordered this copy.
+func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	err := p.inbox.addRequest(&sequencer.Request{
+		Append:       request,
+		Deadline:     clock.FromTime(deadline),
+		AbsentBefore: p.index.Probe(request.RequestID),
+		Callback:     callback,
+	})
+	if err != nil {
+		callback(event.Receipt{}, err)
+	}
+}
+
+// Lead starts ordering appends in tip.Term. tip is the term's first batch; it is committed,
+// is published to Log, and ends the log.
+func (p *Pipeline) Lead(tip event.Tip) { p.inbox.addControl(control{kind: controlLead, tip: tip}) }
+
+// Commit acknowledges the proposed batches through tip, which is already published to Log.
+func (p *Pipeline) Commit(tip event.Tip) { p.inbox.addControl(control{kind: controlCommit, tip: tip}) }
+
+// StepDown ends proposed, uncommitted appends as problem.OutcomeUnknown, and the others as
+// problem.NotLeader.
+func (p *Pipeline) StepDown() { p.inbox.addControl(control{kind: controlStepDown}) }
+
+// SetAdmission sets the admission state, which persists across terms. One batch that is being
+// built during the call may still be proposed.
+func (p *Pipeline) SetAdmission(admission Admission) {
+	p.inbox.addControl(control{kind: controlAdmission, admission: admission})
+}
+
+// IsIndexCurrent reports whether this voter could order appends without a long wait for its
+// index. A voter for which it is false should not campaign, and a leader should transfer.
+func (p *Pipeline) IsIndexCurrent() bool {
+	logTip, indexTip := p.config.Log.Tip(), p.index.Tip()
+	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
+}

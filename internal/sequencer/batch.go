@@ -1,0 +1,83 @@
+package sequencer
+
+import (
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// NextBatch answers expired attempts, and returns the next batch to propose or nil. If the log
+// does not take the batch, the driver must call RejectBatch before any other method.
+func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) event.Batch {
+	s.expireAttempts(now)
+	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
+		return nil
+	}
+	states := s.orderReadyAttempts()
+	if len(states) == 0 {
+		return nil
+	}
+	batch := event.BuildBatch(s.tip, s.tip.Term, s.commitIndex, timestamp, s.batchAppends)
+	clear(s.batchAppends)
+	s.batchAppends = s.batchAppends[:0]
+
+	position := 0
+	for stored := range batch.Directory() {
+		states[position].original = dedup.NewOriginal(stored)
+		position++
+	}
+	s.tip = batch.Tip()
+	s.window.add(states, len(batch))
+	return batch
+}
+
+// orderReadyAttempts moves one batch of appends from ready to batchAppends, and returns their
+// states. `after` is checked here and not on arrival: a queued predecessor can still expire.
+func (s *Sequencer) orderReadyAttempts() []*idState {
+	states := make([]*idState, 0, min(s.ready.count, s.limits.BatchBytes/attemptOverheadBytes))
+	for batchBytes := 0; s.ready.first != nil; {
+		size := s.ready.first.Append.Size()
+		if batchBytes > 0 && batchBytes+size > s.limits.BatchBytes {
+			break
+		}
+		switch current := s.unlinkAttempt(s.ready.first); {
+		case current.state.status != statusAbsent:
+			s.routeAttempt(current)
+		case current.predecessor != nil && current.predecessor.status < statusOrdered:
+			s.holdAttempt(current)
+		default:
+			s.orderAttempt(current)
+			states = append(states, current.state)
+			batchBytes += size
+		}
+	}
+	return states
+}
+
+func (s *Sequencer) orderAttempt(current *attempt) {
+	s.batchAppends = append(s.batchAppends, current.Append)
+	current.isOriginal, current.Append.Payload = true, nil
+	state := current.state
+	state.status = statusOrdered
+	state.referenceCount++
+	// The waiters of an absent ID are its successors, which have already passed through ready.
+	for state.waiters.last != nil {
+		s.ready.pushFront(s.unlinkAttempt(state.waiters.last))
+	}
+	state.waiters.pushBack(current)
+}
+
+// holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a
+// slow relay or about to be resent, so an immediate refusal would break a valid chain.
+func (s *Sequencer) holdAttempt(current *attempt) {
+	switch predecessor := current.predecessor; {
+	case s.heldBytes < s.limits.MaxHeldBytes:
+		s.lookups.addIfUnresolved(predecessor)
+		predecessor.waiters.pushBack(current)
+		s.heldBytes += current.byteCount
+	case predecessor.status == statusAbsent && predecessor.attemptCount == 0:
+		s.refuseAttempt(current, newPredecessorMissingError(current))
+	default:
+		s.refuseAttempt(current, ErrQueueFull)
+	}
+}

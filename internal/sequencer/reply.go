@@ -1,0 +1,91 @@
+package sequencer
+
+import (
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Errors that overload or a failover produces in bulk are allocated once.
+var (
+	// ErrNotLeader answers a copy that this voter has not ordered and never will.
+	ErrNotLeader = problem.Errorf(problem.NotLeader, "this voter is not the leader; send the request to the current leader")
+	// ErrQueueFull refuses an append beyond Limits.MaxPendingBytes.
+	ErrQueueFull = problem.Errorf(problem.Overloaded, "the leader's append queue is full; retry later")
+
+	errExpiredUnordered = problem.Errorf(problem.Overloaded, "the leader could not order the append before its deadline; retry later")
+	errStorageFull      = problem.Errorf(problem.StorageFull, "the voters' disks are full; free disk space and retry")
+	errLeadershipLost   = problem.Errorf(problem.OutcomeUnknown, "leadership changed before the append committed; retry with the same request ID")
+	errMayStillCommit   = problem.Errorf(problem.OutcomeUnknown, "an append with this request ID may still commit; retry with the same request ID")
+)
+
+type reply struct {
+	callback service.AppendCallback
+	receipt  event.Receipt
+	err      error
+}
+
+// DeliverReplies calls the callbacks of the requests answered since the last call. No other
+// method calls a callback. Callbacks must not call the Sequencer.
+func (s *Sequencer) DeliverReplies() {
+	for _, current := range s.replies {
+		current.callback(current.receipt, current.err)
+	}
+	clear(s.replies)
+	s.replies = s.replies[:0]
+}
+
+func (s *Sequencer) addError(callback service.AppendCallback, err error) {
+	s.replies = append(s.replies, reply{callback: callback, err: err})
+}
+
+func (s *Sequencer) addReceipt(callback service.AppendCallback, original dedup.Original, isDuplicate bool) {
+	receipt := event.Receipt{Offset: original.Offset, Count: original.EventCount, Duplicate: isDuplicate}
+	s.replies = append(s.replies, reply{callback: callback, receipt: receipt})
+}
+
+// addDuplicateReply answers a request whose ID another copy has committed.
+func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
+	if request.Append.EventCount == original.EventCount && request.Append.HashContent() == original.ContentHash {
+		s.addReceipt(request.Callback, original, true)
+		return
+	}
+	s.addError(request.Callback, problem.Errorf(problem.RequestIDConflict,
+		"request ID %q is stored at offset %d with different events; use a new request ID", request.Append.RequestID, original.Offset))
+}
+
+func (s *Sequencer) acknowledgeAttempt(current *attempt) {
+	if current.isOriginal {
+		s.addReceipt(current.Callback, current.state.original, false)
+	} else {
+		s.addDuplicateReply(&current.Request, current.state.original)
+	}
+	s.removeAttempt(current)
+}
+
+// refuseAttempt answers with refusal, unless another copy has committed or still can.
+func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
+	if current.state.status == statusCommitted {
+		s.acknowledgeAttempt(current)
+		return
+	}
+	callback, state := current.Callback, current.state
+	s.removeAttempt(current)
+	s.addError(callback, guardRefusal(state, refusal))
+}
+
+// guardRefusal replaces refusal by an unknown outcome while another copy with the same request
+// ID is here. The two may be one attempt that a gateway sent along two paths, and the producer
+// would be told "never stored" about an append that then commits. state may be nil.
+func guardRefusal(state *idState, refusal error) error {
+	if state != nil && (state.status == statusOrdered || state.attemptCount > 0) {
+		return errMayStillCommit
+	}
+	return refusal
+}
+
+func newPredecessorMissingError(current *attempt) error {
+	return problem.Errorf(problem.PredecessorMissing,
+		"after names request ID %q, which is not in the log; append that request first", current.Append.After)
+}

@@ -1,0 +1,184 @@
+// Package sequencer makes a leader's decisions about appends: admission, duplicates, `after`,
+// offsets and batch boundaries. It does no I/O, reads no clock and is deterministic.
+//
+// A driver creates one Sequencer for each term that it leads. After any inputs it calls
+// SetIndexedOffset, then NextBatch and NextLookup until they return nothing, and then
+// DeliverReplies. It does the same when the index advances, and at GetNextExpiry.
+package sequencer
+
+import (
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Admission tells the sequencer whether the log can take new batches.
+type Admission uint8
+
+// The admission states. Duplicates are answered in all of them.
+const (
+	// AdmissionOpen orders new request IDs.
+	AdmissionOpen Admission = iota
+	// AdmissionPaused queues new request IDs within the limits, and builds no batch.
+	AdmissionPaused
+	// AdmissionStorageFull refuses new request IDs.
+	AdmissionStorageFull
+)
+
+// Request is one copy of an append that has reached the leader.
+type Request struct {
+	Append   event.Append
+	Deadline clock.Instant
+	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
+	AbsentBefore event.Offset
+	// Callback is called exactly once, by DeliverReplies.
+	Callback service.AppendCallback
+}
+
+// Sequencer orders the appends of one term. It is not safe for concurrent use.
+type Sequencer struct {
+	limits         Limits
+	admission      Admission
+	hasSteppedDown bool
+	// tip is the last built batch. Invariant: commitIndex <= tip.Index.
+	tip         event.Tip
+	commitIndex event.Index
+
+	ids     idTable
+	lookups lookupQueue
+	window  window
+
+	// pending holds every unanswered attempt. Each is also in ready or in one idState's waiters.
+	pending attemptSet
+	// ready holds attempts whose request ID was absent when they were queued.
+	ready attemptList
+	// heldBytes is the size of the attempts that wait for a predecessor.
+	heldBytes int
+	// nextExpiry is not later than any pending attempt's expiry.
+	nextExpiry clock.Instant
+
+	replies      []reply
+	batchAppends []event.Append
+}
+
+// New returns the sequencer of the leader of tip.Term. tip must be committed and end the log.
+func New(limits Limits, tip event.Tip) *Sequencer {
+	return &Sequencer{
+		limits:      limits,
+		tip:         tip,
+		commitIndex: tip.Index,
+		ids:         idTable{states: make(map[string]*idState), firstOffset: tip.EndOffset},
+		nextExpiry:  clock.Never,
+	}
+}
+
+// Submit takes one copy of an append.
+func (s *Sequencer) Submit(now clock.Instant, request Request) {
+	state := s.ids.states[request.Append.RequestID]
+	switch {
+	case s.hasSteppedDown:
+		s.addError(request.Callback, ErrNotLeader)
+	case state != nil && state.status == statusCommitted:
+		s.addDuplicateReply(&request, state.original)
+	case request.Deadline <= now:
+		s.addError(request.Callback, guardRefusal(state, errExpiredUnordered))
+	case s.pending.byteCount+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
+		// The append's own size is not counted, or small appends would starve large ones.
+		s.addError(request.Callback, guardRefusal(state, ErrQueueFull))
+	default:
+		if state == nil {
+			state = s.ids.create(request.Append.RequestID, request.AbsentBefore)
+		}
+		s.routeAttempt(s.admitRequest(now, &request, state))
+	}
+}
+
+func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
+	admitted := s.pending.add(request)
+	admitted.orderDeadline = getOrderDeadline(now, request.Deadline)
+	s.nextExpiry = min(s.nextExpiry, admitted.orderDeadline)
+	admitted.state = state
+	state.referenceCount++
+	state.attemptCount++
+	if after := request.Append.After; after != "" {
+		if admitted.predecessor = s.ids.states[after]; admitted.predecessor == nil {
+			admitted.predecessor = s.ids.create(after, 0)
+		}
+		admitted.predecessor.referenceCount++
+		s.lookups.addIfUnresolved(admitted.predecessor)
+	}
+	return admitted
+}
+
+// routeAttempt answers or queues an attempt that is in no list, by its own request ID's status.
+func (s *Sequencer) routeAttempt(current *attempt) {
+	switch state := current.state; {
+	case state.status == statusCommitted:
+		s.acknowledgeAttempt(current)
+	case state.status != statusAbsent:
+		// A conflict with an uncommitted original waits too, since the original may be lost.
+		s.lookups.addIfUnresolved(state)
+		state.waiters.pushBack(current)
+	case s.admission == AdmissionStorageFull:
+		s.refuseAttempt(current, errStorageFull)
+	default:
+		s.ready.pushBack(current)
+	}
+}
+
+// routeAttempts routes each attempt of a list that routeAttempt no longer selects.
+func (s *Sequencer) routeAttempts(list *attemptList) {
+	for list.first != nil {
+		s.routeAttempt(s.unlinkAttempt(list.first))
+	}
+}
+
+// SetAdmission changes the admission state, which is initially AdmissionOpen.
+func (s *Sequencer) SetAdmission(admission Admission) {
+	if s.admission = admission; admission == AdmissionStorageFull {
+		s.routeAttempts(&s.ready)
+	}
+}
+
+// SetIndexedOffset takes dedup.Index.GetIndexedOffset, which decreases when the index rebuilds.
+func (s *Sequencer) SetIndexedOffset(indexedOffset event.Offset) {
+	s.ids.indexedOffset = indexedOffset
+	s.ids.evictIndexed(s.limits.CachedIDs)
+}
+
+// IsWaitingForIndex reports whether no batch is built until SetIndexedOffset gets a higher offset.
+func (s *Sequencer) IsWaitingForIndex() bool {
+	return !s.ids.isLogCovered() || len(s.ids.committed)-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
+}
+
+// Commit acknowledges the appends of all batches through tip.
+func (s *Sequencer) Commit(tip event.Tip) {
+	for ; s.commitIndex < tip.Index && !s.hasSteppedDown; s.commitIndex++ {
+		for _, state := range s.window.removeOldest() {
+			s.ids.markCommitted(state)
+			s.routeAttempts(&state.waiters)
+		}
+	}
+}
+
+// StepDown ends the term. Attempts whose request ID is in an uncommitted batch end as
+// problem.OutcomeUnknown; the others, and all later ones, as problem.NotLeader.
+func (s *Sequencer) StepDown() {
+	s.hasSteppedDown, s.nextExpiry = true, clock.Never
+	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
+		if current.state.status == statusOrdered {
+			s.addError(current.Callback, errLeadershipLost)
+		} else {
+			s.addError(current.Callback, ErrNotLeader)
+		}
+		s.removeAttempt(current)
+	}
+}
+
+// RejectBatch is StepDown for when the batch that NextBatch has just returned entered no log.
+func (s *Sequencer) RejectBatch() {
+	for _, state := range s.window.getNewest() {
+		state.status = statusAbsent
+	}
+	s.StepDown()
+}

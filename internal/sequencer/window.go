@@ -1,0 +1,41 @@
+package sequencer
+
+// window holds the uncommitted batches, oldest first.
+type window struct {
+	batches                []inflightBatch
+	appendCount, byteCount int
+}
+
+type inflightBatch struct {
+	states    []*idState
+	byteCount int
+}
+
+func (w *window) add(states []*idState, byteCount int) {
+	w.batches = append(w.batches, inflightBatch{states: states, byteCount: byteCount})
+	w.appendCount += len(states)
+	w.byteCount += byteCount
+}
+
+func (w *window) removeOldest() []*idState {
+	oldest := w.batches[0]
+	w.batches[0], w.batches = inflightBatch{}, w.batches[1:]
+	w.appendCount -= len(oldest.states)
+	w.byteCount -= oldest.byteCount
+	return oldest.states
+}
+
+func (w *window) getNewest() []*idState { return w.batches[len(w.batches)-1].states }
+
+// admitsBatch reports whether a batch should be built from ready now.
+//
+// A partial batch must have 1/PipelineDepth as many appends as are in flight. With only a count
+// limit, a fast driver spends every free slot on one or two appends, and later appends wait for
+// a whole commit. This rule spaces batches evenly over the commit latency without a timer: an
+// idle log sends at once, and each arrival or commit brings a waiting batch closer.
+func (w *window) admitsBatch(ready *attemptList, limits *Limits) bool {
+	if ready.count == 0 || len(w.batches) >= limits.MaxInflightBatches || w.byteCount >= limits.MaxInflightBytes {
+		return false
+	}
+	return ready.count*limits.PipelineDepth >= w.appendCount || ready.byteCount >= limits.BatchBytes
+}
