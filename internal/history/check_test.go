@@ -102,7 +102,7 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"gap", RuleContiguous, func(f *fixture) { f.tailReads[1] = Read{From: 104, NextOffset: 105, Digest: 16} }},
 		{"repeated page", RuleContiguous, func(f *fixture) { f.tailReads[1] = f.tailReads[0] }},
 		{"page before the requested offset", RuleContiguous, func(f *fixture) { f.tailReads[0].From = 99 }},
-		{"decreasing end offset", RuleContiguous, func(f *fixture) { f.leaderReads[0].EndOffset = 104 }},
+		{"decreasing end offset", RuleContiguous, func(f *fixture) { f.leaderReads[1].EndOffset = 100 }},
 		{"second copy", RuleExactlyOnce, func(f *fixture) { f.events[1] = f.events[4] }},
 		{"adjacent second copy", RuleExactlyOnce, func(f *fixture) { f.events = append(f.events, f.events[5]) }},
 		{"stored refusal", RuleRefusalIsFinal, func(f *fixture) { f.attempts[6].Outcome = Refused }},

@@ -7,8 +7,8 @@ func (c *checker) checkViewOrder() {
 		var previous *Read
 		var knownEndOffset event.Offset
 		for read := range view.Reads.All() {
-			if previous != nil && read.From != previous.NextOffset {
-				c.reportf(RuleContiguous, "%s got offset %d, expected %d", view.Reader, read.From, previous.NextOffset)
+			if previous != nil && read.From != max(previous.NextOffset, previous.EndOffset) {
+				c.reportf(RuleContiguous, "%s got offset %d, expected %d", view.Reader, read.From, max(previous.NextOffset, previous.EndOffset))
 			}
 			if endOffset, isStated := read.getStatedEndOffset(); isStated {
 				if endOffset < knownEndOffset {

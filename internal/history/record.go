@@ -72,8 +72,8 @@ type Read struct {
 	IsLeaderRead bool
 }
 
-// View is the pages of one reader in order. The reader always asks for the offset after the
-// last event that it has. An empty page is a statement that the log ends there.
+// View is the pages of one reader in order. The reader always continues at the higher of the
+// last page's NextOffset and EndOffset. An empty page is a statement that the log ends there.
 type View struct {
 	Reader string
 	Reads  List[Read]

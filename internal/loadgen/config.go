@@ -1,0 +1,123 @@
+package loadgen
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"syscall"
+	"time"
+)
+
+// Payload selects the content of events.
+type Payload string
+
+// The payloads.
+const (
+	PayloadJSON   Payload = "json"
+	PayloadRandom Payload = "random"
+)
+
+// Protocol selects how producers send appends. Readers always use the native protocol.
+type Protocol string
+
+// The protocols.
+const (
+	ProtocolNative Protocol = "native"
+	// ProtocolHTTP has one request in flight on each connection.
+	ProtocolHTTP Protocol = "http"
+)
+
+const (
+	// PeakRate and PeakProducers define peak load.
+	PeakRate      = 70_000
+	PeakProducers = 9_000
+	// NoReaders is the value of Config.Readers that starts no tailing reader.
+	NoReaders = -1
+
+	minDefaultProducers = 16
+	maxRate             = 10_000_000
+	defaultTimeout      = 30 * time.Second
+	// maxAppendCount keeps history.AppendNumber from overflowing.
+	maxAppendCount = 4_000_000_000
+)
+
+// Config describes one run. Servers and Rate are required.
+type Config struct {
+	// Servers are native addresses of any members. The rest of the cluster is discovered.
+	Servers []string
+	// Rate is the mean number of new appends a second. Resent duplicates are additional.
+	Rate int
+	// Duration is the length of the load. With 0 it lasts until the context ends.
+	Duration time.Duration
+	// Producers is the connection count. The default is proportional to Rate, up to PeakProducers.
+	Producers int
+	// Readers is the total count of tailing readers. The default is one on each follower.
+	Readers int
+	// Payload defaults to PayloadJSON, and Protocol to ProtocolNative.
+	Payload  Payload
+	Protocol Protocol
+	// Timeout bounds the retries of one append, and every other wait for progress.
+	Timeout time.Duration
+	// Seed determines request IDs and contents, and defaults to a random value. Two runs on one
+	// log need different seeds.
+	Seed uint64
+	// IsMixed adds what fault tests need to the standard workload: multi-event appends,
+	// conflicting repeats, appends that are abandoned after a refusal, ordered streams, leader
+	// reads, and readers that change follower.
+	IsMixed bool
+	// AppendsToVoters spreads the producers over the voters as well as the gateways.
+	AppendsToVoters bool
+	// Progress receives the line "measuring" when the load starts, and then a line each second.
+	Progress io.Writer
+}
+
+func (c *Config) applyDefaults() {
+	c.Producers = cmp.Or(c.Producers, max(min(c.Rate, PeakRate)*PeakProducers/PeakRate, minDefaultProducers))
+	c.Payload = cmp.Or(c.Payload, PayloadJSON)
+	c.Protocol = cmp.Or(c.Protocol, ProtocolNative)
+	c.Timeout = cmp.Or(c.Timeout, defaultTimeout)
+	c.Seed = cmp.Or(c.Seed, rand.Uint64())
+	if c.Progress == nil {
+		c.Progress = io.Discard
+	}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.Servers) == 0:
+		return fmt.Errorf("servers is empty; name at least one member")
+	case c.Rate < 1 || c.Rate > maxRate:
+		return fmt.Errorf("rate is %d; use 1 to %d appends a second", c.Rate, maxRate)
+	case c.Duration < 0:
+		return fmt.Errorf("duration is %v; use a positive duration", c.Duration)
+	case c.Duration.Seconds()*float64(c.Rate) > maxAppendCount:
+		return fmt.Errorf("rate %d for duration %v exceeds the limit of %d appends; lower either", c.Rate, c.Duration, maxAppendCount)
+	case c.Producers < 0:
+		return fmt.Errorf("producers is %d; use at least 1", c.Producers)
+	case c.Payload != PayloadJSON && c.Payload != PayloadRandom:
+		return fmt.Errorf("payload is %q; use %q or %q", c.Payload, PayloadJSON, PayloadRandom)
+	case c.Protocol != ProtocolNative && c.Protocol != ProtocolHTTP:
+		return fmt.Errorf("protocol is %q; use %q or %q", c.Protocol, ProtocolNative, ProtocolHTTP)
+	case c.Timeout < 0:
+		return fmt.Errorf("timeout is %v; use a positive duration", c.Timeout)
+	}
+	return c.checkDescriptorLimit()
+}
+
+func (c *Config) checkDescriptorLimit() error {
+	const reservedDescriptors = 128
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read the file descriptor limit: %w", err)
+	}
+	if required := uint64(c.Producers) + uint64(max(c.Readers, 0)) + reservedDescriptors; required > limit.Cur {
+		return fmt.Errorf("%d producers and their readers need %d file descriptors and the limit is %d; raise it with ulimit -n, or use fewer producers or readers",
+			c.Producers, required, limit.Cur)
+	}
+	return nil
+}
+
+// getAttemptTimeout returns the deadline that servers get for one attempt. It outlasts a
+// failover, and leaves time within Timeout to retry through another member.
+func (c *Config) getAttemptTimeout() time.Duration { return min(2*time.Second, c.Timeout/3) }

@@ -1,0 +1,241 @@
+// Package loadgen runs the standard workload against a cluster, measures it, and verifies the
+// log afterwards.
+//
+// The load is open loop: appends arrive as a Poisson process whatever the cluster does, and
+// latency counts from the intended send time, retries included. Producers have Zipf rates,
+// request IDs are random UUIDs, and 1% of the appends are resent as duplicates. Any number of
+// generators may share a log: each verifies its own appends, and treats the rest as foreign.
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// maxConcurrentDials keeps a reconnection of all producers within the servers' listen queues.
+const maxConcurrentDials = 512
+
+// ErrNoLeaderRead reports that the end of the log could not be established.
+var ErrNoLeaderRead = errors.New("no voter answered a leader read")
+
+// Generator is a running load.
+type Generator struct {
+	config   Config
+	workload workload
+	protocol appendProtocol
+	topology topology
+	// servers are the members that producers connect to.
+	servers     []service.Member
+	shards      []*shard
+	streams     []*stream
+	dialSlots   chan struct{}
+	firstOffset event.Offset
+	startTime   clock.Instant
+
+	// senders are the goroutines that end once the load has drained, and clients those that end with ctx.
+	senders, clients sync.WaitGroup
+	ctx              context.Context
+	cancel           context.CancelFunc
+	stopProgress     func()
+
+	endTime    atomic.Int64
+	lastNumber atomic.Uint32
+	lastError  atomic.Pointer[error]
+
+	mutex       sync.Mutex
+	readers     []*reader
+	leaderships []history.Leadership
+}
+
+// Run applies the load until config.Duration has passed or ctx ends, and returns the result of Finish.
+func Run(ctx context.Context, config Config) (Result, error) {
+	g, err := Start(ctx, config)
+	if err != nil {
+		return Result{}, err
+	}
+	sleepFor(ctx, g.getEndTime().Sub(clock.Now()))
+	return g.Finish()
+}
+
+// Start returns once all producers are connected and the load has begun. ctx has no effect
+// afterwards. The caller must call Finish.
+func Start(ctx context.Context, config Config) (*Generator, error) {
+	config.applyDefaults()
+	err := config.validate()
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{
+		config:    config,
+		workload:  workload{seed: config.Seed, payload: config.Payload, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
+		protocol:  newNativeProtocol(config.getAttemptTimeout()),
+		dialSlots: make(chan struct{}, maxConcurrentDials),
+	}
+	if config.Protocol == ProtocolHTTP {
+		g.protocol = httpProtocol
+	}
+	if g.topology, err = discoverTopology(ctx, config.Servers, config.getAttemptTimeout()); err != nil {
+		return nil, err
+	}
+	if g.servers = g.topology[service.RoleGateway]; config.AppendsToVoters || len(g.servers) == 0 {
+		g.servers = g.topology.listMembers(service.RoleGateway, service.RoleVoter)
+	}
+	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {
+		return nil, err
+	}
+	g.shards = newShards(g)
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	for _, voter := range g.topology[service.RoleVoter] {
+		g.clients.Go(func() { g.watchVoter(voter.Address) })
+	}
+	g.startTails()
+	if err := g.connectProducers(ctx); err != nil {
+		g.stopClients()
+		return nil, err
+	}
+	g.startLoad()
+	return g, nil
+}
+
+func (g *Generator) connectProducers(ctx context.Context) error {
+	connected := make(chan struct{}, g.config.Producers)
+	for _, s := range g.shards {
+		for _, current := range s.producers {
+			g.clients.Go(func() { current.run(g.ctx, sync.OnceFunc(func() { connected <- struct{}{} })) })
+		}
+	}
+	for connectedCount := range g.config.Producers {
+		select {
+		case <-connected:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(g.config.Timeout):
+			return fmt.Errorf("only %d of %d producers connected within %v: %s", connectedCount, g.config.Producers, g.config.Timeout, g.describeLastError())
+		}
+	}
+	return nil
+}
+
+func (g *Generator) startLoad() {
+	fmt.Fprintln(g.config.Progress, "measuring")
+	g.startTime = clock.Now()
+	g.endTime.Store(int64(clock.Never))
+	if g.config.Duration > 0 {
+		g.endTime.Store(int64(g.startTime.Add(g.config.Duration)))
+	}
+	for _, s := range g.shards {
+		g.senders.Go(s.run)
+	}
+	if g.config.IsMixed {
+		g.startPolls()
+		g.startStreams()
+	}
+	var printer sync.WaitGroup
+	ctx, cancel := context.WithCancel(g.ctx)
+	printer.Go(func() { g.printProgress(ctx) })
+	g.stopProgress = func() {
+		cancel()
+		printer.Wait()
+	}
+}
+
+// Finish ends the load, waits for the outstanding appends and for the tailing readers, reads
+// the log back and checks the record. outages are the intervals in which no majority existed.
+//
+// Violations and failed appends are in the Result, not in the error. An error means that the
+// verification is incomplete; the Result then still has all figures and the violations found.
+func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
+	g.endTime.Store(int64(min(g.getEndTime(), clock.Now())))
+	g.senders.Wait()
+	g.stopProgress()
+	lastError := g.describeLastError()
+	fmt.Fprintln(g.config.Progress, "verifying")
+	err := g.WaitForReaders()
+	g.stopClients()
+	record := g.collectRecord()
+	record.Outages = outages
+	if !errors.Is(err, ErrNoLeaderRead) {
+		var readError error
+		record.Log, readError = g.readLog(context.Background())
+		err = errors.Join(err, readError)
+	}
+	result := g.buildResult(record)
+	result.IsVerified = err == nil && len(result.Violations) == 0
+	if result.FailedCount > 0 {
+		result.LastError = lastError
+	}
+	return result, err
+}
+
+// WaitForReaders returns once every tailing and replaying reader has reached the current end
+// of the log. It fails if one makes no progress for Config.Timeout.
+func (g *Generator) WaitForReaders() error {
+	endOffset, err := g.fetchEndOffset(g.ctx)
+	g.mutex.Lock()
+	readers := g.readers
+	g.mutex.Unlock()
+	for _, current := range readers {
+		if err == nil && current.kind != readerPoll {
+			err = current.waitForOffset(endOffset, g.config.Timeout)
+		}
+	}
+	return err
+}
+
+// StartTime returns when the load began.
+func (g *Generator) StartTime() clock.Instant { return g.startTime }
+
+// HasProgressSince reports whether an append that arrived after instant has been acknowledged.
+func (g *Generator) HasProgressSince(instant clock.Instant) (hasProgress bool) {
+	for _, s := range g.shards {
+		s.mutex.Lock()
+		hasProgress = hasProgress || s.latestAcknowledgedArrival > instant
+		s.mutex.Unlock()
+	}
+	return hasProgress
+}
+
+func (g *Generator) stopClients() {
+	g.cancel()
+	g.clients.Wait()
+}
+
+func (g *Generator) collectRecord() *history.Record {
+	record := &history.Record{Leaderships: g.leaderships, Predecessors: map[history.AppendNumber]history.AppendNumber{}}
+	for _, current := range g.streams {
+		record.Attempts.AddList(&current.attempts, 0)
+		maps.Copy(record.Predecessors, current.predecessors)
+	}
+	for _, s := range g.shards {
+		record.Attempts.AddList(&s.attempts, 0)
+	}
+	for _, current := range g.readers {
+		record.Views = append(record.Views, &current.view)
+	}
+	return record
+}
+
+func (g *Generator) getEndTime() clock.Instant { return clock.Instant(g.endTime.Load()) }
+
+func (g *Generator) allocateNumber() history.AppendNumber {
+	return history.AppendNumber(g.lastNumber.Add(1))
+}
+
+func (g *Generator) noteError(err error) { g.lastError.Store(&err) }
+
+func (g *Generator) describeLastError() string {
+	if err := g.lastError.Load(); err != nil {
+		return (*err).Error()
+	}
+	return "every connection was busy"
+}

@@ -1,0 +1,130 @@
+package loadgen
+
+import (
+	"container/heap"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+
+	// In a mixed workload, conflictShare of the acknowledged appends are repeated with different
+	// content, and abandonShare of the appends whose first attempt is refused are not retried.
+	// A retry would hide that the refused attempt was stored.
+	conflictShare = 0.002
+	abandonShare  = 0.25
+)
+
+type operationKind uint8
+
+const (
+	kindOriginal operationKind = iota
+	// kindDuplicate resends an append, whether or not it has been acknowledged.
+	kindDuplicate
+	// kindAltered sends different content under an acknowledged request ID.
+	kindAltered
+)
+
+// operation is an append that is retried until it has a final outcome.
+type operation struct {
+	intendedTime clock.Instant
+	// attemptStart is when the current attempt started, or when the next one is due.
+	attemptStart  clock.Instant
+	number        history.AppendNumber
+	producerIndex int32
+	attemptCount  int32
+	// The server indexes are valid once attemptCount is positive.
+	firstServerIndex, lastServerIndex uint16
+	kind                              operationKind
+}
+
+// operationHeap orders operations by attemptStart.
+type operationHeap []operation
+
+func (h operationHeap) Len() int           { return len(h) }
+func (h operationHeap) Less(i, j int) bool { return h[i].attemptStart < h[j].attemptStart }
+func (h operationHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *operationHeap) Push(value any)    { *h = append(*h, value.(operation)) }
+func (h *operationHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func drawBackoff(failureCount int) time.Duration {
+	limit := min(minBackoff<<min(failureCount, 16), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+func classifyOutcome(err error) history.Outcome {
+	if err == nil {
+		return history.Acknowledged
+	}
+	switch code, isAnswer := errors.AsType[problem.Code](err); {
+	case !isAnswer:
+		return history.Unanswered
+	case code == problem.OutcomeUnknown:
+		return history.Unknown
+	case code == problem.RequestIDConflict:
+		return history.Conflict
+	default:
+		return history.Refused
+	}
+}
+
+// scheduleRepeat opens an operation for the request ID of original, on a random producer.
+func (s *shard) scheduleRepeat(original operation, kind operationKind, due clock.Instant) {
+	s.openCount++
+	heap.Push(&s.delayed, operation{
+		intendedTime: due, attemptStart: due, number: original.number, kind: kind,
+		producerIndex: s.random.Int32N(int32(len(s.producers))),
+	})
+}
+
+// finishAttempt records an outcome, and then completes the operation or schedules its retry.
+func (s *shard) finishAttempt(current operation, reply appendReply, now clock.Instant) {
+	outcome := classifyOutcome(reply.err)
+	s.attempts.Add(history.Attempt{
+		Start: current.attemptStart, End: now, Append: current.number, Outcome: outcome, IsAltered: current.kind == kindAltered,
+		Offset: reply.receipt.Offset, EventCount: uint16(reply.receipt.Count), IsDuplicate: reply.receipt.Duplicate,
+	})
+	isMixedOriginal := s.generator.config.IsMixed && current.kind == kindOriginal
+	switch {
+	case outcome == history.Acknowledged:
+		if isMixedOriginal && s.random.Float64() < conflictShare {
+			s.scheduleRepeat(current, kindAltered, now)
+		}
+		s.completeOperation(current, now.Sub(current.intendedTime))
+	case outcome == history.Conflict && current.kind == kindAltered:
+		s.openCount--
+	case outcome == history.Refused && isMixedOriginal && current.attemptCount == 1 && s.random.Float64() < abandonShare:
+		s.openCount--
+		s.abandonedCount++
+	default:
+		s.generator.noteError(reply.err)
+		current.attemptStart = now.Add(drawBackoff(int(current.attemptCount) - 1))
+		heap.Push(&s.delayed, current)
+	}
+}
+
+// completeOperation takes infiniteLatency for an operation that timed out.
+func (s *shard) completeOperation(current operation, latency time.Duration) {
+	s.openCount--
+	if latency == infiniteLatency {
+		s.failedCount++
+	}
+	if current.kind != kindOriginal {
+		return
+	}
+	s.samples.Add(sample{intendedTime: current.intendedTime, latency: latency, serverIndex: current.firstServerIndex})
+	if latency != infiniteLatency {
+		s.latestAcknowledgedArrival = max(s.latestAcknowledgedArrival, current.intendedTime)
+	}
+}

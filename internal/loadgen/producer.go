@@ -1,0 +1,100 @@
+package loadgen
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/native"
+)
+
+// producer is one connection of a shard, which is redialled whenever it fails.
+type producer struct {
+	shard *shard
+	// homeServerIndex and serverIndex are indexes in Generator.servers.
+	homeServerIndex int
+
+	// The shard's mutex guards the fields below. conn is nil while disconnected.
+	conn        appendConn
+	serverIndex int
+	inFlight    map[native.CorrelationID]operation
+}
+
+func (p *producer) isAvailable() bool {
+	return p.conn != nil && len(p.inFlight) < p.shard.generator.protocol.maxInFlight
+}
+
+// run keeps a connection open until ctx ends, and calls onConnect whenever one opens.
+func (p *producer) run(ctx context.Context, onConnect func()) {
+	g := p.shard.generator
+	serverIndex := p.homeServerIndex
+	for failureCount := 0; ctx.Err() == nil; failureCount++ {
+		g.dialSlots <- struct{}{}
+		conn, err := g.protocol.dial(ctx, g.servers[serverIndex])
+		<-g.dialSlots
+		if err == nil {
+			connectTime := time.Now()
+			p.attachConn(conn, serverIndex)
+			onConnect()
+			err = p.receiveReplies(ctx, conn)
+			p.detachConn(err)
+			if time.Since(connectTime) > maxBackoff {
+				failureCount = 0
+			}
+		}
+		g.noteError(err)
+		if serverIndex != p.homeServerIndex {
+			serverIndex = p.homeServerIndex
+		} else if serverCount := len(g.servers); serverCount > 1 {
+			serverIndex = (serverIndex + 1 + rand.IntN(serverCount-1)) % serverCount
+		}
+		sleepFor(ctx, drawBackoff(failureCount))
+	}
+}
+
+func (p *producer) attachConn(conn appendConn, serverIndex int) {
+	p.shard.mutex.Lock()
+	defer p.shard.mutex.Unlock()
+	p.conn, p.serverIndex, p.inFlight = conn, serverIndex, map[native.CorrelationID]operation{}
+}
+
+// detachConn ends every attempt in flight as unanswered.
+func (p *producer) detachConn(cause error) {
+	p.shard.mutex.Lock()
+	defer p.shard.mutex.Unlock()
+	now := clock.Now()
+	for _, unanswered := range p.inFlight {
+		p.shard.finishAttempt(unanswered, appendReply{err: cause}, now)
+	}
+	p.conn, p.inFlight = nil, nil
+}
+
+func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err error) {
+	defer conn.close()
+	defer context.AfterFunc(ctx, conn.close)()
+	var replies []appendReply
+	for err == nil {
+		replies, err = conn.receiveReplies(replies[:0])
+		now := clock.Now()
+		p.shard.mutex.Lock()
+		for _, reply := range replies {
+			if answered, isInFlight := p.inFlight[reply.id]; isInFlight {
+				delete(p.inFlight, reply.id)
+				p.shard.finishAttempt(answered, reply, now)
+			}
+		}
+		p.shard.mutex.Unlock()
+	}
+	return err
+}
+
+// closeIfHung closes the connection if an attempt that started before cutoff is unanswered.
+func (p *producer) closeIfHung(cutoff clock.Instant) {
+	for _, unanswered := range p.inFlight {
+		if unanswered.attemptStart < cutoff {
+			p.conn.close()
+			return
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// readTimeout exceeds the second between an idle tail's empty pages.
+	readTimeout  = 2 * time.Second
+	pollInterval = 20 * time.Millisecond
+	// A polling reader changes member after one read in memberChangePeriod.
+	memberChangePeriod = 4
+	leaderReadLimit    = 16
+	bulkReadLimit      = 10_000
+)
+
+type readerKind uint8
+
+const (
+	// readerTail is the reader of the standard workload, whose lag is reported.
+	readerTail readerKind = iota
+	// readerReplay is a tail that starts late.
+	readerReplay
+	readerPoll
+)
+
+// reader records every page that it receives.
+type reader struct {
+	kind       readerKind
+	source     session
+	view       history.View
+	nextOffset atomic.Uint64
+	records    []event.Record
+}
+
+func (g *Generator) addReader(kind readerKind, description string, addresses []string) *reader {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	added := &reader{kind: kind, source: session{addresses: addresses, timeout: readTimeout}}
+	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), description, addresses[0])
+	added.nextOffset.Store(uint64(g.firstOffset))
+	g.readers = append(g.readers, added)
+	return added
+}
+
+func (g *Generator) startTails() {
+	count := g.config.Readers
+	if count == 0 {
+		count = len(g.topology[service.RoleFollower])
+	}
+	for i := range count {
+		tail := g.addReader(readerTail, "tail", slices.Concat(g.topology.listAddresses(service.RoleFollower, i), g.topology.listAddresses(service.RoleVoter, i)))
+		g.clients.Go(func() { tail.runTail(g.ctx) })
+	}
+}
+
+// StartReplay adds a reader that tails the member at address from the offset at which the run
+// started. Finish fails unless it reaches the end of the log.
+func (g *Generator) StartReplay(address string) {
+	replay := g.addReader(readerReplay, "replay", []string{address})
+	g.clients.Go(func() { replay.runTail(g.ctx) })
+}
+
+// startPolls keeps a leader reader on each voter, so that one is on any leader that is deposed.
+func (g *Generator) startPolls() {
+	startPoll := func(description string, consistency service.Consistency, limit int, addresses ...string) {
+		poll := g.addReader(readerPoll, description, addresses)
+		g.clients.Go(func() { poll.runPoll(g.ctx, service.ReadRequest{Consistency: consistency, Limit: limit}) })
+	}
+	voters, followers := g.topology.listAddresses(service.RoleVoter, 0), g.topology.listAddresses(service.RoleFollower, 0)
+	for _, address := range voters {
+		startPoll("leader reads", service.ConsistencyLeader, leaderReadLimit, address)
+	}
+	if others := slices.Concat(followers, g.topology.listAddresses(service.RoleGateway, 0)); len(others) > 0 {
+		startPoll("leader reads", service.ConsistencyLeader, leaderReadLimit, others...)
+	}
+	if len(followers) == 0 {
+		followers = voters
+	}
+	startPoll("follower reads", service.ConsistencyFollower, bulkReadLimit, followers...)
+}
+
+func (r *reader) getNextOffset() event.Offset { return event.Offset(r.nextOffset.Load()) }
+
+// runTail tries the addresses in order, and starts again at the first after any progress.
+func (r *reader) runTail(ctx context.Context) {
+	for isActive := true; isActive; isActive = sleepFor(ctx, redialDelay) {
+		start, from := clock.Now(), r.getNextOffset()
+		reply, err := r.source.sendRequest(ctx, native.Request{Kind: native.KindTail, Read: service.ReadRequest{From: from}})
+		if err != nil {
+			continue
+		}
+		stopCancellation := context.AfterFunc(ctx, r.source.conn.Close)
+		for ; err == nil; reply, err = r.source.receiveReply() {
+			// A tail's empty page is a heartbeat, and says nothing about the end of the log.
+			if reply.Page.NextOffset != reply.Page.From {
+				r.recordPage(reply.Page, start, false)
+			}
+		}
+		stopCancellation()
+		if r.getNextOffset() > from {
+			r.source.selectAddress(0)
+		}
+	}
+}
+
+func (r *reader) runPoll(ctx context.Context, request service.ReadRequest) {
+	defer r.source.close()
+	for sleepFor(ctx, pollInterval) {
+		if count := len(r.source.addresses); count > 1 && rand.IntN(memberChangePeriod) == 0 {
+			r.source.selectAddress(rand.IntN(count))
+		}
+		start := clock.Now()
+		request.From = r.getNextOffset()
+		if reply, err := r.source.sendRequest(ctx, native.Request{Kind: native.KindRead, Read: request}); err == nil {
+			r.recordPage(reply.Page, start, request.Consistency == service.ConsistencyLeader)
+		}
+	}
+}
+
+func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead bool) {
+	read := history.Read{Start: start, End: clock.Now(), From: page.From, NextOffset: page.NextOffset, IsLeaderRead: isLeaderRead}
+	if isLeaderRead {
+		read.EndOffset = page.EndOffset
+	}
+	for _, batch := range page.Batches {
+		// An undecodable batch yields no records, which the checker reports as a wrong digest.
+		r.records, _ = batch.AppendRecords(r.records[:0], page.From, page.NextOffset)
+		for i := range r.records {
+			read.Digest += history.DigestRecord(&r.records[i])
+		}
+	}
+	r.view.Reads.Add(read)
+	r.nextOffset.Store(uint64(max(read.NextOffset, read.EndOffset)))
+}
+
+// waitForOffset fails if the reader makes no progress for timeout before it reaches endOffset.
+func (r *reader) waitForOffset(endOffset event.Offset, timeout time.Duration) error {
+	offset, progressTime := r.getNextOffset(), time.Now()
+	for offset < endOffset {
+		time.Sleep(pollInterval)
+		if current := r.getNextOffset(); current != offset {
+			offset, progressTime = current, time.Now()
+		} else if time.Since(progressTime) > timeout {
+			return fmt.Errorf("%s stayed at offset %d of %d for %v", r.view.Reader, offset, endOffset, timeout)
+		}
+	}
+	return nil
+}

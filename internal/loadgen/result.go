@@ -1,0 +1,134 @@
+package loadgen
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+)
+
+// Result is the output of `quorlog bench --json`.
+type Result struct {
+	Rate            int      `json:"rate"`
+	DurationSeconds float64  `json:"duration_seconds"`
+	ProducerCount   int      `json:"producer_count"`
+	ReaderCount     int      `json:"reader_count"`
+	Payload         Payload  `json:"payload"`
+	Protocol        Protocol `json:"protocol"`
+
+	// AcknowledgedPerSecond counts only what was acknowledged before the load ended, so a
+	// cluster that falls behind does not reach Rate. Duplicates are not counted.
+	AcknowledgedPerSecond float64 `json:"acknowledged_per_second"`
+	AcknowledgedCount     int     `json:"acknowledged_count"`
+	// FailedCount counts the appends and duplicates that had no success within Config.Timeout.
+	FailedCount int `json:"failed_count"`
+	// LastError is the error of the last unsuccessful attempt, if an append failed.
+	LastError string `json:"last_error,omitempty"`
+	// AbandonedCount counts the appends that a mixed workload did not retry after a refusal.
+	AbandonedCount      int `json:"abandoned_count,omitempty"`
+	RefusedAttemptCount int `json:"refused_attempt_count"`
+	// UnknownAttemptCount includes the attempts that got no answer.
+	UnknownAttemptCount int `json:"unknown_attempt_count"`
+
+	Latency
+	MaxAckGap Milliseconds `json:"max_ack_gap_ms"`
+	// FollowerLagP99 counts from an event's acknowledgement to its arrival at a tailing reader.
+	FollowerLagP99 Milliseconds `json:"follower_lag_p99_ms"`
+	// SendDelayP99 is the part of the latency that passed before the generator could send.
+	SendDelayP99 Milliseconds `json:"send_delay_p99_ms"`
+	// LeaderChangeCount counts the terms after the first in which a voter reported a leader.
+	LeaderChangeCount int `json:"leader_change_count"`
+
+	// IsVerified is true if the whole record was checked and has no violation.
+	IsVerified bool                `json:"verified"`
+	Violations []history.Violation `json:"violations,omitempty"`
+	// VerifiedEventCount counts the events that were read back, those of other clients included.
+	VerifiedEventCount int `json:"verified_event_count"`
+	LeaderReadCount    int `json:"leader_read_count,omitempty"`
+	OrderedAppendCount int `json:"ordered_append_count,omitempty"`
+
+	// Timeline is nil only if the load never started.
+	Timeline *Timeline `json:"-"`
+}
+
+// Err describes the violations and failed appends, and is nil if there are none.
+func (r *Result) Err() error {
+	var failures []error
+	for _, violation := range r.Violations {
+		failures = append(failures, errors.New(violation.String()))
+	}
+	if r.FailedCount > 0 {
+		failures = append(failures, fmt.Errorf("%d appends failed; last error: %s", r.FailedCount, r.LastError))
+	}
+	return errors.Join(failures...)
+}
+
+func (g *Generator) buildResult(record *history.Record) Result {
+	violations := make(chan []history.Violation)
+	go func() { violations <- record.Check() }()
+	timeline := g.buildTimeline()
+	result := Result{
+		Rate: g.config.Rate, ProducerCount: g.config.Producers, Payload: g.config.Payload, Protocol: g.config.Protocol,
+		DurationSeconds:       timeline.Duration.Seconds(),
+		AcknowledgedPerSecond: math.Round(10*timeline.MeasureThroughput(0, timeline.Duration)) / 10,
+		AcknowledgedCount:     len(timeline.acknowledgementTimes),
+		Latency:               timeline.MeasureLatency(0, timeline.Duration),
+		MaxAckGap:             ToMilliseconds(timeline.FindLongestGap(0, timeline.Duration).Length),
+		LeaderChangeCount:     max(0, len(record.Leaderships)-1),
+		OrderedAppendCount:    len(record.Predecessors),
+		Timeline:              timeline,
+	}
+	g.addAttemptFigures(&result, record)
+	g.addReaderFigures(&result, record.BuildFrontier())
+	if record.Log != nil {
+		result.VerifiedEventCount = record.Log.Events.Len()
+	}
+	result.Violations = <-violations
+	return result
+}
+
+func (g *Generator) addAttemptFigures(result *Result, record *history.Record) {
+	var sendDelays []time.Duration
+	for _, s := range g.shards {
+		result.FailedCount += s.failedCount
+		result.AbandonedCount += s.abandonedCount
+		for delay := range s.sendDelays.All() {
+			sendDelays = append(sendDelays, *delay)
+		}
+	}
+	result.SendDelayP99 = summarizeLatencies(sendDelays).P99
+	for attempt := range record.Attempts.All() {
+		switch attempt.Outcome {
+		case history.Refused:
+			result.RefusedAttemptCount++
+		case history.Unknown, history.Unanswered:
+			result.UnknownAttemptCount++
+		}
+	}
+}
+
+// addReaderFigures samples the lag at evenly spaced offsets, so that a page weighs as much as its events.
+func (g *Generator) addReaderFigures(result *Result, frontier history.Frontier) {
+	const lagSamplesPerReader = 50_000
+	stride := event.Offset(1 + result.AcknowledgedCount/lagSamplesPerReader)
+	var lags []time.Duration
+	for _, current := range g.readers {
+		if current.kind == readerTail {
+			result.ReaderCount++
+		}
+		for read := range current.view.Reads.All() {
+			if read.IsLeaderRead {
+				result.LeaderReadCount++
+			}
+			for offset := (read.From + stride - 1) / stride * stride; current.kind == readerTail && offset < read.NextOffset; offset += stride {
+				if acknowledgementTime, isFound := frontier.FindTime(offset); isFound {
+					lags = append(lags, max(0, read.End.Sub(acknowledgementTime)))
+				}
+			}
+		}
+	}
+	result.FollowerLagP99 = summarizeLatencies(lags).P99
+}

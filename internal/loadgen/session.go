@@ -1,0 +1,107 @@
+package loadgen
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// replyGrace is how late a reply may be before its connection counts as hung.
+	replyGrace = 500 * time.Millisecond
+	// redialDelay follows a failed connection or request.
+	redialDelay = 50 * time.Millisecond
+)
+
+func dialNative(ctx context.Context, address string) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return transport.Dialer{Identity: new(transport.Identity)}.Dial(ctx, address, transport.ChannelClient)
+}
+
+// sleepFor reports whether ctx is still active after duration.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// session sends one native request at a time, and moves to its next address after any error.
+// Unlike the Go client it neither hides nor corrects a wrong reply, which has to be recorded.
+type session struct {
+	addresses    []string
+	addressIndex int
+	timeout      time.Duration
+	conn         *transport.Conn
+}
+
+func (s *session) close() {
+	if s.conn != nil {
+		s.conn.Close()
+		s.conn = nil
+	}
+}
+
+func (s *session) selectAddress(index int) {
+	s.close()
+	s.addressIndex = index % len(s.addresses)
+}
+
+// sendRequest returns the first reply. A problem reply is an error.
+func (s *session) sendRequest(ctx context.Context, request native.Request) (reply native.Reply, err error) {
+	if s.conn == nil {
+		s.conn, err = dialNative(ctx, s.addresses[s.addressIndex])
+	}
+	if err == nil {
+		request.Timeout = s.timeout
+		err = s.conn.Send(request.Kind, request.Encode(nil))
+	}
+	if err != nil {
+		s.selectAddress(s.addressIndex + 1)
+		return reply, err
+	}
+	defer context.AfterFunc(ctx, s.conn.Close)()
+	return s.receiveReply()
+}
+
+func (s *session) receiveReply() (reply native.Reply, err error) {
+	s.conn.SetReceiveDeadline(time.Now().Add(s.timeout + replyGrace))
+	frame, err := s.conn.Receive()
+	if err == nil {
+		reply, err = native.DecodeReply(frame)
+	}
+	if err == nil {
+		err = reply.Err()
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", s.addresses[s.addressIndex], err)
+		s.selectAddress(s.addressIndex + 1)
+	}
+	return reply, err
+}
+
+// retryRequest repeats sendRequest until it succeeds or timeout has passed.
+func (s *session) retryRequest(ctx context.Context, request native.Request, timeout time.Duration) (native.Reply, error) {
+	deadline := time.Now().Add(timeout)
+	for {
+		reply, err := s.sendRequest(ctx, request)
+		if err == nil || time.Now().After(deadline) || !sleepFor(ctx, redialDelay) {
+			return reply, err
+		}
+	}
+}
+
+func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, document any) error {
+	reply, err := s.sendRequest(ctx, native.Request{Kind: kind})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Document, document)
+}

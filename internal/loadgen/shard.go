@@ -1,0 +1,211 @@
+package loadgen
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/native"
+)
+
+const (
+	zipfExponent   = 0.6
+	duplicateShare = 0.01
+	// A duplicate follows its original by a log-uniform delay of up to a second, so that some
+	// arrive before the original commits and some long after.
+	minDuplicateDelay   = 100 * time.Microsecond
+	duplicateDelayRatio = 10_000
+
+	ratePerShard         = 12_000
+	minProducersPerShard = 8
+	// maxStepOperations bounds how long one step holds the mutex that replies wait for.
+	maxStepOperations = 512
+	minSleep          = 100 * time.Microsecond
+	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
+	maxSleep          = 5 * time.Millisecond
+	sendDelayPeriod   = 16
+	hangCheckInterval = 100 * time.Millisecond
+)
+
+// shard generates the Poisson arrivals of some producers, and sends them from one goroutine.
+type shard struct {
+	generator *Generator
+	producers []*producer
+	// cumulativeRates[i] is the total appends a second of producers 0 to i.
+	cumulativeRates []float64
+
+	mutex       sync.Mutex
+	random      *rand.Rand
+	nextArrival clock.Instant
+	lastID      native.CorrelationID
+	// backlog holds due operations in order. Config.Timeout bounds its length.
+	backlog []operation
+	delayed operationHeap
+	// openCount counts the operations in backlog, in delayed and in flight.
+	openCount                   int
+	failedCount, abandonedCount int
+	latestAcknowledgedArrival   clock.Instant
+	attempts                    history.List[history.Attempt]
+	samples                     history.List[sample]
+	// sendDelays holds the time from intended to actual transmission of one append in sendDelayPeriod.
+	sendDelays history.List[time.Duration]
+}
+
+// transmission is an attempt that is registered as in flight and not yet written.
+type transmission struct {
+	conn appendConn
+	id   native.CorrelationID
+	operation
+}
+
+// newShards deals the producers to shards in Zipf rank order, and spreads them evenly over the servers.
+func newShards(g *Generator) []*shard {
+	config := &g.config
+	shards := make([]*shard, max(1, min(1+config.Rate/ratePerShard, config.Producers/minProducersPerShard, runtime.GOMAXPROCS(0)/2, 8)))
+	for i := range shards {
+		shards[i] = &shard{generator: g, random: rand.New(rand.NewPCG(config.Seed, uint64(i)))}
+	}
+	totalWeight := 0.0
+	for rank := range config.Producers {
+		totalWeight += math.Pow(float64(rank+1), -zipfExponent)
+	}
+	serverIndex := int(config.Seed % uint64(len(g.servers)))
+	for i, s := range shards {
+		rate := 0.0
+		for rank := i; rank < config.Producers; rank += len(shards) {
+			rate += float64(config.Rate) * math.Pow(float64(rank+1), -zipfExponent) / totalWeight
+			s.cumulativeRates = append(s.cumulativeRates, rate)
+			s.producers = append(s.producers, &producer{shard: s, homeServerIndex: serverIndex})
+			serverIndex = (serverIndex + 1) % len(g.servers)
+		}
+	}
+	return shards
+}
+
+// run returns once the load has ended and every operation is complete.
+func (s *shard) run() {
+	var transmissions []transmission
+	var buffer eventBuffer
+	nextHangCheck := s.generator.startTime
+	s.nextArrival = s.generator.startTime
+	s.advanceArrival()
+	for isDone := false; !isDone; {
+		s.mutex.Lock()
+		now, endTime := clock.Now(), s.generator.getEndTime()
+		s.admitDueOperations(now, endTime)
+		transmissions = s.assignBacklog(transmissions[:0], now)
+		if now >= nextHangCheck {
+			nextHangCheck = now.Add(hangCheckInterval)
+			for _, current := range s.producers {
+				current.closeIfHung(now.Add(-s.generator.protocol.serverTimeout - replyGrace))
+			}
+		}
+		wakeTime := now.Add(maxSleep)
+		if len(s.backlog) > 0 {
+			wakeTime = now
+		} else if s.nextArrival < endTime {
+			wakeTime = min(wakeTime, s.nextArrival)
+		}
+		isDone = now >= endTime && s.openCount == 0
+		s.mutex.Unlock()
+
+		s.writeTransmissions(transmissions, &buffer)
+		if len(transmissions) < maxStepOperations {
+			// An idle Go runtime rounds time.Sleep up to a millisecond, which would count as latency.
+			duration := syscall.NsecToTimespec(int64(max(wakeTime.Sub(clock.Now()), minSleep)))
+			_ = syscall.Nanosleep(&duration, nil) // An interrupted sleep only starts the next step early.
+		}
+	}
+}
+
+func (s *shard) getRate() float64 { return s.cumulativeRates[len(s.cumulativeRates)-1] }
+
+func (s *shard) advanceArrival() {
+	s.nextArrival = s.nextArrival.Add(time.Duration(s.random.ExpFloat64() / s.getRate() * float64(time.Second)))
+}
+
+func (s *shard) admitDueOperations(now, endTime clock.Instant) {
+	for len(s.delayed) > 0 && s.delayed[0].attemptStart <= now {
+		s.backlog = append(s.backlog, heap.Pop(&s.delayed).(operation))
+	}
+	for ; s.nextArrival < min(now, endTime); s.advanceArrival() {
+		producerIndex, _ := slices.BinarySearch(s.cumulativeRates, s.random.Float64()*s.getRate())
+		arrival := operation{intendedTime: s.nextArrival, number: s.generator.allocateNumber(), producerIndex: int32(producerIndex)}
+		s.backlog = append(s.backlog, arrival)
+		s.openCount++
+		if s.random.Float64() < duplicateShare {
+			delay := time.Duration(float64(minDuplicateDelay) * math.Pow(duplicateDelayRatio, s.random.Float64()))
+			s.scheduleRepeat(arrival, kindDuplicate, min(arrival.intendedTime.Add(delay), endTime))
+		}
+	}
+}
+
+// assignBacklog registers operations as in flight until no producer is available.
+func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) []transmission {
+	for ; len(s.backlog) > 0 && len(transmissions) < maxStepOperations; s.backlog = s.backlog[1:] {
+		current := s.backlog[0]
+		if now.Sub(current.intendedTime) > s.generator.config.Timeout {
+			s.completeOperation(current, infiniteLatency)
+			continue
+		}
+		selected := s.selectProducer(current)
+		if selected == nil {
+			break
+		}
+		current.lastServerIndex = uint16(selected.serverIndex)
+		if current.attemptCount == 0 && current.kind == kindOriginal {
+			current.firstServerIndex = current.lastServerIndex
+			if current.number%sendDelayPeriod == 1 {
+				s.sendDelays.Add(now.Sub(current.intendedTime))
+			}
+		}
+		current.attemptStart = now
+		current.attemptCount++
+		s.lastID++
+		selected.inFlight[s.lastID] = current
+		transmissions = append(transmissions, transmission{selected.conn, s.lastID, current})
+	}
+	return transmissions
+}
+
+// selectProducer prefers the operation's own producer for a first attempt, and a producer on
+// another server for a retry. It returns nil if none is available.
+func (s *shard) selectProducer(current operation) (selected *producer) {
+	const maxSameServerCandidates = 8
+	isRetry := current.attemptCount > 0
+	if own := s.producers[current.producerIndex]; !isRetry && own.isAvailable() {
+		return own
+	}
+	start, candidateCount := s.random.IntN(len(s.producers)), 0
+	for i := 0; i < len(s.producers) && candidateCount < maxSameServerCandidates; i++ {
+		if candidate := s.producers[(start+i)%len(s.producers)]; candidate.isAvailable() {
+			if !isRetry || candidate.serverIndex != int(current.lastServerIndex) {
+				return candidate
+			}
+			selected = candidate
+			candidateCount++
+		}
+	}
+	return selected
+}
+
+func (s *shard) writeTransmissions(transmissions []transmission, buffer *eventBuffer) {
+	contents := &s.generator.workload
+	for _, current := range transmissions {
+		events := contents.generateEvents(current.number, buffer)
+		if current.kind == kindAltered {
+			events[len(events)-1].Data[0]++
+		}
+		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events)
+	}
+	for _, current := range transmissions {
+		current.conn.flush()
+	}
+}

@@ -1,0 +1,87 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+)
+
+const (
+	streamCount = 4
+	// A stream sends burstLength pipelined appends every burstInterval.
+	burstLength   = 4
+	burstInterval = 50 * time.Millisecond
+)
+
+// stream appends in order through the Go client's Producer. The client retries by itself, so
+// the record has one attempt for each call.
+type stream struct {
+	generator    *Generator
+	attempts     history.List[history.Attempt]
+	predecessors map[history.AppendNumber]history.AppendNumber
+}
+
+func (g *Generator) startStreams() {
+	for range streamCount {
+		started := &stream{generator: g, predecessors: map[history.AppendNumber]history.AppendNumber{}}
+		g.streams = append(g.streams, started)
+		g.senders.Go(func() {
+			for clock.Now() < g.getEndTime() {
+				started.runProducer()
+			}
+		})
+	}
+}
+
+// runProducer sends one chain of appends, until the load ends or the producer fails.
+func (s *stream) runProducer() {
+	g := s.generator
+	servers := []string{g.servers[rand.IntN(len(g.servers))].Address}
+	connection, err := client.New(client.Config{Servers: servers, Timeout: g.config.Timeout})
+	if err != nil {
+		panic(err) // The address is a member's, and the timeout is positive.
+	}
+	defer connection.Close()
+	producer := connection.NewProducer(client.ProducerConfig{})
+	// Close flushes, and the callbacks record whatever fails.
+	defer func() { _ = producer.Close(context.Background()) }()
+	var buffer eventBuffer
+	var previous history.AppendNumber
+	for count := 0; clock.Now() < g.getEndTime(); count++ {
+		if count%burstLength == 0 {
+			time.Sleep(burstInterval)
+		}
+		number, start := g.allocateNumber(), clock.Now()
+		callback := func(receipt client.Receipt, err error) {
+			s.attempts.Add(history.Attempt{
+				Start: start, End: clock.Now(), Append: number, Outcome: classifyClientOutcome(err),
+				Offset: receipt.Offset, EventCount: uint16(receipt.Count), IsDuplicate: receipt.Duplicate,
+			})
+		}
+		if producer.Append(g.ctx, g.workload.formatRequestID(number), callback, g.workload.generateEvents(number, &buffer)...) != nil {
+			return
+		}
+		if count > 0 {
+			s.predecessors[number] = previous
+		}
+		previous = number
+	}
+}
+
+func classifyClientOutcome(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.Acknowledged
+	case errors.Is(err, client.ErrRequestIDConflict):
+		return history.Conflict
+	case errors.Is(err, client.ErrRefused):
+		return history.Refused
+	default:
+		return history.Unanswered
+	}
+}

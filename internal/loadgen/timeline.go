@@ -1,0 +1,127 @@
+package loadgen
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// sample is the latency of one append. Duplicates have none.
+type sample struct {
+	intendedTime clock.Instant
+	latency      time.Duration
+	// serverIndex identifies the server of the first attempt.
+	serverIndex uint16
+}
+
+func (s *sample) isAcknowledged() bool { return s.latency != infiniteLatency }
+
+// Timeline answers questions about parts of a run. Its times count from the start of the load.
+type Timeline struct {
+	// Duration is the length of the load.
+	Duration time.Duration
+
+	startTime   clock.Instant
+	samples     history.List[sample]
+	servers     []service.Member
+	leaderships []history.Leadership
+	// acknowledgementTimes is sorted, and has one element for each acknowledged append.
+	acknowledgementTimes []time.Duration
+}
+
+// Interval describes one part of a Timeline.
+type Interval struct {
+	StartSeconds float64 `json:"start_seconds"`
+	// AcknowledgedPerSecond counts the acknowledgements that arrived in the interval.
+	AcknowledgedPerSecond float64 `json:"acknowledged_per_second"`
+	// Latency covers the appends whose intended send time is in the interval.
+	Latency
+	// Leader and Term are the newest that a voter had reported by the end of the interval.
+	Leader string     `json:"leader"`
+	Term   event.Term `json:"term"`
+}
+
+// Gap is a time in which no producer received an acknowledgement.
+type Gap struct {
+	Start, Length time.Duration
+}
+
+func (g *Generator) buildTimeline() *Timeline {
+	t := &Timeline{Duration: g.getEndTime().Sub(g.startTime), startTime: g.startTime, servers: g.servers, leaderships: g.leaderships}
+	for _, s := range g.shards {
+		t.samples.AddList(&s.samples, 0)
+	}
+	t.acknowledgementTimes = make([]time.Duration, 0, t.samples.Len())
+	for current := range t.samples.All() {
+		if current.isAcknowledged() {
+			t.acknowledgementTimes = append(t.acknowledgementTimes, current.intendedTime.Sub(t.startTime)+current.latency)
+		}
+	}
+	slices.Sort(t.acknowledgementTimes)
+	return t
+}
+
+func (t *Timeline) countAcknowledgementsBefore(elapsed time.Duration) int {
+	count, _ := slices.BinarySearch(t.acknowledgementTimes, elapsed)
+	return count
+}
+
+// MeasureThroughput returns the acknowledgements a second that arrived in [start, end).
+func (t *Timeline) MeasureThroughput(start, end time.Duration) float64 {
+	return float64(t.countAcknowledgementsBefore(end)-t.countAcknowledgementsBefore(start)) / (end - start).Seconds()
+}
+
+// MeasureLatency covers the appends whose intended send time is in [start, end), except those
+// that were first sent to a member in excludedNames.
+func (t *Timeline) MeasureLatency(start, end time.Duration, excludedNames ...string) Latency {
+	var latencies []time.Duration
+	for current := range t.samples.All() {
+		elapsed := current.intendedTime.Sub(t.startTime)
+		if elapsed >= start && elapsed < end && !slices.Contains(excludedNames, t.servers[current.serverIndex].Name) {
+			latencies = append(latencies, current.latency)
+		}
+	}
+	return summarizeLatencies(latencies)
+}
+
+// FindLongestGap returns the longest gap that overlaps [start, end), with its whole length.
+// A gap that no acknowledgement ends lasts until the end of the load.
+func (t *Timeline) FindLongestGap(start, end time.Duration) (longest Gap) {
+	for i, last := t.countAcknowledgementsBefore(start), t.countAcknowledgementsBefore(end); i <= last; i++ {
+		gapStart, gapEnd := time.Duration(0), t.Duration
+		if i > 0 {
+			gapStart = t.acknowledgementTimes[i-1]
+		}
+		if i < len(t.acknowledgementTimes) {
+			gapEnd = t.acknowledgementTimes[i]
+		}
+		if gapEnd-gapStart > longest.Length {
+			longest = Gap{Start: gapStart, Length: gapEnd - gapStart}
+		}
+	}
+	return longest
+}
+
+// ListIntervals divides the load into intervals of the given length; the last may be shorter.
+func (t *Timeline) ListIntervals(length time.Duration) []Interval {
+	intervals := make([]Interval, (t.Duration+length-1)/length)
+	latencies := make([][]time.Duration, len(intervals))
+	for current := range t.samples.All() {
+		index := min(int(current.intendedTime.Sub(t.startTime)/length), len(intervals)-1)
+		latencies[index] = append(latencies[index], current.latency)
+	}
+	for i := range intervals {
+		start := time.Duration(i) * length
+		end := min(start+length, t.Duration)
+		leadership := findLeadership(t.leaderships, t.startTime.Add(end))
+		intervals[i] = Interval{
+			StartSeconds: start.Seconds(), AcknowledgedPerSecond: t.MeasureThroughput(start, end),
+			Latency: summarizeLatencies(latencies[i]), Leader: leadership.Leader, Term: leadership.Term,
+		}
+	}
+	return intervals
+}

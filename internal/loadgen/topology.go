@@ -1,0 +1,58 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// topology holds, sorted by name, all voters and the live members of the other roles.
+type topology map[service.Role][]service.Member
+
+// discoverTopology asks each server in turn until one returns a member list with a voter.
+func discoverTopology(ctx context.Context, servers []string, timeout time.Duration) (topology, error) {
+	source := session{addresses: servers, timeout: timeout}
+	defer source.close()
+	var err error
+	for index, address := range servers {
+		source.selectAddress(index)
+		var members []service.Member
+		if err = source.fetchDocument(ctx, native.KindMembers, &members); err != nil {
+			continue
+		}
+		slices.SortFunc(members, func(a, b service.Member) int { return strings.Compare(a.Name, b.Name) })
+		discovered := topology{}
+		for _, member := range members {
+			if member.Role == service.RoleVoter || member.State == service.Alive || member.State == service.Suspect {
+				discovered[member.Role] = append(discovered[member.Role], member)
+			}
+		}
+		if len(discovered[service.RoleVoter]) > 0 {
+			return discovered, nil
+		}
+		err = fmt.Errorf("%s knows no voter", address)
+	}
+	return nil, fmt.Errorf("no server returned the member list; check the addresses and that the cluster is running: %w", err)
+}
+
+func (t topology) listMembers(roles ...service.Role) (members []service.Member) {
+	for _, role := range roles {
+		members = append(members, t[role]...)
+	}
+	return members
+}
+
+// listAddresses returns the native addresses of a role, rotated to start at firstIndex.
+func (t topology) listAddresses(role service.Role, firstIndex int) []string {
+	members := t[role]
+	addresses := make([]string, len(members))
+	for i := range addresses {
+		addresses[i] = members[(firstIndex+i)%len(members)].Address
+	}
+	return addresses
+}

@@ -1,0 +1,134 @@
+package loadgen
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+)
+
+const (
+	// In a mixed workload, one append in multiEventPeriod has 2 to maxEventCount events.
+	multiEventPeriod = 100
+	maxEventCount    = 5
+)
+
+// splitMix is the SplitMix64 generator. Unlike rand.Rand, it is seeded for free and its calls
+// are inlined, which matters for a million payloads a second.
+type splitMix uint64
+
+func (s *splitMix) drawUint64() uint64 {
+	*s += 0x9e3779b97f4a7c15
+	value := uint64(*s)
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// drawInt returns a value in [low, high).
+func (s *splitMix) drawInt(low, high int) int {
+	scaled, _ := bits.Mul64(s.drawUint64(), uint64(high-low))
+	return low + int(scaled)
+}
+
+// workload derives each append's request ID and events from its number, so nothing that was
+// sent has to be kept in order to verify it.
+type workload struct {
+	seed              uint64
+	payload           Payload
+	hasMultipleEvents bool
+}
+
+// The domains of deriveValue.
+const (
+	domainTag = iota + 1
+	domainMask
+	domainContent
+)
+
+func (w *workload) deriveValue(domain, input uint64) uint64 {
+	random := splitMix(w.seed + domain<<56)
+	random = splitMix(random.drawUint64() ^ input)
+	return random.drawUint64()
+}
+
+// buildUUID returns a version 4 UUID that looks random. Its first half is a keyed hash of
+// number. Its second half is number, masked with a keyed hash of the first half.
+func (w *workload) buildUUID(number history.AppendNumber) (id uuid.UUID) {
+	tag := w.deriveValue(domainTag, uint64(number))&^0xf000 | 0x4000
+	binary.BigEndian.PutUint64(id[:], tag)
+	binary.BigEndian.PutUint64(id[8:], w.deriveValue(domainMask, tag)^uint64(number))
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}
+
+func (w *workload) formatRequestID(number history.AppendNumber) string {
+	return w.buildUUID(number).String()
+}
+
+// parseRequestID inverts formatRequestID, and returns history.Foreign for any other ID.
+func (w *workload) parseRequestID(requestID string) history.AppendNumber {
+	id, err := uuid.Parse(requestID)
+	number := history.AppendNumber(w.deriveValue(domainMask, binary.BigEndian.Uint64(id[:])) ^ binary.BigEndian.Uint64(id[8:]))
+	if err != nil || w.formatRequestID(number) != requestID {
+		return history.Foreign
+	}
+	return number
+}
+
+// eventBuffer is reusable memory for the events of one append.
+type eventBuffer struct {
+	events []event.Event
+	data   []byte
+}
+
+// generateEvents returns the events of an append. They alias buffer.
+func (w *workload) generateEvents(number history.AppendNumber, buffer *eventBuffer) []event.Event {
+	random := splitMix(w.deriveValue(domainContent, uint64(number)))
+	eventCount := 1
+	if w.hasMultipleEvents && random.drawInt(0, multiEventPeriod) == 0 {
+		eventCount = random.drawInt(2, maxEventCount+1)
+	}
+	buffer.events, buffer.data = buffer.events[:0], buffer.data[:0]
+	for index := range eventCount {
+		start := len(buffer.data)
+		if size := drawSize(&random); w.payload == PayloadJSON {
+			buffer.data = appendParcelEvent(buffer.data, size, &random)
+		} else {
+			buffer.data = appendRandomBytes(buffer.data, size, &random)
+		}
+		generated := event.Event{Data: buffer.data[start:]}
+		if index > 0 {
+			generated.Key = generated.Data[12:24]
+			generated.Headers = []event.Header{{Name: "trace", Value: generated.Data[24:32]}}
+		}
+		buffer.events = append(buffer.events, generated)
+	}
+	return buffer.events
+}
+
+// drawSize follows the standard size mix, whose mean is 522 bytes.
+func drawSize(random *splitMix) int {
+	switch percentile := random.drawInt(0, 100); {
+	case percentile < 80:
+		return random.drawInt(200, 400)
+	case percentile < 95:
+		return random.drawInt(400, 1500)
+	default:
+		return random.drawInt(1500, 4097)
+	}
+}
+
+func appendRandomBytes(buffer []byte, size int, random *splitMix) []byte {
+	end := len(buffer) + size
+	buffer = slices.Grow(buffer, size+8)
+	local := splitMix(random.drawUint64())
+	for len(buffer) < end {
+		buffer = binary.LittleEndian.AppendUint64(buffer, local.drawUint64())
+	}
+	return buffer[:end]
+}
