@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -39,18 +38,22 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
-	var page Page
+	var received service.Page
 	err = c.runQuery(ctx, func(current *session) error {
 		endOffset, _ := c.view.getPosition()
 		request.MinEndOffset = max(request.MinEndOffset, endOffset)
 		request.Wait = max(min(time.Until(waitEnd), time.Until(deadline)-2*maxReplyMargin), 0)
 		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
-		if err == nil {
-			page, err = c.decodePage(reply.Page, nil)
+		if err != nil {
+			return err
 		}
-		return err
+		received = reply.Page
+		return c.view.observePage(received)
 	})
-	return page, err
+	if err != nil {
+		return Page{}, err
+	}
+	return decodePage(received)
 }
 
 // runQuery retries query on sessions whose history is verified.
@@ -70,13 +73,8 @@ func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) e
 	return err
 }
 
-// decodePage adds received to the view and decodes its events, reusing the memory of records.
-func (c *Client) decodePage(received service.Page, records []Record) (Page, error) {
-	err := c.view.observePage(received)
-	if err != nil {
-		return Page{}, err
-	}
-	records = slices.Grow(records[:0], int(min(received.NextOffset-received.From, service.MaxPageEvents)))
+func decodePage(received service.Page) (page Page, err error) {
+	records := make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))
 	for _, batch := range received.Batches {
 		if records, err = batch.AppendRecords(records, received.From, received.NextOffset); err != nil {
 			return Page{}, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -25,13 +24,18 @@ var errIterationStopped = errors.New("the consumer stopped the iteration")
 // [ErrHistoryMismatch], or the last failure once no server has delivered for Config.Timeout.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		err := c.runTail(ctx, from, func(page Page) bool {
-			for i := range page.Records {
-				if !yield(page.Records[i], nil) {
-					return false
+		err := c.runTail(ctx, from, func(received service.Page) error {
+			for _, batch := range received.Batches {
+				for record, err := range batch.Records(received.From, received.NextOffset) {
+					if err != nil {
+						return err
+					}
+					if !yield(record, nil) {
+						return errIterationStopped
+					}
 				}
 			}
-			return true
+			return nil
 		})
 		if err != nil {
 			yield(Record{}, err)
@@ -43,9 +47,12 @@ func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error]
 // or checkpoint once for each group. It yields no empty page.
 func (c *Client) TailPages(ctx context.Context, from Offset) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		err := c.runTail(ctx, from, func(page Page) bool {
-			page.Records = slices.Clone(page.Records)
-			return yield(page, nil)
+		err := c.runTail(ctx, from, func(received service.Page) error {
+			page, err := decodePage(received)
+			if err == nil && !yield(page, nil) {
+				return errIterationStopped
+			}
+			return err
 		})
 		if err != nil {
 			yield(Page{}, err)
@@ -55,18 +62,16 @@ func (c *Client) TailPages(ctx context.Context, from Offset) iter.Seq2[Page, err
 
 // tail is the state of one iteration, which outlives connections.
 type tail struct {
-	client *Client
-	// deliver returns false to stop. The page's Records slice is reused after it returns.
-	deliver    func(Page) bool
+	client     *Client
+	deliver    func(service.Page) error
 	nextOffset Offset
-	records    []Record
 	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
 	deadline time.Time
 	delays   backoff
 }
 
-// runTail returns nil if deliver stopped it.
-func (c *Client) runTail(ctx context.Context, from Offset, deliver func(Page) bool) error {
+// runTail returns nil if deliver returns errIterationStopped.
+func (c *Client) runTail(ctx context.Context, from Offset, deliver func(service.Page) error) error {
 	t := tail{client: c, deliver: deliver, nextOffset: from, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
@@ -128,14 +133,9 @@ func (t *tail) deliverPage(received service.Page) error {
 	if received.From != t.nextOffset {
 		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.nextOffset)
 	}
-	clear(t.records) // A stale record would keep its page in memory.
-	page, err := t.client.decodePage(received, t.records)
-	if err != nil {
+	if err := t.client.view.observePage(received); err != nil {
 		return err
 	}
-	t.nextOffset, t.records = page.NextOffset, page.Records
-	if !t.deliver(page) {
-		return errIterationStopped
-	}
-	return nil
+	t.nextOffset = received.NextOffset
+	return t.deliver(received)
 }

@@ -29,6 +29,7 @@ type Record struct {
 //	flags u8 | [key bytes] | [header count, (name bytes, value bytes)...] | data bytes
 //
 // The bracketed parts are present when their flag is set. Other flag bits must be zero.
+// Each event has one encoding, so equal events have equal content hashes.
 const (
 	flagKey = 1 << iota
 	flagHeaders
@@ -78,8 +79,8 @@ func decodeEvent(decoder *wire.Decoder) (decoded Event) {
 	}
 	if flags&flagHeaders != 0 {
 		headerCount := decoder.ReadCount()
-		if headerCount > MaxEventBytes/headerOverheadBytes {
-			decoder.Failf("event has %d headers", headerCount)
+		if headerCount == 0 || headerCount > MaxEventBytes/headerOverheadBytes {
+			decoder.Failf("event has the headers flag and %d headers", headerCount)
 			return Event{}
 		}
 		decoded.Headers = make([]Header, headerCount)

@@ -1,7 +1,7 @@
 // Package wire has the primitives that every disk and wire format is built from.
 //
-// Fixed-width integers are little-endian. Variable-width integers are unsigned LEB128.
-// Byte strings are a variable-width length followed by the bytes.
+// Fixed-width integers are little-endian. Variable-width integers are unsigned LEB128 in
+// their shortest form. Byte strings are a variable-width length followed by the bytes.
 package wire
 
 import (
@@ -139,6 +139,10 @@ func (d *Decoder) ReadUvarint() uint64 {
 	value, length := binary.Uvarint(d.remaining)
 	if length <= 0 {
 		d.Failf("truncated or overflowing variable-width integer")
+		return 0
+	}
+	if length > 1 && d.remaining[length-1] == 0 {
+		d.Failf("variable-width integer %d is not in its shortest form", value)
 		return 0
 	}
 	d.remaining = d.remaining[length:]

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+const (
+	// maxLineBytes leaves room for the largest append in base64.
+	maxLineBytes = 8 << 20
+	// maxLineObjects exceeds the event and header count of any valid append. Without it, a line
+	// of empty objects would decode to 24 times its size.
+	maxLineObjects = 600_000
+	byteOrderMark  = "\uFEFF"
+	lineSyntax     = `{"request_id": ID, "events": [{"data": BASE64}]}`
+)
+
+var errLineTooLong = problem.Errorf(problem.TooLarge, "the line exceeds the limit of %d bytes; split the append", maxLineBytes)
+
+// lineReader splits a body into JSON Lines.
+type lineReader struct {
+	reader *bufio.Reader
+	line   []byte
+	// err is what ended the body: io.EOF, or the reason why it is incomplete.
+	err error
+}
+
+// readLine returns the next line that is not blank, valid until the next call, or nil once the
+// body has ended. A line above maxLineBytes is cut short, but stays above that length. A line
+// that an error interrupts is dropped, even if what arrived of it is valid.
+func (r *lineReader) readLine() []byte {
+	for r.line = r.line[:0]; r.err == nil; {
+		fragment, err := r.reader.ReadSlice('\n')
+		if len(r.line) <= maxLineBytes {
+			r.line = append(r.line, fragment...)
+		}
+		if errors.Is(err, bufio.ErrBufferFull) {
+			continue
+		}
+		if r.err = err; err != nil && !errors.Is(err, io.EOF) {
+			break
+		}
+		if len(r.line) > maxLineBytes {
+			return r.line
+		}
+		if line := bytes.Trim(bytes.TrimPrefix(r.line, []byte(byteOrderMark)), " \t\r\n"); len(line) > 0 {
+			return line
+		}
+		r.line = r.line[:0]
+	}
+	return nil
+}
+
+// In these types, a nil slice or pointer is a field that is absent or null.
+type (
+	appendLine struct {
+		RequestID string      `json:"request_id"`
+		After     string      `json:"after"`
+		Events    []lineEvent `json:"events"`
+	}
+	lineEvent struct {
+		Data    []byte       `json:"data"`
+		Key     []byte       `json:"key"`
+		Headers []lineHeader `json:"headers"`
+	}
+	lineHeader struct {
+		Name  *string `json:"name"`
+		Value []byte  `json:"value"`
+	}
+)
+
+// decodeLine converts one line to an append. It does not use encoding/json, which replaces
+// invalid UTF-8 and lone surrogates with U+FFFD and so would merge different request IDs.
+func decodeLine(line []byte) (event.Append, error) {
+	if len(line) > maxLineBytes {
+		return event.Append{}, errLineTooLong
+	}
+	if objectCount := bytes.Count(line, []byte("{")); objectCount > maxLineObjects {
+		return event.Append{}, problem.Errorf(problem.TooLarge, "the line has %d events and headers; split the append", objectCount-1)
+	}
+	var decoded appendLine
+	if err := json.Unmarshal(line, &decoded, json.RejectUnknownMembers(true)); err != nil {
+		return event.Append{}, problem.Errorf(problem.InvalidRequest, "%.300s; write each line as %s", describeJSONError(err), lineSyntax)
+	}
+	events := make([]event.Event, len(decoded.Events))
+	for i, current := range decoded.Events {
+		if current.Data == nil {
+			return event.Append{}, problem.Errorf(problem.InvalidRequest, `event %d has no data; give base64, or "" for an empty event`, i)
+		}
+		events[i] = event.Event{Data: current.Data, Key: current.Key}
+		for j, header := range current.Headers {
+			if header.Name == nil || header.Value == nil {
+				return event.Append{}, problem.Errorf(problem.InvalidRequest, "header %d of event %d lacks name or value; give both", j, i)
+			}
+			events[i].Headers = append(events[i].Headers, event.Header{Name: *header.Name, Value: header.Value})
+		}
+	}
+	if err := event.ValidateRequestID("request_id", decoded.RequestID); err != nil {
+		return event.Append{}, err
+	}
+	return event.NewAppend(decoded.RequestID, decoded.After, events...)
+}
+
+// describeJSONError names the field by its JSON pointer, and leaves out Go's type names.
+func describeJSONError(err error) string {
+	mismatch, isMismatch := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !isMismatch:
+		return "the line is not valid JSON: " + strings.TrimPrefix(err.Error(), "jsontext: ")
+	case mismatch.JSONPointer == "":
+		return "the line is not a JSON object"
+	case mismatch.Err != nil:
+		return fmt.Sprintf("field %q: %v", mismatch.JSONPointer, mismatch.Err)
+	}
+	return fmt.Sprintf("field %q has the wrong JSON type", mismatch.JSONPointer)
+}

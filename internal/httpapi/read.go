@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const shutdownDetail = "this member is shutting down; retry through another member"
+
+var errReadInterrupted = &problem.Error{Code: problem.Lagging, Detail: shutdownDetail}
+
+func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, request service.ReadRequest) (service.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+request.Wait)
+	defer cancel()
+	if request.Wait > 0 {
+		defer context.AfterFunc(h.serving, cancel)()
+		defer extendWriteDeadline(response)
+	}
+	page, err := h.backend.Read(ctx, request)
+	if err != nil && h.serving.Err() != nil {
+		err = errReadInterrupted
+	}
+	return page, err
+}
+
+func (h *handler) servePage(response http.ResponseWriter, request *http.Request, query url.Values) error {
+	read, err := parseReadRequest(query)
+	if err != nil {
+		return err
+	}
+	page, err := h.readPage(request.Context(), response, read)
+	if err != nil {
+		return err
+	}
+	appendSeparator := func(buffer []byte, offset event.Offset) []byte {
+		if offset == page.From {
+			return buffer
+		}
+		return append(buffer, ',')
+	}
+	response.Header()["Content-Type"] = jsonContentType
+	err = writeChunks(response, func(writer *chunkWriter) error {
+		writer.buffer = append(writer.buffer, `{"events":[`...)
+		err := writeRecords(writer, page, appendSeparator, "")
+		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
+		if page.IsLeaderRead {
+			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)
+		}
+		writer.buffer = append(writer.buffer, "}\n"...)
+		return err
+	})
+	if errors.Is(err, event.ErrCorruptBatch) {
+		h.logger.Error("cannot decode a page", "from", page.From, "error", err)
+		panic(http.ErrAbortHandler) // Closes the connection, so that the partial body is seen as incomplete.
+	}
+	return nil
+}
+
+func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request, query url.Values) error {
+	read, err := parseReadRequest(query)
+	if err != nil {
+		return err
+	}
+	read.Limit = 1
+	if read.From, err = parseOffset("offset", strings.TrimPrefix(request.URL.Path, eventPathPrefix)); err != nil {
+		return err
+	}
+	page, err := h.readPage(request.Context(), response, read)
+	if err != nil {
+		return err
+	}
+	var records []event.Record
+	for _, batch := range page.Batches {
+		if records, err = batch.AppendRecords(records, page.From, page.NextOffset); err != nil {
+			return err
+		}
+	}
+	if len(records) == 0 {
+		return problem.Errorf(problem.NotFound, "offset %d is not committed and the log has %d events; add wait=5s to wait for it", read.From, page.EndOffset)
+	}
+	header := response.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.Itoa(len(records[0].Data)))
+	// A browser must neither render an event nor load it into another origin's page.
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	_ = (&chunkWriter{response: response, buffer: records[0].Data}).writeBuffer() // A failed write closes the connection.
+	return nil
+}
+
+func (h *handler) serveReceipt(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	requestID := strings.TrimPrefix(request.URL.Path, requestPathPrefix)
+	if err := event.ValidateRequestID("request ID", requestID); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), service.DefaultTimeout)
+	defer cancel()
+	receipt, err := h.backend.FindRequest(ctx, requestID)
+	if err != nil {
+		return err
+	}
+	body := appendIntegerField(appendIntegerField(nil, `{"offset":`, receipt.Offset), `,"count":`, receipt.Count)
+	writeJSON(response, http.StatusOK, append(body, "}\n"...))
+	return nil
+}

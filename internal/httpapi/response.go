@@ -1,0 +1,114 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+const (
+	retryAfterSeconds = "1"
+	// chunkBytes is the size from which a large response is written out.
+	chunkBytes = 128 << 10
+)
+
+// jsonContentType is shared by all responses, to save an allocation for each append.
+var jsonContentType = []string{"application/json"}
+
+var statusCodes = map[problem.Code]int{
+	problem.InvalidRequest:     http.StatusBadRequest,
+	problem.TooLarge:           http.StatusRequestEntityTooLarge,
+	problem.Forbidden:          http.StatusForbidden,
+	problem.NotFound:           http.StatusNotFound,
+	problem.PredecessorMissing: http.StatusPreconditionFailed,
+	problem.RequestIDConflict:  http.StatusUnprocessableEntity,
+	problem.Overloaded:         http.StatusTooManyRequests,
+	problem.NoQuorum:           http.StatusServiceUnavailable,
+	problem.Lagging:            http.StatusServiceUnavailable,
+	problem.OutcomeUnknown:     http.StatusGatewayTimeout,
+	problem.StorageFull:        http.StatusInsufficientStorage,
+}
+
+func getStatusCode(code problem.Code) int {
+	return cmp.Or(statusCodes[code], http.StatusInternalServerError)
+}
+
+func writeProblem(response http.ResponseWriter, request *http.Request, statusCode int, failure *problem.Error) {
+	response.Header().Set("Content-Type", "application/problem+json")
+	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
+		response.Header().Set("Retry-After", retryAfterSeconds)
+	}
+	// Statuses up to 413 are the ones that can be decided before the body has been read.
+	if hasLargeBody := request.ContentLength < 0 || request.ContentLength > minReadProgressBytes; hasLargeBody && statusCode <= http.StatusRequestEntityTooLarge {
+		response.Header().Set("Connection", "close")
+		defer discardBody(response, request)
+	}
+	body := appendProblem(nil, statusCode, failure)
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	response.WriteHeader(statusCode)
+	_, _ = response.Write(body) // A failed write closes the connection.
+}
+
+func writeJSON(response http.ResponseWriter, statusCode int, body []byte) {
+	response.Header()["Content-Type"] = jsonContentType
+	response.WriteHeader(statusCode)
+	_, _ = response.Write(body) // A failed write closes the connection.
+}
+
+func writeDocument(response http.ResponseWriter, document any) error {
+	body, err := json.Marshal(document)
+	if err == nil {
+		writeJSON(response, http.StatusOK, append(body, '\n'))
+	}
+	return err
+}
+
+func extendWriteDeadline(response http.ResponseWriter) {
+	// This fails only on a closed connection, which the next write reports.
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+// chunkWriter sends a response of any size through a pooled buffer. Callers append to buffer.
+type chunkWriter struct {
+	response http.ResponseWriter
+	buffer   []byte
+}
+
+var chunkWriterPool = sync.Pool{New: func() any { return new(chunkWriter) }}
+
+// writeChunks calls produce, and sends what it left in the buffer.
+func writeChunks(response http.ResponseWriter, produce func(*chunkWriter) error) error {
+	writer := chunkWriterPool.Get().(*chunkWriter)
+	writer.response = response
+	err := produce(writer)
+	if err == nil {
+		err = writer.writeBuffer()
+	}
+	writer.response, writer.buffer = nil, writer.buffer[:0]
+	chunkWriterPool.Put(writer)
+	return err
+}
+
+func (w *chunkWriter) writeBufferIfFull() error {
+	if len(w.buffer) < chunkBytes {
+		return nil
+	}
+	return w.writeBuffer()
+}
+
+func (w *chunkWriter) writeBuffer() error {
+	for chunk := range slices.Chunk(w.buffer, 2*chunkBytes) {
+		extendWriteDeadline(w.response)
+		if _, err := w.response.Write(chunk); err != nil {
+			return err
+		}
+	}
+	w.buffer = w.buffer[:0]
+	return nil
+}

@@ -1,0 +1,87 @@
+// Package httpapi serves the HTTP API of docs/api.md from a service.Backend.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	maxHeaderBytes = 32 << 10
+	// readTimeout bounds the arrival of a request's header, and of each minReadProgressBytes of its body.
+	readTimeout = 10 * time.Second
+	// writeTimeout bounds the sending of a small response, and of each chunk of a large one.
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 5 * time.Minute
+	// drainTimeout lets an append that was accepted just before shutdown reach its deadline.
+	drainTimeout = service.DefaultTimeout + time.Second
+)
+
+// Serve answers requests until ctx ends or listener fails. It then closes listener, ends tails
+// and long polls, and waits for other requests to finish.
+func Serve(ctx context.Context, listener net.Listener, backend service.Backend, logger *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	address, isTCP := listener.Addr().(*net.TCPAddr)
+	var connections connectionTracker
+	server := &http.Server{
+		Handler:                      &handler{backend: backend, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger},
+		DisableGeneralOptionsHandler: true,
+		MaxHeaderBytes:               maxHeaderBytes,
+		ReadTimeout:                  readTimeout,
+		WriteTimeout:                 writeTimeout,
+		IdleTimeout:                  idleTimeout,
+		ConnState:                    connections.recordState,
+		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	var shutdown sync.WaitGroup
+	shutdown.Go(func() {
+		<-ctx.Done()
+		drainCtx, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancelDrain()
+		if server.Shutdown(drainCtx) != nil {
+			_ = server.Close()
+		}
+	})
+	err := server.Serve(listener)
+	cancel()
+	connections.closeUnused()
+	shutdown.Wait()
+	connections.open.Wait()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// connectionTracker counts open connections, and knows those that have not sent a request.
+type connectionTracker struct {
+	open   sync.WaitGroup
+	unused sync.Map
+}
+
+func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		t.open.Add(1)
+		t.unused.Store(conn, nil)
+	case http.StateActive:
+		t.unused.Delete(conn)
+	case http.StateClosed:
+		t.unused.Delete(conn)
+		t.open.Done()
+	}
+}
+
+// closeUnused saves the 5 s for which http.Server.Shutdown waits on such connections.
+func (t *connectionTracker) closeUnused() {
+	for conn := range t.unused.Range {
+		_ = conn.(net.Conn).Close()
+	}
+}
