@@ -1,0 +1,169 @@
+// Package failover decides when a voter suspects the leader.
+//
+// A timeout alone cannot both tolerate a paused process and replace a dead host sooner, so the
+// leader's kernel is a second witness:
+//
+//	connection reset, and redial refused   the process is dead     suspect at once
+//	phi high, and the kernel is silent     host or link is down    suspect after SilentAllowance
+//	phi high, and the kernel acknowledges  the process is paused   suspect after PauseAllowance
+//
+// A Monitor does no I/O, starts no goroutine and reads no clock. Package witness drives it.
+package failover
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/phi"
+)
+
+const (
+	// SilentAllowance is how long both the leader's process and its kernel may be silent.
+	SilentAllowance = 300 * time.Millisecond
+	// PauseAllowance is how long the leader's process may be silent.
+	PauseAllowance = 1100 * time.Millisecond
+	// A Tick that is late by ownPauseThreshold shows that the observer did not run.
+	ownPauseThreshold = 50 * time.Millisecond
+)
+
+// phiConfig starts the probes 81 ms after the last of a regular series of heartbeats.
+var phiConfig = phi.Config{Interval: 25 * time.Millisecond, MinStandardDeviation: 10 * time.Millisecond, Threshold: 8}
+
+// Action is what a Tick asks of the driver.
+type Action uint8
+
+// The actions.
+const (
+	ActionNone Action = iota
+	// ActionProbe asks for a write on every witness connection.
+	ActionProbe
+	// ActionSuspect asks the driver to report GetEvidence to Raft. It occurs once for each silence.
+	ActionSuspect
+)
+
+// Monitor is one voter's judgement of the leader. It is not safe for concurrent use.
+type Monitor struct {
+	term event.Term
+	// leader is empty while there is none to watch.
+	leader   string
+	detector *phi.Detector
+	// silenceStart is the last heartbeat's arrival, plus the observer's pauses since then.
+	silenceStart clock.Instant
+	// checkAt is when the next probe or verdict is due.
+	checkAt   clock.Instant
+	kernel    kernelView
+	allowance allowancePolicy
+	// suspicion has a Reason from ActionSuspect until the next heartbeat.
+	suspicion Evidence
+}
+
+// NewMonitor returns a Monitor that watches no leader.
+func NewMonitor() *Monitor {
+	return &Monitor{allowance: allowancePolicy{processNonces: map[string]uint64{}, raisedUntil: math.MinInt64}}
+}
+
+// ObserveHeartbeat records a heartbeat from the leader of term. If it returns true, the monitor
+// has begun to watch that leader: the driver replaces its witness connections, and reports
+// nothing more of the old ones.
+func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader string) (isNewLeader bool) {
+	if term < m.term {
+		return false
+	}
+	if isNewLeader = term != m.term || leader != m.leader; isNewLeader {
+		m.ClearLeader()
+		m.term, m.leader, m.detector = term, leader, phi.New(phiConfig, now)
+	}
+	m.detector.ObserveHeartbeat(now)
+	m.allowance.recordHeartbeat(term)
+	m.silenceStart, m.suspicion = now, Evidence{}
+	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
+	m.kernel.probeCount, m.kernel.unacknowledgedCount = 0, 0
+	return isNewLeader
+}
+
+// ClearLeader stops watching until the next heartbeat. The driver closes its witness connections.
+func (m *Monitor) ClearLeader() {
+	// The other voters can depose a silent leader just before this one would suspect it.
+	if m.isWatching() && m.kernel.getState() == KernelSilent {
+		m.allowance.recordSilence(m.leader, m.term)
+	}
+	m.leader, m.kernel = "", kernelView{}
+}
+
+// ObserveAccusation records that gossip accuses the member called name. An accused leader is
+// probed at once; the accusation itself is no evidence.
+func (m *Monitor) ObserveAccusation(now clock.Instant, name string) {
+	if name == m.leader && m.kernel.probeCount == 0 && m.kernel.exitState == "" {
+		m.checkAt = min(m.checkAt, now)
+	}
+}
+
+// ObserveVoter records any message from a voter. processNonce differs between its processes.
+func (m *Monitor) ObserveVoter(now clock.Instant, name string, processNonce uint64) {
+	m.allowance.recordMessage(now, name, processNonce, m.term)
+}
+
+// NextDeadline returns when Tick next has work, or clock.Never. Any input may change it.
+func (m *Monitor) NextDeadline() clock.Instant {
+	if !m.isWatching() {
+		return clock.Never
+	}
+	return m.checkAt
+}
+
+// Tick returns what is due at now. Calling it before NextDeadline is harmless.
+func (m *Monitor) Tick(now clock.Instant) Action {
+	if now < m.NextDeadline() {
+		return ActionNone
+	}
+	// Heartbeats may be waiting in the sockets of an observer that was paused.
+	if delay := now.Sub(m.checkAt); delay >= ownPauseThreshold {
+		m.silenceStart = m.silenceStart.Add(delay)
+		m.detector.ResetSilence(m.silenceStart)
+	}
+	reason, verdictAt := m.getVerdict(now)
+	if now < verdictAt {
+		m.checkAt = min(now.Add(ProbeInterval), verdictAt)
+		m.kernel.probeCount++
+		m.kernel.unacknowledgedCount++
+		return ActionProbe
+	}
+	m.suspicion = m.GetEvidence(now)
+	m.suspicion.Reason = reason
+	if m.suspicion.Kernel == KernelSilent {
+		m.allowance.recordSilence(m.leader, m.term)
+	}
+	return ActionSuspect
+}
+
+// getVerdict returns why and when the leader is suspected if the evidence does not change.
+func (m *Monitor) getVerdict(now clock.Instant) (Reason, clock.Instant) {
+	pauseEnd := m.silenceStart.Add(PauseAllowance)
+	switch m.kernel.getState() {
+	case KernelRefusing, KernelOtherProcess:
+		return ReasonProcessExited, now
+	case KernelSilent:
+		if m.allowance.isRaised(now) {
+			return ReasonHostSilent, pauseEnd
+		}
+		return ReasonHostSilent, min(pauseEnd, max(m.silenceStart, m.kernel.acknowledgedAt).Add(SilentAllowance))
+	}
+	return ReasonPauseExceeded, pauseEnd
+}
+
+// GetEvidence returns the evidence of the latest suspicion if no heartbeat has followed it, and
+// otherwise the current observation.
+func (m *Monitor) GetEvidence(now clock.Instant) Evidence {
+	if m.suspicion.Reason != ReasonNone {
+		return m.suspicion
+	}
+	evidence := Evidence{Leader: m.leader, Term: m.term, Kernel: m.kernel.getState(), IsAllowanceRaised: m.allowance.isRaised(now)}
+	if m.leader != "" {
+		evidence.Phi, evidence.SilenceMilliseconds = m.detector.Phi(now), now.Sub(m.silenceStart).Milliseconds()
+	}
+	return evidence
+}
+
+func (m *Monitor) isWatching() bool { return m.leader != "" && m.suspicion.Reason == ReasonNone }

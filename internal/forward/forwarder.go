@@ -1,0 +1,166 @@
+// Package forward decides where a member sends appends and leader queries, when it resends
+// them, and what outcome the caller is told.
+//
+// A Forwarder does no I/O, starts no goroutine and reads no clock. Its driver gives it
+// operations, messages and time, and performs its Effects.
+//
+// Links may lose, delay and reorder any message, and duplicate replies and announcements. A
+// voter must execute each CopyID at most once, which TCP ensures: a refusal speaks for one
+// execution, so it would be false if the network delivered the same copy again.
+package forward
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// AnnouncementInterval is how often the leader repeats its announcement to each member.
+	AnnouncementInterval = time.Second
+	// NoQuorumTimeout is how long new operations are held while no majority is reachable.
+	NoQuorumTimeout = 3 * time.Second
+	// DefaultMaxPendingBytes lets one member hold 70,000 appends a second of 1 KB through a
+	// failover of 1.3 s.
+	DefaultMaxPendingBytes = 128 << 20
+)
+
+// Config is fixed for the life of a Forwarder.
+type Config struct {
+	// MaxPendingBytes bounds the operations without a result. 0 means DefaultMaxPendingBytes.
+	MaxPendingBytes int
+	// Seed must differ in every process. It keeps CopyIDs distinct across restarts, and spreads
+	// indirect routes over the voters.
+	Seed uint64
+}
+
+// Forwarder holds one member's operations until each has a result. Token is the driver's handle
+// for an attempt, such as a callback. A Forwarder is not safe for concurrent use.
+type Forwarder[Token any] struct {
+	config  Config
+	effects Effects[Token]
+	router  router
+	pending attemptTable[Token]
+	// route is where the latest copy of every pending attempt went.
+	route route
+	// refusalStart, while there is no route, is when new operations begin to be refused.
+	refusalStart clock.Instant
+	// pingAt is when the voters are pinged, unless the route's voter is heard first.
+	pingAt        clock.Instant
+	lastAttemptID uint64
+	commit        event.Tip
+	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
+	endOffset event.Offset
+	isClosed  bool
+}
+
+// New returns a Forwarder with no connections.
+func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
+	if config.MaxPendingBytes == 0 {
+		config.MaxPendingBytes = DefaultMaxPendingBytes
+	}
+	return &Forwarder[Token]{
+		config:        config,
+		router:        router{seed: config.Seed, indirectStart: clock.Never},
+		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}},
+		refusalStart:  now.Add(NoQuorumTimeout),
+		pingAt:        now.Add(idlePingDelay),
+		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.
+	}
+}
+
+// Submit starts an attempt. Exactly one Result with token follows, at the latest in the first
+// Tick at or after deadline.
+func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
+	f.admit(now, &attempt[Token]{operation: operation, deadline: deadline, token: token})
+}
+
+// SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
+// itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
+func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
+	f.admit(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
+}
+
+func (f *Forwarder[Token]) admit(now clock.Instant, a *attempt[Token]) {
+	if refusal := f.checkAdmission(now, a); refusal != nil {
+		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: refusal}})
+		return
+	}
+	f.lastAttemptID++
+	a.id, a.dueAt, a.priorEndOffset = f.lastAttemptID, a.deadline, f.endOffset
+	f.pending.add(a)
+	f.sendCopy(now, a)
+}
+
+func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) *problem.Error {
+	switch {
+	case f.isClosed:
+		return errClosed
+	case a.isForPeer && !f.route.isDirect():
+		return errNoDirectRoute
+	case !f.route.exists() && now >= f.refusalStart:
+		return errNoQuorum
+	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
+		return &problem.Error{Code: problem.Overloaded, Detail: fmt.Sprintf(
+			"this member has reached its limit of %d unacknowledged bytes; retry later or through another member", f.config.MaxPendingBytes)}
+	}
+	return nil
+}
+
+// Tick performs what is due at now. Calling it before NextDeadline is harmless.
+func (f *Forwarder[Token]) Tick(now clock.Instant) {
+	f.tickLinks(now)
+	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
+		if now >= a.deadline {
+			f.abandon(a, errNoLeaderByDeadline)
+		} else {
+			f.sendCopy(now, a)
+		}
+	}
+}
+
+// NextDeadline returns when Tick next has work. Any input may change it.
+func (f *Forwarder[Token]) NextDeadline() clock.Instant {
+	deadline := min(f.pingAt, f.router.getDeadline())
+	if a := f.pending.getEarliest(); a != nil {
+		deadline = min(deadline, a.dueAt)
+	}
+	return deadline
+}
+
+// Close ends every pending attempt, and makes later ones fail at once.
+func (f *Forwarder[Token]) Close() {
+	f.isClosed = true
+	for _, a := range f.pending.listInOrder() {
+		f.abandon(a, errClosed)
+	}
+}
+
+// TakeEffects returns and clears the accumulated effects. Their slices are valid until the next input.
+func (f *Forwarder[Token]) TakeEffects() Effects[Token] {
+	taken := f.effects
+	f.effects = Effects[Token]{Sends: taken.Sends[:0], Results: taken.Results[:0]}
+	return taken
+}
+
+// GetLeadership returns the member's view. It names a leader only while a route to it exists.
+func (f *Forwarder[Token]) GetLeadership() service.Leadership {
+	leadership := service.Leadership{Term: f.router.term, Commit: f.commit}
+	if f.route.exists() {
+		leadership.Leader, leadership.HasQuorum = f.router.leader, true
+	}
+	return leadership
+}
+
+// GetEndOffset returns the highest end of the committed log that any message has proven.
+func (f *Forwarder[Token]) GetEndOffset() event.Offset { return f.endOffset }
+
+func (f *Forwarder[Token]) observeCommit(commit event.Tip) {
+	if commit.Index > f.commit.Index {
+		f.commit, f.endOffset = commit, max(f.endOffset, commit.EndOffset)
+	}
+}

@@ -1,0 +1,116 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// The voters are pinged when the route has been silent for busyPingDelay with attempts
+	// pending, or for idlePingDelay without. A healthy direct route therefore needs no pings.
+	busyPingDelay = 200 * time.Millisecond
+	idlePingDelay = AnnouncementInterval + 250*time.Millisecond
+	// stallTimeout is how long a pinged voter may be silent. It outlasts the pauses that a leader
+	// survives, and AnnouncementInterval, because a ping can wait behind a large append.
+	stallTimeout = 1200 * time.Millisecond
+	// A Tick that is late by ownPauseThreshold shows that this process was paused, and that
+	// answers may be waiting in its sockets.
+	ownPauseThreshold = 200 * time.Millisecond
+	// quorumLossDelay is about how long voters take to notice that they have lost the majority.
+	quorumLossDelay = time.Second
+)
+
+// Connect reports a new connection to voter, which replaces any earlier one. The voter is
+// expected to send an announcement without being asked.
+func (f *Forwarder[Token]) Connect(now clock.Instant, voter string) {
+	f.Disconnect(now, voter)
+	f.router.links = append(f.router.links, &link{voter: voter, heardAt: now, stallAt: now.Add(stallTimeout)})
+}
+
+// Disconnect reports that the connection to voter has ended.
+func (f *Forwarder[Token]) Disconnect(now clock.Instant, voter string) {
+	f.router.removeLink(voter, now)
+	f.updateRoute(now, now)
+}
+
+// ReceiveAnnouncement handles voter's statement of who leads. It is ignored unless voter is connected.
+func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, view service.Leadership) {
+	l := f.router.findLink(voter)
+	if l == nil {
+		return
+	}
+	f.router.setView(now, l, view)
+	f.observeCommit(view.Commit)
+	f.updateRoute(now, now.Add(-quorumLossDelay))
+	f.recordContact(now, voter)
+}
+
+func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
+	if l := f.router.findLink(voter); l != nil {
+		l.heardAt, l.stallAt = now, clock.Never
+	}
+	if voter != f.route.voter {
+		return
+	}
+	if f.pending.byteCount > 0 {
+		f.pingAt = now.Add(busyPingDelay)
+	} else {
+		f.pingAt = now.Add(idlePingDelay)
+	}
+}
+
+// updateRoute resends every pending attempt, in order, if the route has changed. If the route
+// is lost, failedAt estimates when it last worked.
+func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
+	selected := f.router.selectRoute(now, f.route)
+	if selected == f.route {
+		return
+	}
+	f.route = selected
+	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+	if !selected.exists() {
+		f.refusalStart = failedAt.Add(NoQuorumTimeout)
+		return
+	}
+	for _, a := range f.pending.listInOrder() {
+		f.sendCopy(now, a)
+	}
+}
+
+func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
+	if now >= f.router.getDeadline() {
+		f.updateRoute(now, f.removeStalledLinks(now))
+	}
+	if now < f.pingAt {
+		return
+	}
+	// All voters are pinged together. If this member is cut off, all links then stall together,
+	// and an old announcement on a dead link never becomes an indirect route.
+	f.pingAt = now.Add(idlePingDelay)
+	for _, l := range f.router.links {
+		l.stallAt = min(l.stallAt, now.Add(stallTimeout))
+		f.effects.Pings = append(f.effects.Pings, l.voter)
+	}
+}
+
+// removeStalledLinks returns when the route's voter was last heard if its link stalled, or else now.
+func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock.Instant) {
+	failedAt = now
+	for _, l := range slices.Clone(f.router.links) {
+		switch {
+		case now < l.stallAt:
+		case now.Sub(l.stallAt) >= ownPauseThreshold:
+			l.stallAt = now.Add(ownPauseThreshold)
+		default:
+			if l.voter == f.route.voter {
+				failedAt = l.heardAt
+			}
+			f.router.removeLink(l.voter, l.heardAt)
+			f.effects.Redials = append(f.effects.Redials, l.voter)
+		}
+	}
+	return failedAt
+}

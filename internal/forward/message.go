@@ -1,0 +1,92 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+// Kind selects what an Operation asks of the leader. Its values are part of the wire format.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	KindAppend Kind = iota + 1
+	KindFindRequest
+	KindConfirmCommit
+)
+
+// Operation is work that only the leader can do.
+type Operation struct {
+	Kind Kind
+	// Append is complete for KindAppend. KindFindRequest uses only its RequestID.
+	Append event.Append
+}
+
+// Outcome is the answer to an Operation.
+type Outcome struct {
+	// Receipt answers KindAppend and KindFindRequest.
+	Receipt event.Receipt
+	// Commit answers KindConfirmCommit.
+	Commit event.Tip
+	// Problem is nil on success.
+	Problem *problem.Error
+}
+
+// Err returns Problem as an error that is nil on success.
+func (o Outcome) Err() error {
+	if o.Problem == nil {
+		return nil
+	}
+	return o.Problem
+}
+
+// CopyID identifies one transmission of an operation.
+type CopyID struct {
+	// Attempt identifies the call of Forwarder.Submit.
+	Attempt uint64
+	// Number counts that attempt's copies from 1.
+	Number uint32
+}
+
+// Request is one copy of an operation.
+type Request struct {
+	ID CopyID
+	Operation
+	// Timeout is the time that the receiver has to answer, counted from the arrival.
+	Timeout time.Duration
+	// IsIndirect asks the receiver to pass the operation to Forwarder.SubmitForPeer.
+	IsIndirect bool
+}
+
+// Reply answers the Request with the same ID.
+type Reply struct {
+	ID CopyID
+	Outcome
+}
+
+// Send is a Request with its destination.
+type Send struct {
+	Voter   string
+	Request Request
+}
+
+// Result ends the attempt that was submitted with Token. Its code is never problem.NotLeader,
+// except after Forwarder.SubmitForPeer.
+type Result[Token any] struct {
+	Token Token
+	Outcome
+}
+
+// Effects is the work that inputs left for the driver.
+type Effects[Token any] struct {
+	// Sends are transmitted in order.
+	Sends []Send
+	// Pings name voters to ask for an announcement.
+	Pings []string
+	// Redials name voters whose connections made no progress. The Forwarder already regards them
+	// as disconnected. The driver aborts each connection, and calls Connect once it has a new one.
+	Redials []string
+	Results []Result[Token]
+}

@@ -1,0 +1,119 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+const (
+	// A copy's timeout ends before the deadline by an eighth of the remaining time, at most
+	// maxReplyMargin, so that a refusal at the timeout arrives before the attempt ends as unknown.
+	replyMarginDivisor = 8
+	maxReplyMargin     = 200 * time.Millisecond
+	// The retry delay doubles with each copy, from 2 ms to 256 ms.
+	retryDelayUnit     = time.Millisecond
+	maxRetryDelayShift = 8
+)
+
+var (
+	errNoQuorum = &problem.Error{Code: problem.NoQuorum,
+		Detail: "this member reaches no leader with a majority of the voters; retry later, and run `quorlog status` to see which voters are missing"}
+	errNoLeaderByDeadline = &problem.Error{Code: problem.NoQuorum,
+		Detail: "no leader served the request before its deadline; retry, and run `quorlog status` if this persists"}
+	errClosed        = &problem.Error{Code: problem.NoQuorum, Detail: "this member is shutting down; retry through another member"}
+	errNoDirectRoute = &problem.Error{Code: problem.NotLeader, Detail: "this voter has no connection to the leader"}
+)
+
+// sendCopy cancels a's scheduled retry, and sends a copy if the route and the deadline permit.
+func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
+	f.pending.setDueTime(a, a.deadline)
+	if !f.route.exists() || a.isForPeer && f.route.isIndirect || now >= a.deadline {
+		return
+	}
+	remaining := a.deadline.Sub(now)
+	f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: Request{
+		ID:         a.addCopy(),
+		Operation:  a.operation,
+		Timeout:    remaining - min(remaining/replyMarginDivisor, maxReplyMargin),
+		IsIndirect: f.route.isIndirect,
+	}})
+	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+}
+
+// ReceiveReply handles a reply from voter.
+//
+// A refusal becomes the result only if no copy of the attempt can still commit. Otherwise the
+// attempt is retried, and ends as problem.OutcomeUnknown at its deadline. This prevents:
+//  1. Copy 1 waits in a slow link, and copy 2 takes a new route.
+//  2. Copy 2 is refused, and the caller is told that nothing will be stored.
+//  3. Copy 1 arrives and commits.
+//
+// A result's Receipt.Duplicate is true only if another attempt certainly stored the events. The
+// leader also reports a duplicate when an earlier copy of this attempt stored them. When both
+// explanations are possible, Duplicate is false; so two attempts that overlap a lost connection
+// or a failover can both report false, with the same offset.
+func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
+	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
+		if reply.Problem == nil {
+			f.handleSuccess(a, reply.Outcome)
+		} else {
+			f.handleProblem(now, a, reply)
+		}
+	}
+	f.recordContact(now, voter)
+}
+
+func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {
+	receipt := &outcome.Receipt
+	if a.mayCommit() && receipt.Offset >= a.priorEndOffset {
+		receipt.Duplicate = false
+	}
+	f.endOffset = max(f.endOffset, receipt.Offset+event.Offset(receipt.Count))
+	f.observeCommit(outcome.Commit)
+	f.finish(a, outcome)
+}
+
+func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], reply Reply) {
+	code := reply.Problem.Code
+	isMisrouted := code == problem.NotLeader || code == problem.NoQuorum
+	a.hasUnknownReply = a.hasUnknownReply || code == problem.OutcomeUnknown
+	if code != problem.NotLeader {
+		a.lastProblem = reply.Problem
+	}
+	switch {
+	case code == problem.RequestIDConflict:
+		// Different content has committed under this request ID, so no copy ever can.
+		f.finish(a, reply.Outcome)
+	case reply.ID.Number != a.copyCount:
+		// The latest copy decides.
+	case isMisrouted && f.route.isIndirect:
+		f.router.excludeIntermediary(f.route.voter)
+		f.updateRoute(now, now)
+	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit():
+		delay := retryDelayUnit << min(a.copyCount, maxRetryDelayShift)
+		f.pending.setDueTime(a, min(now.Add(delay), a.deadline))
+	default:
+		f.finish(a, reply.Outcome)
+	}
+}
+
+// abandon ends a with refusal, or as unknown if a copy may commit.
+func (f *Forwarder[Token]) abandon(a *attempt[Token], refusal *problem.Error) {
+	if !a.mayCommit() {
+		f.finish(a, Outcome{Problem: refusal})
+		return
+	}
+	detail := "the append was sent but not acknowledged in time, and may still be stored; retry with the same request ID"
+	if a.lastProblem != nil && a.lastProblem.Code != problem.OutcomeUnknown {
+		detail += " (one transmission was refused with " + a.lastProblem.Error() + ")"
+	}
+	f.finish(a, Outcome{Problem: &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}})
+}
+
+func (f *Forwarder[Token]) finish(a *attempt[Token], outcome Outcome) {
+	f.pending.remove(a)
+	f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
+}

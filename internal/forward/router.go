@@ -1,0 +1,112 @@
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// indirectDelay is how long the leader must be unreachable before another voter is used. When a
+// leader dies, the others report it for a moment longer; resending through them would only add
+// load to the election.
+const indirectDelay = 300 * time.Millisecond
+
+// route is a path to the leader of term. The zero value means that there is none.
+type route struct {
+	term  event.Term
+	voter string
+	// isIndirect is true if voter is an intermediary and not the leader.
+	isIndirect bool
+}
+
+func (r route) exists() bool { return r.voter != "" }
+
+func (r route) isDirect() bool { return r.exists() && !r.isIndirect }
+
+// link is an open connection to a voter.
+type link struct {
+	voter string
+	// view is the voter's latest announcement on this connection.
+	view    service.Leadership
+	heardAt clock.Instant
+	// stallAt is when the link is given up unless the voter is heard, or clock.Never.
+	stallAt clock.Instant
+}
+
+// router chooses a route from the voters' announcements.
+type router struct {
+	seed  uint64
+	links []*link
+	// term is the highest that was announced with a leader. A term without one does not count:
+	// its only candidate may fail, and the previous leader then continues.
+	term   event.Term
+	leader string
+	// indirectStart is the end of a running indirectDelay, or clock.Never.
+	indirectStart clock.Instant
+}
+
+func (r *router) findLink(voter string) *link {
+	for _, l := range r.links {
+		if l.voter == voter {
+			return l
+		}
+	}
+	return nil
+}
+
+func (r *router) removeLink(voter string, failedAt clock.Instant) {
+	if l := r.findLink(voter); l != nil && voter == r.leader && l.view.Term >= r.term {
+		r.indirectStart = failedAt.Add(indirectDelay)
+	}
+	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.voter == voter })
+}
+
+func (r *router) setView(now clock.Instant, l *link, view service.Leadership) {
+	l.view = view
+	if view.Leader != "" && view.Term > r.term {
+		r.term, r.leader, r.indirectStart = view.Term, view.Leader, now.Add(indirectDelay)
+	}
+}
+
+// excludeIntermediary avoids a connected voter until its next announcement.
+func (r *router) excludeIntermediary(voter string) { r.findLink(voter).view.HasQuorum = false }
+
+func (r *router) reportsLeader(l *link) bool {
+	return l != nil && l.view.HasQuorum && l.view.Leader != "" && l.view.Term == r.term
+}
+
+// selectRoute prefers the leader, then current, then any voter that reports the leader.
+func (r *router) selectRoute(now clock.Instant, current route) route {
+	if now >= r.indirectStart {
+		r.indirectStart = clock.Never
+	}
+	if direct := r.findLink(r.leader); direct != nil && direct.view.Term >= r.term {
+		// The leader's own statement overrides what others report of it.
+		if r.reportsLeader(direct) {
+			return route{term: r.term, voter: r.leader}
+		}
+		return route{}
+	}
+	if r.indirectStart != clock.Never {
+		return route{}
+	}
+	if current.term == r.term && r.reportsLeader(r.findLink(current.voter)) {
+		return current
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return !r.reportsLeader(l) })
+	if len(candidates) == 0 {
+		return route{}
+	}
+	return route{term: r.term, voter: candidates[r.seed%uint64(len(candidates))].voter, isIndirect: true}
+}
+
+func (r *router) getDeadline() clock.Instant {
+	deadline := r.indirectStart
+	for _, l := range r.links {
+		deadline = min(deadline, l.stallAt)
+	}
+	return deadline
+}

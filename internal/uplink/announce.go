@@ -1,0 +1,113 @@
+package uplink
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// The leader repeats its announcement to one group of connections at a time, so that it does
+	// not wake all members at the same instant.
+	announcementGroupCount = 20
+	groupInterval          = forward.AnnouncementInterval / announcementGroupCount
+	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
+	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
+	replicaBroadcastDelay = 100 * time.Millisecond
+)
+
+// Announce reports that the result of GetLeadership or the cluster ID may have changed.
+// It never blocks and does not call GetLeadership.
+func (s *Server) Announce() { notify(s.leadershipChanged) }
+
+// Run sends announcements until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var broadcastTimer, groupTimer <-chan time.Time
+	isLeading, group := false, 0
+	s.Announce()
+	for {
+		select {
+		case <-s.leadershipChanged:
+			wasLeading := isLeading
+			leadership := s.config.GetLeadership()
+			isLeading = leadership.HasQuorum && leadership.Leader == s.config.Identity.Name
+			if isLeading || wasLeading {
+				s.broadcastChange()
+			} else if broadcastTimer == nil {
+				broadcastTimer = time.After(replicaBroadcastDelay)
+			}
+			if !isLeading {
+				groupTimer = nil
+			} else if !wasLeading {
+				groupTimer = time.Tick(groupInterval)
+			}
+		case <-broadcastTimer:
+			broadcastTimer = nil
+			s.broadcastChange()
+		case <-groupTimer:
+			group = (group + 1) % announcementGroupCount
+			s.announceToGroup(group)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) addConnection(conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.groups[conn] = s.connectionCount % announcementGroupCount
+	s.connectionCount++
+}
+
+func (s *Server) removeConnection(conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.groups, conn)
+}
+
+func (s *Server) sendAnnouncement(conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshLatest()
+	s.sendLatest(conn)
+}
+
+func (s *Server) broadcastChange() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.refreshLatest(); !s.needsBroadcast {
+		return
+	}
+	s.needsBroadcast = false
+	for conn := range s.groups {
+		s.sendLatest(conn)
+	}
+}
+
+func (s *Server) announceToGroup(group int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshLatest()
+	for conn, connectionGroup := range s.groups {
+		if connectionGroup == group {
+			s.sendLatest(conn)
+		}
+	}
+}
+
+func (s *Server) refreshLatest() {
+	previous := s.latest
+	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
+	s.latest.Leadership = s.config.GetLeadership()
+	s.latest.clusterID = s.config.Identity.ClusterID()
+	previous.Commit = s.latest.Commit
+	s.needsBroadcast = s.needsBroadcast || s.latest != previous
+}
+
+func (s *Server) sendLatest(conn *transport.Conn) {
+	queueMessage(conn, kindAnnouncement, encodeAnnouncement, s.latest)
+	conn.FlushAsync()
+}

@@ -1,0 +1,189 @@
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// burstInterval separates a lone request, which is written on the caller's goroutine, from a
+// burst, whose requests share the writes of a background goroutine.
+const burstInterval = 100 * time.Microsecond
+
+// ClientConfig holds a Client's dependencies.
+type ClientConfig struct {
+	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader.
+	Dialer transport.Dialer
+	// ListVoters returns the known voters. Call Client.RefreshVoters when the answer changes.
+	ListVoters func() []service.Endpoint
+	Logger     *slog.Logger
+}
+
+// Client is a member's path to the leader. It implements service.Appender,
+// service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
+type Client struct {
+	config        ClientConfig
+	votersChanged chan struct{}
+	confirmations confirmationRounds
+
+	mutex     sync.Mutex
+	forwarder *forward.Forwarder[completion]
+	links     map[string]*voterLink
+	// timer fires at timerDeadline. Invariant: timerDeadline <= forwarder.NextDeadline().
+	timer         *time.Timer
+	timerDeadline clock.Instant
+	lastSendAt    clock.Instant
+}
+
+// completion receives an attempt's result.
+type completion interface{ complete(forward.Outcome) }
+
+type appendCompletion service.AppendCallback
+
+func (f appendCompletion) complete(outcome forward.Outcome) { f(outcome.Receipt, outcome.Err()) }
+
+type outcomeCompletion func(forward.Outcome)
+
+func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
+
+// NewClient returns a Client that holds requests until Run has connected it.
+func NewClient(config ClientConfig) *Client {
+	return &Client{
+		config:        config,
+		votersChanged: make(chan struct{}, 1),
+		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64()}, clock.Now()),
+		links:         map[string]*voterLink{},
+		timer:         time.NewTimer(0),
+	}
+}
+
+// Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
+func (c *Client) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	c.RefreshVoters()
+	for {
+		select {
+		case <-c.votersChanged:
+			c.updateLinks(ctx, &links)
+		case <-c.timer.C:
+			c.applyInput(func(now clock.Instant) {
+				c.timerDeadline = clock.Never
+				c.forwarder.Tick(now)
+			})
+		case <-ctx.Done():
+			c.applyInput(func(clock.Instant) { c.forwarder.Close() })
+			return
+		}
+	}
+}
+
+// RefreshVoters makes the client read ListVoters again, and redial disconnected voters at once.
+// It never blocks.
+func (c *Client) RefreshVoters() { notify(c.votersChanged) }
+
+// Append implements service.Appender. Receipt.Duplicate is true only if another call certainly
+// stored the events; see forward.Forwarder.ReceiveReply.
+func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	c.submit(forward.Operation{Kind: forward.KindAppend, Append: request}, deadline, appendCompletion(callback))
+}
+
+// GetLeadership returns what the voters have announced. It names a leader only while this member
+// can reach it, directly or through another voter.
+func (c *Client) GetLeadership() service.Leadership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.forwarder.GetLeadership()
+}
+
+// GetEndOffset returns the end of the committed log, as far as announcements and receipts show it.
+func (c *Client) GetEndOffset() event.Offset {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.forwarder.GetEndOffset()
+}
+
+func (c *Client) submit(operation forward.Operation, deadline time.Time, receiver completion) {
+	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
+}
+
+// deferredWork is the part of the effects that runs after the mutex is released.
+type deferredWork struct {
+	flushes []*transport.Conn
+	isBurst bool
+	results []forward.Result[completion]
+}
+
+var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
+
+// applyInput runs input under the mutex, and then performs the forwarder's effects.
+func (c *Client) applyInput(input func(now clock.Instant)) {
+	work := deferredWorkPool.Get().(*deferredWork)
+	c.mutex.Lock()
+	now := clock.Now()
+	input(now)
+	c.queueEffects(now, work)
+	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
+	if deadline := c.forwarder.NextDeadline(); deadline < c.timerDeadline {
+		c.timerDeadline = deadline
+		c.timer.Reset(deadline.Sub(now))
+	}
+	c.mutex.Unlock()
+	work.perform()
+	deferredWorkPool.Put(work)
+}
+
+func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
+	effects := c.forwarder.TakeEffects()
+	for i := range effects.Sends {
+		conn := c.links[effects.Sends[i].Voter].conn
+		queueMessage(conn, kindRequest, encodeRequest, effects.Sends[i].Request)
+		work.addFlush(conn)
+	}
+	for _, voter := range effects.Pings {
+		conn := c.links[voter].conn
+		_ = conn.Queue(kindPing) // A ping that cannot be queued is unanswered, which ends the connection.
+		work.addFlush(conn)
+	}
+	for _, voter := range effects.Redials {
+		c.links[voter].disconnect(errStalled)
+	}
+	if len(work.flushes) > 0 {
+		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
+	}
+	work.results = append(work.results, effects.Results...)
+	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.
+	clear(effects.Sends)
+	clear(effects.Results)
+}
+
+func (w *deferredWork) addFlush(conn *transport.Conn) {
+	if !slices.Contains(w.flushes, conn) {
+		w.flushes = append(w.flushes, conn)
+	}
+}
+
+func (w *deferredWork) perform() {
+	for _, conn := range w.flushes {
+		if w.isBurst {
+			conn.FlushAsync()
+		} else {
+			conn.Flush()
+		}
+	}
+	for i := range w.results {
+		w.results[i].Token.complete(w.results[i].Outcome)
+	}
+	clear(w.flushes)
+	clear(w.results)
+	w.flushes, w.results = w.flushes[:0], w.results[:0]
+}

@@ -1,0 +1,161 @@
+// Package uplink carries appends and leader queries from every member to the leader, and the
+// voters' announcements of who leads to every member. Package forward makes the decisions.
+package uplink
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// The frames of transport.ChannelUplink, whose handshake has the version:
+//
+//	to the voter    ping          (empty; answered by an announcement)
+//	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
+//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip
+//	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip or problem
+//
+// The argument is an append for forward.KindAppend, request ID bytes for forward.KindFindRequest,
+// and empty for forward.KindConfirmCommit.
+const (
+	kindPing transport.Kind = iota + 1
+	kindRequest
+	kindAnnouncement
+	kindReply
+)
+
+// The values of a reply's outcome field.
+const (
+	outcomeReceipt = iota
+	outcomeCommit
+	outcomeProblem
+)
+
+// maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
+const maxTimeout = 24 * time.Hour
+
+type announcement struct {
+	clusterID event.ClusterID
+	service.Leadership
+}
+
+func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
+	a.clusterID.Encode(encoder)
+	encoder.PutUvarint(uint64(a.Term))
+	encoder.PutString(a.Leader)
+	encoder.PutBool(a.HasQuorum)
+	a.Commit.Encode(encoder)
+}
+
+func decodeAnnouncement(payload []byte) (announcement, error) {
+	decoder := wire.NewDecoder(payload)
+	decoded := announcement{event.DecodeClusterID(decoder), service.Leadership{
+		Term:      event.Term(decoder.ReadUvarint()),
+		Leader:    decoder.ReadString(),
+		HasQuorum: decoder.ReadBool(),
+		Commit:    event.DecodeTip(decoder),
+	}}
+	return decoded, decoder.Finish()
+}
+
+func encodeCopyID(encoder *wire.Encoder, id forward.CopyID) {
+	encoder.PutUint64(id.Attempt)
+	encoder.PutUint32(id.Number)
+}
+
+func decodeCopyID(decoder *wire.Decoder) forward.CopyID {
+	return forward.CopyID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
+}
+
+func encodeRequest(encoder *wire.Encoder, request forward.Request) {
+	encodeCopyID(encoder, request.ID)
+	encoder.PutUvarint(uint64(request.Timeout))
+	encoder.PutBool(request.IsIndirect)
+	encoder.PutUint8(uint8(request.Kind))
+	switch request.Kind {
+	case forward.KindAppend:
+		request.Append.Encode(encoder)
+	case forward.KindFindRequest:
+		encoder.PutString(request.Append.RequestID)
+	}
+}
+
+func decodeRequest(payload []byte) (request forward.Request, err error) {
+	decoder := wire.NewDecoder(payload)
+	request.ID = decodeCopyID(decoder)
+	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
+	request.IsIndirect = decoder.ReadBool()
+	switch request.Kind = forward.Kind(decoder.ReadUint8()); request.Kind {
+	case forward.KindAppend:
+		if request.Append, err = event.DecodeAppend(decoder); err != nil {
+			return request, err
+		}
+	case forward.KindFindRequest:
+		request.Append.RequestID = decoder.ReadString()
+	case forward.KindConfirmCommit:
+	default:
+		decoder.Failf("unknown operation %d", request.Kind)
+	}
+	return request, decoder.Finish()
+}
+
+func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
+	encodeCopyID(encoder, reply.ID)
+	switch {
+	case reply.Problem != nil:
+		encoder.PutUint8(outcomeProblem)
+		reply.Problem.Encode(encoder)
+	case reply.Commit != event.Tip{}:
+		encoder.PutUint8(outcomeCommit)
+		reply.Commit.Encode(encoder)
+	default:
+		encoder.PutUint8(outcomeReceipt)
+		reply.Receipt.Encode(encoder)
+	}
+}
+
+func decodeReply(payload []byte) (forward.Reply, error) {
+	decoder := wire.NewDecoder(payload)
+	reply := forward.Reply{ID: decodeCopyID(decoder)}
+	switch outcome := decoder.ReadUint8(); outcome {
+	case outcomeReceipt:
+		reply.Receipt = event.DecodeReceipt(decoder)
+	case outcomeCommit:
+		reply.Commit = event.DecodeTip(decoder)
+	case outcomeProblem:
+		reply.Problem = problem.Decode(decoder)
+	default:
+		decoder.Failf("unknown outcome %d", outcome)
+	}
+	return reply, decoder.Finish()
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
+// queueMessage queues one frame without a system call. If the queue is full it aborts conn,
+// because the client resends on a new connection but would wait for a dropped frame.
+func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode func(*wire.Encoder, Message), message Message) {
+	encoder := encoderPool.Get().(*wire.Encoder)
+	encode(encoder, message)
+	if conn.Queue(kind, encoder.Buffer) != nil && conn.Context().Err() == nil {
+		conn.Abort()
+	}
+	if transport.IsCopied(encoder.Buffer) {
+		encoder.Buffer = encoder.Buffer[:0]
+		encoderPool.Put(encoder)
+	}
+}
+
+// notify makes a channel of capacity 1 readable, without blocking.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,196 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// dialTimeout outlasts a tolerated pause of the voter, and ends before TCP's backoff grows.
+	dialTimeout = 2 * time.Second
+	// The redial delay doubles from minRedialDelay, which keeps hundreds of members from dialing
+	// a dead leader during the election. It stays there for a voter that this member needs.
+	minRedialDelay = 250 * time.Millisecond
+	maxRedialDelay = 4 * time.Second
+	// sendQueueBytes leaves room for copies whose attempts have already ended.
+	sendQueueBytes = 2 * forward.DefaultMaxPendingBytes
+)
+
+var (
+	errStalled        = errors.New("the voter did not answer a ping")
+	errAddressChanged = errors.New("the voter has a new address")
+)
+
+// voterLink is the client's state for one voter. Client.mutex guards the mutable fields.
+type voterLink struct {
+	name string
+	// redialNow interrupts the delay between dials.
+	redialNow chan struct{}
+
+	address string
+	// conn is not nil while the forwarder regards the voter as connected.
+	conn *transport.Conn
+	// disconnect ends the current dial or connection. It never blocks.
+	disconnect context.CancelCauseFunc
+}
+
+func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
+	voters := c.config.ListVoters()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, voter := range voters {
+		link := c.links[voter.Name]
+		if link == nil {
+			link = &voterLink{name: voter.Name, address: voter.Address, redialNow: make(chan struct{}, 1), disconnect: func(error) {}}
+			c.links[voter.Name] = link
+			group.Go(func() { c.maintainLink(ctx, link) })
+			continue
+		}
+		if link.address != voter.Address {
+			link.address = voter.Address
+			link.disconnect(errAddressChanged)
+		} else if link.conn != nil {
+			continue
+		}
+		notify(link.redialNow)
+	}
+}
+
+func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
+	delay := minRedialDelay
+	wasMismatched := false
+	for {
+		wasConnected, err := c.runConnection(ctx, link)
+		if ctx.Err() != nil {
+			return
+		}
+		isMismatched := errors.Is(err, transport.ErrClusterMismatch)
+		if isMismatched && !wasMismatched {
+			c.config.Logger.Error("a voter belongs to another cluster; check its data directory, or restart this member if the cluster was recreated",
+				"voter", link.name, "error", err)
+		} else if wasConnected {
+			c.config.Logger.Info("uplink connection ended", "voter", link.name, "error", err)
+		}
+		wasMismatched = isMismatched
+		if leadership := c.GetLeadership(); wasConnected || !leadership.HasQuorum || leadership.Leader == link.name {
+			delay = minRedialDelay
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+			delay = min(2*delay, maxRedialDelay)
+		case <-link.redialNow:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runConnection dials the voter once, and receives from it until the connection ends.
+func (c *Client) runConnection(ctx context.Context, link *voterLink) (wasConnected bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.mutex.Lock()
+	address := link.address
+	link.disconnect = cancel
+	c.mutex.Unlock()
+
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	conn, err := c.config.Dialer.Dial(dialContext, address, transport.ChannelUplink)
+	cancelDial()
+	if err != nil {
+		return false, err
+	}
+	// Abort, unlike Close, keeps the kernel from delivering old copies after an outage.
+	defer conn.Abort()
+	defer context.AfterFunc(ctx, conn.Abort)()
+	if name := conn.Peer().Name; name != link.name {
+		return false, fmt.Errorf("the member at %s is %q, expected %q", address, name, link.name)
+	}
+	conn.SetQueueLimit(sendQueueBytes)
+	c.applyInput(func(now clock.Instant) {
+		link.conn = conn
+		c.forwarder.Connect(now, link.name)
+	})
+	cancel(c.receiveFrames(conn, link.name))
+	c.applyInput(func(now clock.Instant) {
+		link.conn = nil
+		c.forwarder.Disconnect(now, link.name)
+	})
+	return true, context.Cause(ctx)
+}
+
+func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
+	// The replies of one read share one acquisition of the mutex.
+	var replies []forward.Reply
+	deliverReplies := func(now clock.Instant) {
+		for _, reply := range replies {
+			c.forwarder.ReceiveReply(now, voter, reply)
+		}
+		replies = replies[:0]
+	}
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		switch frame.Kind {
+		case kindReply:
+			reply, err := decodeReply(frame.Payload)
+			if err != nil {
+				return err
+			}
+			if replies = append(replies, reply); !conn.HasBufferedFrame() {
+				c.applyInput(deliverReplies)
+			}
+		case kindAnnouncement:
+			view, err := c.verifyAnnouncement(frame.Payload)
+			if err != nil {
+				return err
+			}
+			c.applyInput(func(now clock.Instant) {
+				deliverReplies(now)
+				c.deliverAnnouncement(now, voter, view)
+			})
+		default:
+			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+		}
+	}
+}
+
+// verifyAnnouncement returns an empty view unless the voter is known to be in this member's
+// cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
+// was started on another cluster's disk cannot bind new members to that cluster.
+func (c *Client) verifyAnnouncement(payload []byte) (service.Leadership, error) {
+	received, err := decodeAnnouncement(payload)
+	if err != nil {
+		return service.Leadership{}, err
+	}
+	identity := c.config.Dialer.Identity
+	if received.Leader != "" {
+		err = identity.AdoptClusterID(received.clusterID)
+	} else {
+		err = identity.CheckClusterID(received.clusterID)
+	}
+	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
+		return service.Leadership{}, err
+	}
+	return received.Leadership, nil
+}
+
+func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view service.Leadership) {
+	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
+	c.timerDeadline = clock.Never
+	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
+		notify(leader.redialNow)
+	}
+}

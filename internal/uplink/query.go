@@ -1,0 +1,89 @@
+package uplink
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// query is the future result of a read-only operation.
+type query struct {
+	// outcome is valid once done is closed.
+	outcome forward.Outcome
+	done    chan struct{}
+}
+
+func newQuery() *query { return &query{done: make(chan struct{})} }
+
+func (q *query) complete(outcome forward.Outcome) {
+	q.outcome = outcome
+	close(q.done)
+}
+
+func (q *query) waitForOutcome(ctx context.Context) (forward.Outcome, error) {
+	select {
+	case <-q.done:
+		return q.outcome, q.outcome.Err()
+	case <-ctx.Done():
+		return forward.Outcome{}, problem.Errorf(problem.NoQuorum, "the request ended before the leader answered (%v); retry", ctx.Err())
+	}
+}
+
+// FindRequest implements service.RequestFinder. It waits at most service.DefaultTimeout.
+func (c *Client) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	if err := event.ValidateRequestID("request ID", requestID); err != nil {
+		return event.Receipt{}, err
+	}
+	lookup := newQuery()
+	operation := forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}}
+	c.submit(operation, time.Now().Add(service.DefaultTimeout), lookup)
+	outcome, err := lookup.waitForOutcome(ctx)
+	return outcome.Receipt, err
+}
+
+// confirmationRounds lets concurrent ConfirmCommit calls share requests, one in flight at a time.
+type confirmationRounds struct {
+	mutex      sync.Mutex
+	isInFlight bool
+	// next collects the calls that began after the round in flight was sent. They cannot share
+	// that round: the leader may have answered it before an append that they must see.
+	next *query
+}
+
+// ConfirmCommit implements service.CommitConfirmer. A round waits at most service.DefaultTimeout.
+func (c *Client) ConfirmCommit(ctx context.Context) (event.Tip, error) {
+	rounds := &c.confirmations
+	rounds.mutex.Lock()
+	if rounds.next == nil {
+		rounds.next = newQuery()
+	}
+	round, wasInFlight := rounds.next, rounds.isInFlight
+	rounds.isInFlight = true
+	rounds.mutex.Unlock()
+	if !wasInFlight {
+		c.sendNextRound()
+	}
+	outcome, err := round.waitForOutcome(ctx)
+	return outcome.Commit, err
+}
+
+func (c *Client) sendNextRound() {
+	rounds := &c.confirmations
+	rounds.mutex.Lock()
+	round := rounds.next
+	rounds.next, rounds.isInFlight = nil, round != nil
+	rounds.mutex.Unlock()
+	if round == nil {
+		return
+	}
+	deadline := time.Now().Add(service.DefaultTimeout)
+	c.submit(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
+		round.complete(outcome)
+		c.sendNextRound()
+	}))
+}

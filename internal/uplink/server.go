@@ -1,0 +1,152 @@
+package uplink
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// maxConcurrentQueries bounds the goroutines that one connection occupies.
+const maxConcurrentQueries = 1024
+
+// Leader executes operations on a voter. Each method fails with problem.NotLeader while the
+// voter does not lead. problem.RequestIDConflict must refer to a committed append.
+type Leader interface {
+	service.Appender
+	service.RequestFinder
+	service.CommitConfirmer
+}
+
+// ServerConfig holds a Server's dependencies. All are required.
+type ServerConfig struct {
+	Identity *transport.Identity
+	Leader   Leader
+	// GetLeadership returns this voter's own view. Members send to a voter as soon as it names
+	// itself with HasQuorum, so it should do that only once Leader accepts operations.
+	GetLeadership func() service.Leadership
+	// Client is this voter's own uplink. It carries the requests of members that cannot reach the leader.
+	Client *Client
+	Logger *slog.Logger
+}
+
+// Server is a voter's side of every member's uplink.
+type Server struct {
+	config            ServerConfig
+	leadershipChanged chan struct{}
+
+	// mutex is held from reading the leadership to queueing it, so that no connection gets an
+	// older announcement after a newer one.
+	mutex sync.Mutex
+	// groups maps each connection to its announcement group.
+	groups          map[*transport.Conn]int
+	connectionCount int
+	latest          announcement
+	// needsBroadcast is true while some connections have not been sent the latest leadership.
+	needsBroadcast bool
+}
+
+// NewServer returns a Server. It announces changes only while Run is running.
+func NewServer(config ServerConfig) *Server {
+	return &Server{config: config, leadershipChanged: make(chan struct{}, 1), groups: map[*transport.Conn]int{}}
+}
+
+// ServeConn is the transport.Handler of transport.ChannelUplink.
+func (s *Server) ServeConn(conn *transport.Conn) {
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	s.addConnection(conn)
+	s.sendAnnouncement(conn)
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			break
+		}
+		if err := s.handleFrame(conn, frame, &queries); err != nil {
+			s.config.Logger.Warn("closing an uplink connection after an invalid frame", "member", conn.Peer().Name, "error", err)
+			break
+		}
+	}
+	s.removeConnection(conn)
+	conn.Close()
+	_ = queries.Wait() // Queries report their errors in replies.
+}
+
+func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, queries *errgroup.Group) error {
+	if frame.Kind == kindPing {
+		s.sendAnnouncement(conn)
+		return nil
+	}
+	if frame.Kind != kindRequest {
+		return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+	}
+	request, err := decodeRequest(frame.Payload)
+	if err != nil {
+		return err
+	}
+	id := request.ID
+	switch {
+	case request.IsIndirect:
+		s.forwardRequest(conn, request)
+	case request.Kind == forward.KindAppend:
+		s.config.Leader.Append(request.Append, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
+			sendReply(conn, id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+		})
+	default:
+		s.startQuery(conn, request, queries)
+	}
+	return nil
+}
+
+func (s *Server) forwardRequest(conn *transport.Conn, request forward.Request) {
+	client, id := s.config.Client, request.ID
+	receiver := outcomeCompletion(func(outcome forward.Outcome) { sendReply(conn, id, outcome) })
+	client.applyInput(func(now clock.Instant) {
+		client.forwarder.SubmitForPeer(now, request.Operation, now.Add(request.Timeout), receiver)
+	})
+}
+
+func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queries *errgroup.Group) {
+	isStarted := queries.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(conn.Context(), request.Timeout)
+		defer cancel()
+		var outcome forward.Outcome
+		var err error
+		if request.Kind == forward.KindFindRequest {
+			outcome.Receipt, err = s.config.Leader.FindRequest(ctx, request.Append.RequestID)
+		} else {
+			outcome.Commit, err = s.config.Leader.ConfirmCommit(ctx)
+		}
+		outcome.Problem = convertError(err, problem.NoQuorum)
+		sendReply(conn, request.ID, outcome)
+		return nil
+	})
+	if !isStarted {
+		detail := fmt.Sprintf("the leader already runs %d queries for this member; retry later", maxConcurrentQueries)
+		sendReply(conn, request.ID, forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: detail}})
+	}
+}
+
+// sendReply leaves the write to another goroutine, so that it does not delay the other
+// acknowledgements of a batch, and those for one connection share it.
+func sendReply(conn *transport.Conn, id forward.CopyID, outcome forward.Outcome) {
+	queueMessage(conn, kindReply, encodeReply, forward.Reply{ID: id, Outcome: outcome})
+	conn.FlushAsync()
+}
+
+func convertError(err error, defaultCode problem.Code) *problem.Error {
+	if err == nil {
+		return nil
+	}
+	return problem.Convert(err, defaultCode)
+}

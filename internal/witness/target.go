@@ -1,0 +1,83 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/failover"
+)
+
+// The redial delay starts low, because a dying process closes its sockets one at a time: its
+// listener can accept a redial and reset it, and only the next one is refused.
+const (
+	minRedialDelay = time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
+)
+
+// target is one period of watching one leader.
+type target struct {
+	address string
+	// conns are the open witness connections. Watcher.mutex guards them.
+	conns []*probeConn
+}
+
+func (w *Watcher) startConnections(ctx context.Context, leader *target, group *sync.WaitGroup) (disconnect func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	for range failover.ConnectionCount {
+		group.Go(func() { w.maintainConnection(ctx, leader) })
+	}
+	return cancel
+}
+
+func (w *Watcher) maintainConnection(ctx context.Context, leader *target) {
+	var delay time.Duration
+	for {
+		start := time.Now()
+		w.runConnection(ctx, leader)
+		if time.Since(start) > maxRedialDelay {
+			delay = 0
+		}
+		select {
+		case <-time.After(delay):
+			delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runConnection dials leader once, and returns when that connection has ended.
+func (w *Watcher) runConnection(ctx context.Context, leader *target) {
+	conn, err := dialLeader(ctx, w.config.Dialer, leader.address)
+	if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			w.reportObservation(leader, w.monitor.ObserveRefusal)
+		}
+		return
+	}
+	defer conn.Abort()
+	defer context.AfterFunc(ctx, conn.Abort)()
+	w.reportObservation(leader, func(now clock.Instant) {
+		leader.conns = append(leader.conns, conn)
+		w.monitor.ObserveConnection(now, conn.processID)
+	})
+	discardFrames(conn.Conn)
+	w.reportObservation(leader, func(clock.Instant) {
+		leader.conns = slices.DeleteFunc(leader.conns, func(other *probeConn) bool { return other == conn })
+		w.monitor.ObserveDisconnection()
+	})
+}
+
+// reportObservation drops observations of a former leader, which are no evidence against the current one.
+func (w *Watcher) reportObservation(leader *target, observe func(now clock.Instant)) {
+	w.applyInput(func(now clock.Instant) {
+		if w.target == leader {
+			observe(now)
+		}
+	})
+}
