@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+)
+
+const (
+	// The delay before all sources are tried again doubles between these bounds.
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+
+	noTimeout time.Duration = math.MaxInt64
+)
+
+// ReadBatches waits until index from is committed, and returns consecutive batches from it: at
+// least one, and more within maxBytes. While no member can supply them it retries until ctx ends.
+func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
+	return l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(from), maxBytes)}, noTimeout)
+}
+
+// ReadBatchAt is ReadBatches for the one batch that holds the event at offset. It is not paced,
+// because appends wait for it.
+func (l *Log) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
+	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), isUrgent: true}, noTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return batches[0], nil
+}
+
+// ReadRecentBatches is ReadBatches from memory only: it skips the batches that have left it.
+func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
+	for {
+		memory, err := l.awaitMemory(ctx, feedplan.NewQuery(feedplan.AtIndex(from), maxBytes))
+		if err != nil || memory.batches != nil {
+			return memory.batches, err
+		}
+		from = memory.base.Index + 1
+	}
+}
+
+// FetchBatches returns a non-empty prefix of the committed batches from index from through index
+// through, from other members only. It tries each source once.
+func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
+	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
+	query.Through = through
+	return l.fetchVerified(ctx, historyRequest{Query: query})
+}
+
+// readQuery waits until the request's start is committed, and returns at least one batch.
+// It starts no further attempt after retryTimeout.
+func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeout time.Duration) ([]event.Batch, error) {
+	memory, err := l.awaitMemory(ctx, request.Query)
+	if err != nil || memory.batches != nil {
+		return memory.batches, err
+	}
+	request.Through = min(request.Through, memory.tip.Index)
+	startTime := time.Now()
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		batches, err := l.readHistory(ctx, request)
+		if err == nil || time.Since(startTime) >= retryTimeout {
+			return batches, err
+		}
+		if sleepFor(ctx, delay); ctx.Err() != nil {
+			return nil, fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), err)
+		}
+	}
+}
+
+type readResult struct {
+	batches []event.Batch
+	err     error
+}
+
+// readHistory reads the Store, and other members if the Store fails or stalls. A stalled read
+// stays open beside them, because a slow disk may hold the only copy.
+func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	local := l.startStoreRead(ctx, request.Query)
+	if !l.store.isStalled() {
+		select {
+		case batches := <-local:
+			if batches != nil {
+				return batches, nil
+			}
+			return l.fetchVerified(ctx, request)
+		case <-time.After(storeStallTimeout):
+		}
+	}
+	remote := make(chan readResult, 1)
+	go func() {
+		batches, err := l.fetchVerified(ctx, request)
+		remote <- readResult{batches, err}
+	}()
+	var result readResult
+	select {
+	case result.batches = <-local:
+		if result.batches == nil {
+			result = <-remote
+		}
+	case result = <-remote:
+		if result.err == nil {
+			break
+		}
+		select {
+		case batches := <-local:
+			if batches != nil {
+				return batches, nil
+			}
+		case <-time.After(feedplan.IsolationTimeout):
+		case <-ctx.Done():
+		}
+	}
+	return result.batches, result.err
+}
+
+// fetchVerified returns batches from another member, unless they contradict those in memory.
+func (l *Log) fetchVerified(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+	result, err := l.fetcher.fetchChunk(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.checkTip(feedplan.GetLastTip(result.batches)); err != nil {
+		logSourceError(l.config.Logger, result.source.Endpoint, err)
+		return nil, err
+	}
+	return result.batches, nil
+}

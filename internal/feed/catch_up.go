@@ -1,0 +1,159 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// finalPassDuration ends a catch-up: a growing log is never reached exactly, but after a
+	// pass this short the remainder is small enough for replication.
+	finalPassDuration = 100 * time.Millisecond
+	// The sources have tipTimeout to report their tips, or tipGracePeriod after one that is ahead.
+	tipTimeout     = time.Second
+	tipGracePeriod = 20 * time.Millisecond
+)
+
+// errSourcesFailed marks the errors after which a catch-up continues with a new pass.
+var errSourcesFailed = errors.New("no source is available")
+
+// CatchUp copies the committed batches that follow after from other members, and passes them to
+// install in order. It needs no leader, and does not publish the batches.
+//
+// after must be committed. A former leader's log may end with batches that never committed;
+// a copy that started above them would leave them in place.
+//
+// The copy is paced unless isUrgent, which is called concurrently, returns true. CatchUp returns
+// nil on reaching the highest tip of the sources that answer, and waits while none does. Its
+// errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
+func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
+	defer l.catchUpProgress.Store(nil)
+	c := &catchUp{log: l, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
+	for ctx.Err() == nil {
+		isDone, err := c.runPass(ctx)
+		switch {
+		case errors.Is(err, errSourcesFailed):
+			l.config.Logger.Debug("catch-up is waiting", "error", err)
+			sleepFor(ctx, feedplan.HedgeDelay)
+		case isDone || err != nil:
+			l.logChainMismatch(err)
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// GetCatchUpProgress returns nil unless CatchUp is copying. The result is immutable.
+func (l *Log) GetCatchUpProgress() *service.CatchUpProgress { return l.catchUpProgress.Load() }
+
+type catchUp struct {
+	log      *Log
+	isUrgent func() bool
+	install  func([]event.Batch) error
+	// tip is the last installed batch, and target the end of the current pass.
+	tip, target event.Tip
+
+	startTime                      time.Time
+	startOffset, startTargetOffset event.Offset
+	copiedBytes                    int64
+	leaderBytes                    atomic.Int64
+	// sourceEndOffset is from the latest reply.
+	sourceEndOffset atomic.Uint64
+}
+
+// runPass copies through the sources' present tip.
+func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
+	if c.target, err = c.findTarget(ctx); err != nil {
+		return false, err
+	}
+	if c.copiedBytes == 0 {
+		c.startTime, c.startTargetOffset = time.Now(), c.target.EndOffset
+	}
+	c.publishProgress()
+	passStartTime, previousBytes := time.Now(), c.copiedBytes
+	if err := streamBatches(ctx, feedplan.NewReassembler(c.tip, c.target.Index, historyBytes), c.fetchQuery, c.installBatches); err != nil {
+		return false, err
+	}
+	return time.Since(passStartTime) < finalPassDuration || c.copiedBytes-previousBytes <= feedplan.ChunkBytes, nil
+}
+
+// findTarget returns the highest of the sources' tips and the receiver's own.
+func (c *catchUp) findTarget(ctx context.Context) (event.Tip, error) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(tipTimeout, cancel)
+	defer timer.Stop()
+	sources := c.log.fetcher.rankSources()
+	results := make(chan exchange, len(sources))
+	for _, source := range sources {
+		requests.Go(func() { results <- c.log.fetcher.askSource(ctx, source, historyRequest{}, func() {}) })
+	}
+	target, err := c.tip, errSourcesFailed
+	for range sources {
+		result := <-results
+		if result.err != nil {
+			logSourceError(c.log.config.Logger, result.source.Endpoint, result.err)
+			continue
+		}
+		if err = feedplan.CheckTips(c.tip, result.tip); err != nil {
+			return target, fmt.Errorf("source %q: %w", result.source.Name, err)
+		}
+		if result.tip.Index > target.Index {
+			target = result.tip
+			timer.Reset(tipGracePeriod)
+		}
+	}
+	return target, err
+}
+
+func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
+	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, isUrgent: c.isUrgent()})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSourcesFailed, err)
+	}
+	if result.source.IsLeader {
+		c.leaderBytes.Add(int64(feedplan.CountBytes(result.batches)))
+	}
+	c.sourceEndOffset.Store(uint64(result.tip.EndOffset))
+	return result.batches, nil
+}
+
+func (c *catchUp) installBatches(batches []event.Batch) error {
+	tip, byteCount := feedplan.GetLastTip(batches), feedplan.CountBytes(batches)
+	if err := c.install(batches); err != nil {
+		return err
+	}
+	c.tip = tip
+	c.copiedBytes += int64(byteCount)
+	c.publishProgress()
+	return nil
+}
+
+func (c *catchUp) publishProgress() {
+	progress := &service.CatchUpProgress{
+		EndOffset:       c.tip.EndOffset,
+		TargetEndOffset: max(c.target.EndOffset, event.Offset(c.sourceEndOffset.Load())),
+		CopiedBytes:     c.copiedBytes,
+		BytesFromLeader: c.leaderBytes.Load(),
+	}
+	if gainedEvents := float64(c.tip.EndOffset - c.startOffset); gainedEvents > 0 {
+		// While the log grows faster than the copy, the estimate covers the present backlog only.
+		if growth := float64(progress.TargetEndOffset) - float64(c.startTargetOffset); growth < gainedEvents {
+			gainedEvents -= growth
+		}
+		elapsedSeconds := time.Since(c.startTime).Seconds()
+		progress.BytesPerSecond = float64(c.copiedBytes) / elapsedSeconds
+		progress.RemainingSeconds = elapsedSeconds * float64(progress.TargetEndOffset-c.tip.EndOffset) / gainedEvents
+	}
+	c.log.catchUpProgress.Store(progress)
+}

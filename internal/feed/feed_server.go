@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// feedFrameBytes bounds the batches that share one frame.
+	feedFrameBytes = 256 << 10
+	// peerTimeout closes an accepted connection whose peer owes a frame for this long.
+	peerTimeout = time.Minute
+)
+
+// ServeFeed is the handler of transport.ChannelFeed. It streams batches from memory only, and
+// holds at most one frame for a slow child.
+func (l *Log) ServeFeed(conn *transport.Conn) {
+	conn.SetReceiveDeadline(time.Now().Add(peerTimeout))
+	frame, err := conn.Receive()
+	if err != nil || frame.Kind != kindSubscribe {
+		return
+	}
+	childTip, _, err := decodeFeedFrame(frame)
+	if err != nil {
+		return
+	}
+	conn.SetReceiveDeadline(time.Time{})
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer conn.Close()
+	watcher.Go(func() {
+		_, _ = conn.Receive() // The child sends nothing more, so this returns when it leaves.
+		conn.Close()
+	})
+	err = l.streamFeed(conn, childTip.Index)
+	l.config.Logger.Debug("feed ended", "child", conn.Peer().Name, "error", err)
+}
+
+func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
+	sendFrame := func(kind transport.Kind, parts ...[]byte) error {
+		if err := conn.Send(kind, parts...); err != nil {
+			return err
+		}
+		return conn.WaitForQueue(conn.Context(), 0)
+	}
+	idleTimer := time.NewTimer(feedplan.IdleNoticeDelay)
+	defer idleTimer.Stop()
+	err := l.CheckDivergence()
+	if err == nil {
+		err = sendFrame(kindPosition, encodeTip(l.Tip()))
+	}
+	for err == nil {
+		var memory memoryResult
+		memory, err = l.readMemory(feedplan.NewQuery(feedplan.AtIndex(sentIndex+1), feedFrameBytes))
+		switch {
+		case err != nil:
+		case memory.batches != nil:
+			sentIndex += event.Index(len(memory.batches))
+			err = sendFrame(kindBatches, listParts(nil, memory.batches)...)
+			idleTimer.Reset(feedplan.IdleNoticeDelay)
+		case memory.changed == nil:
+			return sendFrame(kindEvicted, encodeTip(memory.base))
+		default:
+			select {
+			case <-memory.changed:
+			case <-idleTimer.C:
+				err = sendFrame(kindPosition, encodeTip(memory.tip))
+			case <-conn.Context().Done():
+				return nil
+			}
+		}
+	}
+	return err
+}

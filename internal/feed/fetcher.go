@@ -1,0 +1,190 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+var (
+	errNoSource      = errors.New("no other member is known")
+	errNotAtSource   = errors.New("it does not have the batch")
+	errSourcesSilent = fmt.Errorf("no source answered for %s", feedplan.IsolationTimeout)
+)
+
+// fetcher requests history from other members.
+type fetcher struct {
+	pool        connectionPool
+	gate        *gate
+	getTopology func() feedplan.Topology
+	logger      *slog.Logger
+
+	// mutex guards selector.
+	mutex    sync.Mutex
+	selector feedplan.SourceSelector
+}
+
+// exchange is the result of one request to one source.
+type exchange struct {
+	historyReply
+	source    feedplan.Source
+	roundTrip time.Duration
+	err       error
+}
+
+func (f *fetcher) rankSources() []feedplan.Source {
+	topology := f.getTopology()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.selector.RankSources(clock.Now(), topology)
+}
+
+// fetchChunk returns at least one batch, or an error after it has tried each source once.
+func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (exchange, error) {
+	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
+	if !request.isUrgent {
+		// A reply has a whole batch, however small MaxBytes is.
+		reservation := f.gate.requestPermit(max(request.MaxBytes, feedplan.MinWindowBytes))
+		defer reservation.release()
+		select {
+		case <-reservation.granted:
+		case <-ctx.Done():
+			return exchange{}, ctx.Err()
+		}
+	}
+	startTime := time.Now()
+	result, err := f.askSources(ctx, request)
+	if err != nil {
+		return exchange{}, fmt.Errorf("fetch %s from other members: %w", request.Start, err)
+	}
+	f.gate.observeTransfer(feedplan.Transfer{
+		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
+		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow,
+	})
+	return result, nil
+}
+
+// askSources asks one source after another until one returns batches. A silent source's request
+// stays open beside the next, so a short delay is safe even when every source is slow.
+func (f *fetcher) askSources(ctx context.Context, request historyRequest) (exchange, error) {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sources := f.rankSources()
+	results := make(chan exchange, len(sources))
+	var activityTime atomic.Int64
+	recordActivity := func() { activityTime.Store(int64(clock.Now())) }
+	lastError, hasNewFailure := errNoSource, false
+	for openCount := 0; openCount > 0 || len(sources) > 0; {
+		timeout := feedplan.IsolationTimeout
+		if len(sources) > 0 {
+			timeout = sources[0].StartDelay
+		}
+		timeout -= clock.Now().Sub(clock.Instant(activityTime.Load()))
+		if len(sources) > 0 && (timeout <= 0 || openCount == 0 || hasNewFailure && !sources[0].IsLeader) {
+			source := sources[0]
+			sources, openCount, hasNewFailure = sources[1:], openCount+1, false
+			recordActivity()
+			attempts.Go(func() { results <- f.askForBatches(ctx, source, request, recordActivity) })
+			continue
+		}
+		if timeout <= 0 {
+			return exchange{}, errSourcesSilent
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result, nil
+			}
+			openCount--
+			lastError, hasNewFailure = fmt.Errorf("source %q: %w", result.source.Name, result.err), true
+		case <-time.After(timeout):
+		case <-ctx.Done():
+			return exchange{}, ctx.Err()
+		}
+	}
+	return exchange{}, lastError
+}
+
+// askForBatches is askSource that requires the selected batches and records the source's health.
+func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
+	frameTime := time.Now()
+	result := f.askSource(ctx, source, request, func() { frameTime = time.Now(); onFrame() })
+	if result.err == nil && len(result.batches) == 0 {
+		result.err = errNotAtSource
+	} else if result.err == nil {
+		result.err = checkSelection(request.Query, result.batches)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if result.err == nil {
+		f.selector.ObserveSuccess(source.Name)
+	} else if ctx.Err() == nil || time.Since(frameTime) >= feedplan.HedgeDelay/2 {
+		f.selector.ObserveFailure(clock.Now(), source.Name)
+		logSourceError(f.logger, source.Endpoint, result.err)
+	}
+	return result
+}
+
+// askSource performs one exchange, and calls onFrame for each frame that arrives.
+func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
+	useConn := func(conn *transport.Conn) exchange {
+		stopCancellation := context.AfterFunc(ctx, conn.Abort)
+		reply, roundTrip, err := runExchange(conn, request, onFrame)
+		if stopCancellation() && err == nil {
+			f.pool.putIdle(source.Address, conn)
+		} else {
+			conn.Abort()
+		}
+		return exchange{historyReply: reply, source: source, roundTrip: roundTrip, err: err}
+	}
+	if conn := f.pool.takeIdle(source.Address); conn != nil {
+		// A connection that fails before its first frame may date from before the source restarted.
+		if result := useConn(conn); result.roundTrip > 0 {
+			return result
+		}
+	}
+	conn, err := dialSource(ctx, f.pool.dialer, source.Address, transport.ChannelHistory)
+	if err != nil {
+		return exchange{source: source, err: err}
+	}
+	return useConn(conn)
+}
+
+func runExchange(conn *transport.Conn, request historyRequest, onFrame func()) (reply historyReply, roundTrip time.Duration, err error) {
+	startTime, isPaced := time.Now(), false
+	for err = conn.Send(kindRequest, request.encode()); err == nil; {
+		var frame transport.Frame
+		if frame, err = conn.Receive(); err != nil {
+			break
+		}
+		if roundTrip == 0 {
+			roundTrip = time.Since(startTime)
+		}
+		onFrame()
+		isPaced = isPaced || frame.Kind == kindProbe
+		if isPaced {
+			if err = conn.Send(kindAcknowledge); err != nil {
+				break
+			}
+		}
+		switch frame.Kind {
+		case kindPending, kindProbe:
+		case kindReply:
+			reply, err = decodeHistoryReply(frame.Payload)
+			return reply, roundTrip, err
+		default:
+			err = newKindError(frame.Kind)
+		}
+	}
+	return historyReply{}, roundTrip, err
+}

@@ -1,0 +1,140 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// arrivalTimeout is how long a source waits for a batch that the receiver knows to be
+	// committed. Without it, a read just after a confirmation would miss everywhere but on the leader.
+	arrivalTimeout = feedplan.HedgeDelay / 2
+	// pendingInterval keeps the receiver of a queued request from asking other sources too.
+	pendingInterval = feedplan.HedgeDelay / 4
+	// permitTimeout bounds how long a paused receiver or a stalled disk occupies the send window.
+	permitTimeout = 100 * time.Millisecond
+)
+
+// ServeHistory is the handler of transport.ChannelHistory. It needs no leader. It answers from
+// memory and from the Store and never asks another member, so requests cannot form a cycle.
+func (l *Log) ServeHistory(conn *transport.Conn) {
+	for {
+		if err := l.serveExchange(conn); err != nil {
+			l.config.Logger.Debug("history connection ended", "receiver", conn.Peer().Name, "error", err)
+			return
+		}
+	}
+}
+
+func receivePayload(conn *transport.Conn, expected transport.Kind) ([]byte, error) {
+	conn.SetReceiveDeadline(time.Now().Add(peerTimeout))
+	frame, err := conn.Receive()
+	if err == nil && frame.Kind != expected {
+		err = newKindError(frame.Kind)
+	}
+	return frame.Payload, err
+}
+
+func (l *Log) serveExchange(conn *transport.Conn) error {
+	if err := conn.WaitForQueue(conn.Context(), 0); err != nil {
+		return err
+	}
+	payload, err := receivePayload(conn, kindRequest)
+	if err != nil {
+		return err
+	}
+	request, err := decodeHistoryRequest(payload)
+	if err != nil {
+		return err
+	}
+	if err := conn.Send(kindPending); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(conn.Context(), arrivalTimeout)
+	memory, err := l.awaitMemory(ctx, request.Query)
+	cancel()
+	isSmall := memory.batches != nil && feedplan.CountBytes(memory.batches) <= feedplan.MinWindowBytes
+	var batches []event.Batch
+	switch {
+	case memory.changed != nil: // The batch has not arrived.
+	case err != nil:
+		return err
+	case request.MaxBytes == 0:
+	case request.isUrgent || isSmall:
+		batches = l.readForPeer(conn, request.Query, memory)
+	default:
+		return l.sendPacedReply(conn, request.Query, memory)
+	}
+	return conn.Send(kindReply, l.buildReply(batches).encode()...)
+}
+
+func (l *Log) buildReply(batches []event.Batch) historyReply {
+	return historyReply{tip: l.Tip(), isCommitSlow: l.isCommitSlow(), batches: batches}
+}
+
+// readForPeer returns the batches from memory or else from the Store, or nil.
+func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory memoryResult) []event.Batch {
+	if memory.batches != nil {
+		return memory.batches
+	}
+	ctx, cancel := context.WithTimeout(conn.Context(), feedplan.IsolationTimeout)
+	defer cancel()
+	select {
+	case batches := <-l.startStoreRead(ctx, query):
+		return batches
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (l *Log) sendPacedReply(conn *transport.Conn, query feedplan.Query, memory memoryResult) error {
+	reservation := l.sendGate.requestPermit(query.MaxBytes)
+	defer reservation.release()
+	if err := awaitPermit(conn, reservation); err != nil {
+		return err
+	}
+	grantTime := time.Now()
+	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
+	reply := l.buildReply(l.readForPeer(conn, query, memory))
+	if reply.batches == nil {
+		return conn.Send(kindReply, reply.encode()...)
+	}
+	if err := conn.Queue(kindProbe); err != nil {
+		return err
+	}
+	if err := conn.Queue(kindReply, reply.encode()...); err != nil {
+		return err
+	}
+	probeTime := time.Now()
+	// Another goroutine writes, so that the time to copy the reply is not part of the round trip.
+	conn.FlushAsync()
+	if _, err := receivePayload(conn, kindAcknowledge); err != nil {
+		return err
+	}
+	roundTrip := time.Since(probeTime)
+	if _, err := receivePayload(conn, kindAcknowledge); err != nil {
+		return err
+	}
+	l.sendGate.observeTransfer(feedplan.Transfer{
+		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
+		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow,
+	})
+	return nil
+}
+
+func awaitPermit(conn *transport.Conn, reservation *permit) error {
+	for {
+		select {
+		case <-reservation.granted:
+			return nil
+		case <-time.After(pendingInterval):
+			if err := conn.Send(kindPending); err != nil {
+				return err
+			}
+		}
+	}
+}

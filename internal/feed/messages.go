@@ -1,0 +1,153 @@
+package feed
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// On transport.ChannelFeed the child sends one kindSubscribe. The parent answers with
+// kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
+// kindEvicted ends the stream.
+//
+//	kindSubscribe  the child's tip
+//	kindPosition   the parent's tip
+//	kindBatches    one or more consecutive batches
+//	kindEvicted    the tip before the oldest batch in the parent's memory
+const (
+	kindSubscribe transport.Kind = iota + 1
+	kindPosition
+	kindBatches
+	kindEvicted
+)
+
+// transport.ChannelHistory carries one exchange at a time:
+//
+//	receiver                     source
+//	kindRequest      ->
+//	                 <-          kindPending   at once, and repeated while the request is queued
+//	                 <-          kindProbe     only before a paced reply
+//	                 <-          kindReply
+//	kindAcknowledge  ->                        one for kindProbe, and one for the reply after it
+//
+// The first kindPending gives the receiver a round trip, and the first kindAcknowledge gives
+// the source one. Only these two kinds have a payload:
+//
+//	kindRequest  start unit u8 | start value uvarint | through index uvarint |
+//	             end offset uvarint | max bytes uvarint | is urgent bool
+//	kindReply    the source's tip | is commit slow bool | consecutive batches
+const (
+	kindRequest transport.Kind = iota + 1
+	kindPending
+	kindProbe
+	kindReply
+	kindAcknowledge
+)
+
+func newKindError(kind transport.Kind) error {
+	return fmt.Errorf("%w: unexpected frame kind %d", wire.ErrMalformed, kind)
+}
+
+func encodeTip(tip event.Tip) []byte {
+	var encoder wire.Encoder
+	tip.Encode(&encoder)
+	return encoder.Buffer
+}
+
+// listParts returns the parts of a frame that references batches after header.
+func listParts(header []byte, batches []event.Batch) [][]byte {
+	parts := append(make([][]byte, 0, 1+len(batches)), header)
+	for _, batch := range batches {
+		parts = append(parts, batch)
+	}
+	return parts
+}
+
+// decodeFeedFrame returns the frame's tip, which for kindBatches is that of the last batch.
+func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
+	if frame.Kind != kindBatches {
+		decoder := wire.NewDecoder(frame.Payload)
+		tip := event.DecodeTip(decoder)
+		return tip, nil, decoder.Finish()
+	}
+	batches, err := event.ParseBatches(frame.Payload)
+	if err != nil {
+		return event.Tip{}, nil, err
+	}
+	if len(batches) == 0 {
+		return event.Tip{}, nil, fmt.Errorf("%w: the frame has no batch", wire.ErrMalformed)
+	}
+	return feedplan.GetLastTip(batches), batches, nil
+}
+
+// historyRequest with MaxBytes 0 asks only for the source's tip.
+type historyRequest struct {
+	feedplan.Query
+	// isUrgent exempts the request from pacing.
+	isUrgent bool
+}
+
+func (r historyRequest) encode() []byte {
+	var encoder wire.Encoder
+	encoder.PutUint8(uint8(r.Start.Unit))
+	encoder.PutUvarint(r.Start.Value)
+	encoder.PutUvarint(uint64(r.Through))
+	encoder.PutUvarint(uint64(r.EndOffset))
+	encoder.PutUvarint(uint64(r.MaxBytes))
+	encoder.PutBool(r.isUrgent)
+	return encoder.Buffer
+}
+
+func decodeHistoryRequest(payload []byte) (historyRequest, error) {
+	decoder := wire.NewDecoder(payload)
+	request := historyRequest{
+		Query: feedplan.Query{
+			Start:     feedplan.Position{Unit: feedplan.Unit(decoder.ReadUint8()), Value: decoder.ReadUvarint()},
+			Through:   event.Index(decoder.ReadUvarint()),
+			EndOffset: event.Offset(decoder.ReadUvarint()),
+			MaxBytes:  int(min(decoder.ReadUvarint(), feedplan.ChunkBytes)),
+		},
+		isUrgent: decoder.ReadBool(),
+	}
+	if request.Start.Unit > feedplan.UnitTimestamp {
+		decoder.Failf("start has unknown unit %d", request.Start.Unit)
+	}
+	return request, decoder.Finish()
+}
+
+// historyReply has no batches if the source lacks the first one.
+type historyReply struct {
+	tip          event.Tip
+	isCommitSlow bool
+	batches      []event.Batch
+}
+
+func (r historyReply) encode() [][]byte {
+	encoder := wire.Encoder{Buffer: encodeTip(r.tip)}
+	encoder.PutBool(r.isCommitSlow)
+	return listParts(encoder.Buffer, r.batches)
+}
+
+func decodeHistoryReply(payload []byte) (reply historyReply, err error) {
+	decoder := wire.NewDecoder(payload)
+	reply.tip, reply.isCommitSlow = event.DecodeTip(decoder), decoder.ReadBool()
+	if err := decoder.Err(); err != nil {
+		return historyReply{}, err
+	}
+	reply.batches, err = event.ParseBatches(decoder.ReadRaw(decoder.Len()))
+	return reply, err
+}
+
+// checkSelection verifies that consecutive batches start where query does and are within its bounds.
+func checkSelection(query feedplan.Query, batches []event.Batch) error {
+	first := batches[0]
+	// The predecessor's timestamp is unknown, so it is given one that precedes every query.
+	predecessor := event.Tip{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: -1}
+	if !query.Start.IsReachedBy(first.Tip()) || query.Start.IsReachedBy(predecessor) || len(query.Trim(batches)) < len(batches) {
+		return fmt.Errorf("%w: %d batches from index %d do not match the query for %s", wire.ErrMalformed, len(batches), first.Index(), query.Start)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package feed
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+)
+
+const (
+	// pageBytes bounds a page. Its last batch may exceed it, which still fits a transport frame.
+	pageBytes = 1 << 20
+	// fullPageBytes ends a page, because the remainder is not worth another query.
+	fullPageBytes = pageBytes * 7 / 8
+	// assumedEventBytes sizes a page's first query, so that a read of one event does not read pageBytes.
+	assumedEventBytes = 640
+)
+
+// offsetSpan is the events with offsets in [from, end).
+type offsetSpan struct{ from, end event.Offset }
+
+// readPage returns the batches of up to limit events, and the offset after those events.
+// from is below tip.EndOffset.
+func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip event.Tip) ([]event.Batch, event.Offset, error) {
+	span := offsetSpan{from, min(from+event.Offset(limit), tip.EndOffset)}
+	batches, err := l.prefetcher.takeSpan(ctx, span)
+	if err != nil {
+		return nil, 0, err
+	}
+	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
+	l.mutex.Lock()
+	isNextInMemory := nextOffset >= l.view.Base().EndOffset
+	l.mutex.Unlock()
+	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
+	if !isNextInMemory && limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes {
+		l.prefetcher.startSpan(ctx, next)
+	}
+	return batches, nextOffset, nil
+}
+
+// readSpan returns the batches that cover a committed span, or its first pageBytes.
+func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
+	var batches []event.Batch
+	query := feedplan.NewQuery(feedplan.AtOffset(span.from), 0)
+	query.EndOffset = span.end
+	for next, byteCount, eventBytes := span.from, 0, assumedEventBytes; next < span.end && byteCount < fullPageBytes; {
+		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
+		part, err := l.readForReader(ctx, query)
+		if err == nil && batches != nil {
+			err = feedplan.CheckChain(feedplan.GetLastTip(batches), part[0])
+		}
+		if err != nil {
+			return nil, err
+		}
+		last := feedplan.GetLastTip(part)
+		batches, byteCount = append(batches, part...), byteCount+feedplan.CountBytes(part)
+		query.Start, next = feedplan.AtIndex(last.Index+1), last.EndOffset
+		eventBytes = 2 * byteCount / int(next-batches[0].FirstOffset())
+	}
+	return batches, nil
+}
+
+// readForReader is a paced readQuery that fails once the member counts as cut off.
+func (l *Log) readForReader(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
+	return l.readQuery(ctx, historyRequest{Query: query}, feedplan.IsolationTimeout)
+}

@@ -1,0 +1,99 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// minConfirmInterval bounds the rate of background confirmations.
+	minConfirmInterval = 200 * time.Millisecond
+	// lingerDuration keeps a gateway subscribed between the requests of a long-polling reader.
+	lingerDuration = 2 * time.Second
+)
+
+// Run keeps the Log current until ctx ends. A follower always follows the log. A voter or a
+// gateway does no background work unless a reader waits for new events.
+func (l *Log) Run(ctx context.Context) {
+	defer l.fetcher.pool.closeIdle()
+	for ctx.Err() == nil {
+		if l.mustFollow() {
+			l.followLog(ctx)
+			continue
+		}
+		select {
+		case <-l.confirmSignal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// followLog confirms the end of the log periodically, which reveals a lagging parent, a cut from
+// the leader and a diverged chain. Other than on voters, the first success starts the subscription.
+func (l *Log) followLog(ctx context.Context) {
+	var subscriber sync.WaitGroup
+	defer subscriber.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mustSubscribe := l.config.Role != service.RoleVoter
+	for ctx.Err() == nil && l.mustFollow() {
+		_, err := l.confirmCommitBy(ctx, time.Now().Add(service.DefaultTimeout))
+		if err == nil && mustSubscribe {
+			mustSubscribe = false
+			subscriber.Go(func() { l.followParents(ctx) })
+		}
+		sleepFor(ctx, minConfirmInterval)
+		if err == nil {
+			l.confirmSignal.waitFor(ctx, feedplan.ConfirmInterval-minConfirmInterval)
+		}
+	}
+}
+
+// confirmCommitBy returns a tip that covers everything committed before the call.
+func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Tip, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	tip, err := l.config.Confirmer.ConfirmCommit(ctx)
+	if err != nil {
+		return event.Tip{}, err
+	}
+	l.updateView(func(now clock.Instant) {
+		l.view.Confirm(now, tip)
+		if !l.isReceivingLocked() {
+			l.view.SkipToConfirmed(now)
+		}
+	})
+	l.selectSignal.notify()
+	return tip, nil
+}
+
+// isReceivingLocked reports whether new batches arrive by themselves. The caller holds the mutex.
+func (l *Log) isReceivingLocked() bool { return l.config.Role == service.RoleVoter || l.isSubscribed }
+
+func (l *Log) mustFollow() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isLingering := l.waiterExitTime != 0 && clock.Now().Sub(l.waiterExitTime) < lingerDuration
+	return l.config.Role == service.RoleFollower || l.waiterCount > 0 || isLingering
+}
+
+func (l *Log) addWaiter() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiterCount++; l.waiterCount == 1 && l.config.Role != service.RoleFollower {
+		l.confirmSignal.notify()
+	}
+}
+
+func (l *Log) removeWaiter() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.waiterCount--
+	l.waiterExitTime = clock.Now()
+}

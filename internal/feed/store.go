@@ -1,0 +1,99 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+)
+
+const (
+	// maxStoreReads bounds the memory of concurrent reads, and the threads that a hung disk blocks.
+	maxStoreReads = 32
+	// storeStallTimeout is the duration of a read from which the disk counts as stalled.
+	storeStallTimeout = 100 * time.Millisecond
+)
+
+// Store is a member's batches on disk, as in segment.Log and segment.Cache. It is safe for
+// concurrent use. After any error the Log reads from other members; its owner reports damage.
+type Store interface {
+	// Read returns at least one verified batch, and may stop before through.
+	Read(from, through event.Index, maxBytes int) ([]event.Batch, error)
+	// FindOffset returns the index of the batch that holds the event at offset.
+	FindOffset(offset event.Offset) (event.Index, error)
+	// FindTimestamp returns the index of the log's first batch that is not before timestamp.
+	FindTimestamp(timestamp event.Timestamp) (event.Index, error)
+}
+
+// storeReader reads a Store on goroutines of its own, so that callers can leave a stalled read.
+type storeReader struct {
+	store  Store
+	logger *slog.Logger
+	slots  *semaphore.Weighted
+	// stalledCount counts the reads that have run for longer than storeStallTimeout.
+	stalledCount atomic.Int32
+}
+
+func newStoreReader(store Store, logger *slog.Logger) *storeReader {
+	return &storeReader{store: store, logger: logger, slots: semaphore.NewWeighted(maxStoreReads)}
+}
+
+// startStoreRead delivers one value: the selected batches, or nil if the Store cannot supply them.
+func (l *Log) startStoreRead(ctx context.Context, query feedplan.Query) <-chan []event.Batch {
+	result := make(chan []event.Batch, 1)
+	if storedIndex := event.Index(l.storedIndex.Load()); l.config.Store != nil && storedIndex > 0 {
+		go func() { result <- l.store.readBatches(ctx, query, storedIndex) }()
+	} else {
+		result <- nil
+	}
+	return result
+}
+
+func (r *storeReader) isStalled() bool { return r.stalledCount.Load() > 0 }
+
+func (r *storeReader) readBatches(ctx context.Context, query feedplan.Query, storedIndex event.Index) []event.Batch {
+	if r.slots.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	defer r.slots.Release(1)
+	stallTimer := time.AfterFunc(storeStallTimeout, func() { r.stalledCount.Add(1) })
+	batches, err := r.executeQuery(query, storedIndex)
+	if !stallTimer.Stop() {
+		r.stalledCount.Add(-1)
+	}
+	if err != nil {
+		r.logger.Debug("the store cannot supply batches", "start", query.Start, "error", err)
+		return nil
+	}
+	return batches
+}
+
+func (r *storeReader) executeQuery(query feedplan.Query, storedIndex event.Index) (batches []event.Batch, err error) {
+	var first event.Index
+	switch query.Start.Unit {
+	case feedplan.UnitIndex:
+		first = event.Index(query.Start.Value)
+	case feedplan.UnitOffset:
+		first, err = r.store.FindOffset(event.Offset(query.Start.Value))
+	case feedplan.UnitTimestamp:
+		first, err = r.store.FindTimestamp(event.Timestamp(query.Start.Value))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Above storedIndex a former leader's Store may hold batches that never committed.
+	if first == 0 || first > storedIndex {
+		return nil, fmt.Errorf("batch %d is outside the committed range 1 to %d", first, storedIndex)
+	}
+	if batches, err = r.store.Read(first, max(first, min(query.Through, storedIndex)), query.MaxBytes); err != nil {
+		return nil, err
+	}
+	batches = query.Trim(batches)
+	return batches, checkSelection(query, batches)
+}

@@ -1,0 +1,45 @@
+package feedplan
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	// The sample counts of the two moving averages: 30 ms and 500 ms at 2,000 batches/s.
+	recentSampleCount   = 64
+	baselineSampleCount = 1024
+	// Commits are slow above baseline * slowCommitPercent / 100 + slowCommitMargin.
+	slowCommitPercent = 125
+	slowCommitMargin  = 500 * time.Microsecond
+	// outlierMargin bounds a sample above the baseline, so that one pause does not dominate.
+	outlierMargin = 50 * time.Millisecond
+	// verdictLifetime ends a verdict when the log becomes idle.
+	verdictLifetime = 250 * time.Millisecond
+)
+
+// CommitMonitor compares the recent commit latency with what it is without history traffic.
+// The zero value is ready to use.
+type CommitMonitor struct {
+	recent, baseline time.Duration
+	sampleCount      int
+	sampleTime       clock.Instant
+}
+
+// ObserveLatency records one batch's commit latency. After its first samples, the baseline
+// changes only while isHistoryNegligible: it must follow the producers' load, but not the
+// delay that history itself causes.
+func (m *CommitMonitor) ObserveLatency(now clock.Instant, latency time.Duration, isHistoryNegligible bool) {
+	latency = min(latency, m.baseline+outlierMargin)
+	m.sampleCount, m.sampleTime = min(m.sampleCount+1, baselineSampleCount), now
+	m.recent += (latency - m.recent) / time.Duration(min(m.sampleCount, recentSampleCount))
+	if isHistoryNegligible || m.sampleCount < baselineSampleCount {
+		m.baseline += (latency - m.baseline) / time.Duration(m.sampleCount)
+	}
+}
+
+// IsCommitSlow reports whether history traffic should yield to commits.
+func (m *CommitMonitor) IsCommitSlow(now clock.Instant) bool {
+	return now.Sub(m.sampleTime) < verdictLifetime && m.recent > m.baseline*slowCommitPercent/100+slowCommitMargin
+}

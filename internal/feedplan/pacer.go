@@ -1,0 +1,134 @@
+package feedplan
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	// ChunkBytes bounds one history reply, unless it is a single batch.
+	ChunkBytes = 384 << 10
+	// MinWindowBytes is the smallest window. Transfers of this size are too small to need pacing.
+	MinWindowBytes = 32 << 10
+
+	// targetQueueingDelay is the delay that history may add to other traffic on a link.
+	targetQueueingDelay = 1500 * time.Microsecond
+	// The window changes once in a round, which has a minimum duration and sample count.
+	roundDuration   = 20 * time.Millisecond
+	minRoundSamples = 4
+	maxPause        = 50 * time.Millisecond
+	// inactivityDelay is the time after a transfer from which it no longer affects commits.
+	inactivityDelay = time.Second
+	maxPeerCount    = 4096
+)
+
+// Transfer is the measurement of one history reply.
+type Transfer struct {
+	Peer      string
+	ByteCount int
+	// Duration is the time from admission to the reply's arrival.
+	Duration time.Duration
+	// RoundTrip is that of a small frame, which waited in the same queues as the other replies.
+	RoundTrip time.Duration
+	// IsCommitSlow is the verdict of the source's CommitMonitor.
+	IsCommitSlow bool
+}
+
+// Pacer bounds the history bytes that a member has in flight in one direction. The window grows
+// while it is the limit, and shrinks when transfers meet a standing queue or slow commits. A
+// window smaller than a transfer becomes a pause after that transfer.
+type Pacer struct {
+	windowBytes, maxWindowBytes int
+	inFlightBytes               int
+	pauseEndTime                clock.Instant
+	inactiveTime                clock.Instant
+	// baseRoundTrips holds each peer's round trip through empty queues.
+	baseRoundTrips map[string]time.Duration
+	round          pacerRound
+}
+
+type pacerRound struct {
+	startTime                            clock.Instant
+	sampleCount, delayedCount, slowCount int
+	isWindowLimited                      bool
+}
+
+// NewPacer returns a Pacer whose window never exceeds maxWindowBytes.
+func NewPacer(maxWindowBytes int) *Pacer {
+	return &Pacer{
+		windowBytes:    min(2*ChunkBytes, maxWindowBytes),
+		maxWindowBytes: maxWindowBytes,
+		baseRoundTrips: make(map[string]time.Duration),
+	}
+}
+
+// Admit reserves byteCount until Release. If it refuses, call it again after a Release or at retryTime.
+func (p *Pacer) Admit(now clock.Instant, byteCount int) (isAdmitted bool, retryTime clock.Instant) {
+	switch {
+	case now < p.pauseEndTime:
+		retryTime = p.pauseEndTime
+	case p.inFlightBytes > 0 && p.inFlightBytes+byteCount > p.windowBytes:
+		retryTime = clock.Never
+	default:
+		p.inFlightBytes += byteCount
+		return true, now
+	}
+	p.round.isWindowLimited = true
+	return false, retryTime
+}
+
+// Release returns what Admit reserved.
+func (p *Pacer) Release(byteCount int) { p.inFlightBytes -= byteCount }
+
+// ObserveTransfer records a finished transfer.
+func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
+	p.inactiveTime = now.Add(inactivityDelay)
+	if excessBytes := min(transfer.ByteCount, ChunkBytes) - p.windowBytes; excessBytes > 0 {
+		p.pauseEndTime = now.Add(min(transfer.Duration*time.Duration(excessBytes)/time.Duration(p.windowBytes), maxPause))
+	}
+	p.round.sampleCount++
+	if p.measureQueueingDelay(transfer) > targetQueueingDelay {
+		p.round.delayedCount++
+	}
+	if transfer.IsCommitSlow {
+		p.round.slowCount++
+	}
+	if p.round.sampleCount >= minRoundSamples && now.Sub(p.round.startTime) >= roundDuration {
+		p.adjustWindow()
+		p.round = pacerRound{startTime: now}
+	}
+}
+
+func (p *Pacer) measureQueueingDelay(transfer Transfer) time.Duration {
+	if len(p.baseRoundTrips) > maxPeerCount {
+		clear(p.baseRoundTrips)
+	}
+	base, isKnown := p.baseRoundTrips[transfer.Peer]
+	if !isKnown || transfer.RoundTrip < base {
+		base = transfer.RoundTrip
+	} else if p.windowBytes <= ChunkBytes {
+		// A lone transfer does not queue behind itself, so the path has become longer.
+		base += (transfer.RoundTrip - base) / 8
+	}
+	p.baseRoundTrips[transfer.Peer] = base
+	return transfer.RoundTrip - base
+}
+
+func (p *Pacer) adjustWindow() {
+	switch round := p.round; {
+	case 2*round.slowCount > round.sampleCount:
+		p.windowBytes = max(p.windowBytes*3/4, MinWindowBytes)
+	case 4*round.delayedCount >= 3*round.sampleCount && p.windowBytes >= ChunkBytes:
+		// A standing queue delays nearly every sample; scheduling noise delays only some.
+		p.windowBytes = max(p.windowBytes*3/4, ChunkBytes)
+	case round.isWindowLimited:
+		p.windowBytes = min(p.windowBytes+max(p.windowBytes/8, MinWindowBytes), p.maxWindowBytes)
+	}
+}
+
+// IsTrafficNegligible reports whether history is absent or at its lowest rate, so that it is
+// not the cause of the present commit latency.
+func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool {
+	return now >= p.inactiveTime || p.windowBytes == MinWindowBytes
+}
