@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+type appendOptions struct {
+	connection      *connectionFlags
+	requestID       string
+	file, key       string
+	headers         []string
+	isWhole, isJSON bool
+}
+
+func newAppendCommand() *cobra.Command {
+	var options appendOptions
+	command := &cobra.Command{
+		Use:   "append [DATA]",
+		Short: "Append an argument, a file or standard input",
+		Long: `Append DATA as one event, or each non-blank line of --file or of standard input, in order.
+
+Running it again with the same --request-id and input stores nothing twice, so that also
+resumes a failed run. The first event has the request ID itself, the next ID#2, and so on.`,
+		Example: `  quorlog append --request-id order-17 '{"total": 5}'
+  quorlog append --request-id scans-monday --file scans.jsonl
+  quorlog append --request-id label-9 --file label.png --whole --header type=image/png`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 1 {
+				return fmt.Errorf("append takes one DATA argument and got %d; quote the data, or pass lines on standard input", len(arguments))
+			}
+			return nil
+		},
+		RunE: options.run,
+	}
+	options.connection = addConnectionFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.requestID, "request-id", "", "`ID` that makes a repeated run store nothing twice (default a new UUID)")
+	flags.StringVarP(&options.file, "file", "f", "", "read `FILE` instead of standard input")
+	flags.BoolVar(&options.isWhole, "whole", false, "store the input's exact bytes as one event")
+	flags.StringVar(&options.key, "key", "", "`KEY` of every event")
+	flags.StringArrayVar(&options.headers, "header", nil, "`NAME=VALUE` header of every event; repeatable")
+	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
+	hasRequestID := command.Flags().Changed("request-id")
+	if !hasRequestID {
+		o.requestID = uuid.Must(uuid.NewV7()).String()
+	}
+	if err := event.ValidateRequestID("--request-id", o.requestID); err != nil {
+		return err
+	}
+	template, err := o.buildTemplate(command.Flags().Changed("key"))
+	if err != nil {
+		return err
+	}
+	input, err := o.openInput(command, arguments)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	readInput := readLines
+	if o.isWhole || len(arguments) > 0 {
+		readInput = readWhole
+	}
+	cluster, err := o.connection.newClient(service.RoleGateway)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), template: template, summary: appendSummary{RequestID: o.requestID}}
+	if hasRequestID && len(arguments) == 0 {
+		if current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID); err != nil {
+			return fmt.Errorf("%w\nThis run stored nothing", err)
+		}
+	}
+	err = current.run(command.Context(), func(emit emitFunc) error { return readInput(input, emit) })
+	return o.reportResult(command.OutOrStdout(), &current.summary, err)
+}
+
+func (o *appendOptions) buildTemplate(hasKey bool) (template client.Event, err error) {
+	if hasKey {
+		template.Key = []byte(o.key)
+	}
+	for _, header := range o.headers {
+		name, value, hasSeparator := strings.Cut(header, "=")
+		if !hasSeparator || name == "" {
+			return template, fmt.Errorf("--header is %q; use NAME=VALUE", header)
+		}
+		template.Headers = append(template.Headers, client.Header{Name: name, Value: []byte(value)})
+	}
+	return template, nil
+}
+
+func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (io.ReadCloser, error) {
+	hasFile := command.Flags().Changed("file")
+	switch {
+	case len(arguments) > 0 && hasFile:
+		return nil, errors.New("both DATA and --file are set; use one of them")
+	case len(arguments) > 0 && arguments[0] == "-":
+		return nil, errors.New(`DATA is "-"; omit it to read standard input`)
+	case len(arguments) > 0:
+		if info, err := os.Stat(arguments[0]); err == nil && info.Mode().IsRegular() {
+			printWarnings(command.ErrOrStderr(), fmt.Sprintf("appending the text %q; pass --file to append that file's content", arguments[0]))
+		}
+		return io.NopCloser(strings.NewReader(arguments[0])), nil
+	case hasFile && o.file != "-":
+		return os.Open(o.file)
+	}
+	return io.NopCloser(command.InOrStdin()), nil
+}
+
+// reportResult prints summary, and adds to a failure what is stored and how to continue.
+func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, failure error) (err error) {
+	if o.isJSON {
+		err = printJSON(output, summary)
+	} else if failure == nil {
+		_, err = fmt.Fprintln(output, summary)
+	}
+	if failure == nil {
+		return err
+	}
+	progress := summary.String()
+	if errors.Is(failure, client.ErrOutcomeUnknown) {
+		progress += " for certain; the events in flight may be stored too"
+	}
+	remedy := "To resume without storing anything twice, append the whole input again with --request-id " + quoteForShell(o.requestID)
+	if errors.Is(failure, client.ErrRequestIDConflict) {
+		remedy = "An earlier run used this --request-id with other data, key or headers; repeat that input, or use a new ID for the events that are not stored"
+	}
+	return fmt.Errorf("%w\n%s.\n%s", failure, progress, remedy)
+}

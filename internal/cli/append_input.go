@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+const utf8BOM = "\xef\xbb\xbf"
+
+// emitFunc receives the data of one event, which is valid only during the call. lineNumber
+// counts from 1, and is 0 if the input is not split into lines.
+type emitFunc func(lineNumber int, data []byte) error
+
+// readWhole emits all of input as one event.
+func readWhole(input io.Reader, emit emitFunc) error {
+	data, err := io.ReadAll(io.LimitReader(input, client.MaxEventBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(data) > client.MaxEventBytes {
+		return fmt.Errorf("the input exceeds the limit of %d bytes for one event; split it", client.MaxEventBytes)
+	}
+	return emit(0, data)
+}
+
+// readLines emits each non-blank line as soon as it is complete, without its LF or CRLF, and
+// without a UTF-8 byte order mark, which concatenated files can have on any line.
+func readLines(input io.Reader, emit emitFunc) error {
+	// bufio.Scanner would emit the partial line before a read error, and it would be stored.
+	reader := bufio.NewReaderSize(input, len(utf8BOM)+client.MaxEventBytes+len("\r\n"))
+	for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
+		line, err := reader.ReadSlice('\n')
+		isLast = errors.Is(err, io.EOF)
+		isTooLong := errors.Is(err, bufio.ErrBufferFull)
+		if err != nil && !isLast && !isTooLong {
+			return err
+		}
+		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte(utf8BOM)), "\r\n")
+		if err := checkLine(line, isTooLong); err != nil {
+			return addLineNumber(lineNumber, err)
+		}
+		if len(bytes.TrimSpace(line)) > 0 {
+			if err := emit(lineNumber, line); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkLine rejects input that splitting at LF would turn into the wrong events.
+func checkLine(line []byte, isTooLong bool) error {
+	const wholeRemedy = "or pass --whole to store the input as one event"
+	switch {
+	case bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")):
+		return errors.New("the input is UTF-16; convert it with `iconv -f UTF-16 -t UTF-8`, " + wholeRemedy)
+	case bytes.IndexByte(line, 0) >= 0:
+		return errors.New("found a NUL byte, so the input is binary or UTF-16; convert it to UTF-8, " + wholeRemedy)
+	case bytes.IndexByte(line, '\r') >= 0:
+		return errors.New("found a CR without an LF; convert the line endings with `tr '\\r' '\\n'`, " + wholeRemedy)
+	case isTooLong:
+		return fmt.Errorf("the line exceeds the limit of %d bytes for one event; split it", client.MaxEventBytes)
+	}
+	return nil
+}
+
+func addLineNumber(lineNumber int, err error) error {
+	if lineNumber == 0 || err == nil {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", lineNumber, err)
+}

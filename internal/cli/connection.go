@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const defaultClientTimeout = 10 * time.Second
+
+// connectionFlags select the cluster of a client command.
+type connectionFlags struct {
+	servers     []string
+	clusterFile string
+	timeout     time.Duration
+}
+
+// addConnectionFlags registers --servers, --cluster-file and --timeout.
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	connection, flags := &connectionFlags{}, command.Flags()
+	devConfig := localcluster.Config{BasePort: localcluster.DefaultBasePort, VoterCount: localcluster.DefaultVoterCount}
+	flags.StringSliceVar(&connection.servers, "servers", devConfig.ListVoterAddresses(), "native `ADDRESS,...` (host:port) of any members")
+	flags.Lookup("servers").DefValue = "the voters of quorlog dev"
+	flags.StringVar(&connection.clusterFile, "cluster-file", "", "cluster.json `FILE` that lists the members, instead of --servers")
+	flags.DurationVar(&connection.timeout, "timeout", defaultClientTimeout, "how long to retry without progress")
+	markAlternatives(command, "servers", "cluster-file")
+	return connection
+}
+
+// listServers returns the addresses that the flags select. Among those of a cluster file, the
+// members with preferredRole come first, in random order.
+func (f *connectionFlags) listServers(preferredRole service.Role) ([]string, error) {
+	if f.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %s; use a positive duration such as 10s", f.timeout)
+	}
+	if f.clusterFile == "" {
+		return f.servers, nil
+	}
+	manifest, err := localcluster.ReadManifest(f.clusterFile)
+	if err != nil {
+		return nil, fmt.Errorf("--cluster-file: %w", err)
+	}
+	servers := manifest.Members.FilterByRole(preferredRole).ListAddresses()
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	for _, member := range manifest.Members {
+		if member.Role != preferredRole {
+			servers = append(servers, member.Address)
+		}
+	}
+	return servers, nil
+}
+
+func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client, error) {
+	servers, err := f.listServers(preferredRole)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Servers: servers, Timeout: f.timeout})
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func newDevCommand() *cobra.Command {
+	var config localcluster.Config
+	var startTimeout time.Duration
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine",
+		Long: `Run a cluster on loopback, one process per member, until SIGINT or SIGTERM.
+
+The next run reopens the same data. Once every member is ready, DIR/cluster.json lists
+them, each with the command that restarts it. A member that dies is not restarted.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, config, startTimeout) },
+	}
+	flags := command.Flags()
+	flags.IntVar(&config.VoterCount, "voters", localcluster.DefaultVoterCount, "number of voters: 1, 3 or 5")
+	flags.IntVar(&config.FollowerCount, "followers", 2, "number of followers")
+	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
+	flags.StringVar(&config.Directory, "data-dir", "quorlog-data", "`DIR` for the members' data and logs")
+	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of the members' consecutive ports")
+	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
+	return command
+}
+
+func runDev(command *cobra.Command, config localcluster.Config, startTimeout time.Duration) (err error) {
+	ctx, startTime := command.Context(), time.Now()
+	if config.Executable, err = os.Executable(); err != nil {
+		return err
+	}
+	startCtx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("--start-timeout of %s expired", startTimeout))
+	defer cancel()
+	cluster, err := localcluster.Start(startCtx, config)
+	if err != nil {
+		return err
+	}
+	if config.UsesEphemeralPorts() {
+		printWarnings(command.ErrOrStderr(), "outgoing connections can take a stopped member's port; lower --base-port below the ephemeral range")
+	}
+	fmt.Fprintf(command.OutOrStdout(), "quorlog is ready after %s: %s, %s and %s.\n", time.Since(startTime).Round(10*time.Millisecond),
+		english.Plural(config.VoterCount, "voter", ""), english.Plural(config.FollowerCount, "follower", ""), english.Plural(config.GatewayCount, "gateway", ""))
+	printExamples(command.OutOrStdout(), config, cluster)
+	for {
+		select {
+		case exit := <-cluster.UnexpectedExits():
+			fmt.Fprintf(command.ErrOrStderr(), "%s exited (%s) and is not restarted; its log is %s\n", exit.Member.Name, exit.State, exit.Member.LogFile)
+		case <-ctx.Done():
+			return cluster.Stop()
+		}
+	}
+}
+
+func printExamples(output io.Writer, config localcluster.Config, cluster *localcluster.Cluster) {
+	members := cluster.ListMembers()
+	getURL := func(role service.Role) string { return append(members.FilterByRole(role), members[0])[0].HTTPURL }
+	program, connection := quoteForShell(config.Executable), ""
+	if path, _ := exec.LookPath("quorlog"); path == config.Executable {
+		program = "quorlog"
+	}
+	if config.BasePort != localcluster.DefaultBasePort {
+		connection = " --cluster-file " + quoteForShell(cluster.ManifestPath())
+	}
+	fmt.Fprintf(output, `Members: %[1]s
+Logs:    %[2]s
+
+Try these in another terminal:
+
+  curl -H 'Idempotency-Key: hello-1' --data-binary 'hello' %[3]s/v1/events
+  curl '%[4]s/v1/events?from=0'
+  %[5]s append%[6]s --request-id hello-2 'hello again'
+  %[5]s read%[6]s
+  %[5]s status%[6]s
+
+Press Ctrl-C to stop.
+`, cluster.ManifestPath(), filepath.Dir(members[0].LogFile), getURL(service.RoleGateway), getURL(service.RoleFollower), program, connection)
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// alternativesAnnotation lists the flags of which at most one may be set.
+const alternativesAnnotation = "quorlog_alternatives"
+
+// markAlternatives makes flags mutually exclusive. One of them on the command line overrides
+// the environment variables of all of them.
+func markAlternatives(command *cobra.Command, names ...string) {
+	command.MarkFlagsMutuallyExclusive(names...)
+	for _, name := range names {
+		command.Flags().Lookup(name).Annotations[alternativesAnnotation] = names
+	}
+}
+
+// applyEnvironment sets each flag that the command line omits from its non-empty variable.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var omittedNames []string
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !flag.Changed && !slices.ContainsFunc(flag.Annotations[alternativesAnnotation], flags.Changed) {
+			omittedNames = append(omittedNames, flag.Name)
+		}
+	})
+	for _, name := range omittedNames {
+		variable := "QUORLOG_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		if value := os.Getenv(variable); value != "" {
+			if err := flags.Set(name, value); err != nil {
+				return fmt.Errorf("%s: %w", variable, err)
+			}
+		}
+	}
+	return nil
+}
+
+// byteSize is a flag value such as 64MiB.
+type byteSize int64
+
+func (s *byteSize) Set(text string) error {
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || byteCount < humanize.MiByte || byteCount > math.MaxInt64 {
+		return errors.New("use a size of at least 1MiB, such as 512MiB or 20GB")
+	}
+	*s = byteSize(byteCount)
+	return nil
+}
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "")
+}
+
+func (*byteSize) Type() string { return "size" }
+
+// choice is a flag value from a fixed set.
+type choice struct {
+	value   string
+	options []string
+}
+
+func (c *choice) Set(text string) error {
+	if !slices.Contains(c.options, text) {
+		return fmt.Errorf("use %s", strings.Join(c.options, " or "))
+	}
+	c.value = text
+	return nil
+}
+
+func (c *choice) String() string { return c.value }
+
+func (c *choice) Type() string { return strings.Join(c.options, "|") }

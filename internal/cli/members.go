@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func newMembersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "members",
+		Short: "List the members with their state, phi and accusers",
+		Long: `List the members as the first reachable server sees them. It works without a quorum.
+
+PHI is the failure detector's suspicion level, for the members that this server observes.`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
+	command.RunE = func(*cobra.Command, []string) error {
+		cluster, err := connection.newClient(service.RoleVoter)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		members, err := cluster.ListMembers(command.Context(), "")
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), map[string]any{"members": members})
+		}
+		return printMembers(command.OutOrStdout(), members)
+	}
+	return command
+}
+
+func printMembers(output io.Writer, members []service.Member) error {
+	// Comparing lengths first puts gateway-2 before gateway-10.
+	slices.SortFunc(members, func(a, b service.Member) int {
+		return cmp.Or(slices.Index(roles, a.Role)-slices.Index(roles, b.Role), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+	})
+	rows := [][]string{{"NAME", "ROLE", "STATE", "PHI", "ADDRESS", "ACCUSED BY"}}
+	for _, member := range members {
+		phi := ""
+		if member.Phi != nil {
+			phi = fmt.Sprintf("%.2f", *member.Phi)
+		}
+		var accusations []string
+		for _, accusation := range member.Accusations {
+			accusations = append(accusations, fmt.Sprintf("%s (%s)", accusation.Accuser, accusation.Reason))
+		}
+		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(accusations, ", ")})
+	}
+	return printTable(output, rows)
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// readOptions are the flags that `read` and `tail` share.
+type readOptions struct {
+	connection  *connectionFlags
+	from, limit uint64
+	since       string
+	format      choice
+}
+
+func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
+	options := &readOptions{connection: addConnectionFlags(command), format: choice{formatRaw, []string{formatRaw, formatJSONLines}}}
+	flags := command.Flags()
+	flags.Uint64Var(&options.from, "from", 0, "first `OFFSET` to print (default "+defaultStart+")")
+	flags.StringVar(&options.since, "since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
+	flags.Uint64Var(&options.limit, "limit", 0, "exit after `N` events (default no limit)")
+	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields, with bytes in base64")
+	markAlternatives(command, "from", "since")
+	return options
+}
+
+// printFunc prints the events from the position that start selects.
+type printFunc func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error
+
+func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err error) {
+	start := client.ReadRequest{From: client.Offset(o.from), Consistency: client.ConsistencyLeader}
+	if command.Flags().Changed("since") {
+		if start.Since, err = time.Parse(time.RFC3339, o.since); err != nil {
+			return fmt.Errorf("--since is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", o.since)
+		}
+	}
+	if !command.Flags().Changed("limit") {
+		o.limit = math.MaxUint64
+	} else if o.limit == 0 {
+		return fmt.Errorf("--limit is 0; use at least 1, or omit it for no limit")
+	}
+	cluster, err := o.connection.newClient(service.RoleFollower)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
+	if err = printEvents(command.Context(), cluster, start, printer); err != nil && printer.nextOffset > 0 {
+		return fmt.Errorf("%w\nTo resume, pass --from %d", err, printer.nextOffset)
+	}
+	return err
+}
+
+func newReadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "read",
+		Short: "Print the log through its current end",
+		Args:  cobra.NoArgs,
+	}
+	options := addReadFlags(command, "0")
+	consistency := choice{"leader", []string{"leader", "follower"}}
+	command.Flags().Var(&consistency, "consistency", "leader includes every acknowledged append; follower may lag, and needs no quorum")
+	command.RunE = func(*cobra.Command, []string) error {
+		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
+			if consistency.value == "follower" {
+				start.Consistency = client.ConsistencyFollower
+			}
+			return printLog(ctx, cluster, start, printer)
+		})
+	}
+	return command
+}
+
+// printLog stops at the end offset of the first page, so that it terminates while the log grows.
+func printLog(ctx context.Context, cluster *client.Client, request client.ReadRequest, printer *recordPrinter) error {
+	for isFirstPage := true; printer.remainingCount > 0; isFirstPage = false {
+		request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
+		page, err := cluster.Read(ctx, request)
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		if isFirstPage {
+			printer.remainingCount = min(printer.remainingCount, uint64(page.EndOffset-page.Records[0].Offset))
+			request = client.ReadRequest{Consistency: client.ConsistencyFollower, MinEndOffset: page.EndOffset}
+		}
+		if err := printer.printRecords(page.Records); err != nil {
+			return err
+		}
+		request.From = page.NextOffset
+	}
+	return nil
+}
+
+func newTailCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "tail",
+		Short: "Print events as they commit",
+		Args:  cobra.NoArgs,
+	}
+	options := addReadFlags(command, "the end of the log")
+	command.RunE = func(*cobra.Command, []string) error {
+		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) (err error) {
+			if !command.Flags().Changed("from") {
+				if start.From, err = findTailStart(ctx, cluster, start.Since); err != nil {
+					return err
+				}
+			}
+			return printTail(ctx, cluster, start.From, printer)
+		})
+	}
+	return command
+}
+
+// findTailStart returns the first offset at or after since, or the end of the log if since is zero.
+func findTailStart(ctx context.Context, cluster *client.Client, since time.Time) (client.Offset, error) {
+	if since.IsZero() {
+		since = time.Unix(0, math.MaxInt64)
+	}
+	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Limit: 1, Consistency: client.ConsistencyLeader})
+	return page.NextOffset - client.Offset(len(page.Records)), err
+}
+
+func printTail(ctx context.Context, cluster *client.Client, from client.Offset, printer *recordPrinter) error {
+	printer.nextOffset = from
+	for page, err := range cluster.TailPages(ctx, from) {
+		if ctx.Err() != nil {
+			break // A signal is the usual way to end a tail.
+		}
+		if err == nil {
+			err = printer.printRecords(page.Records)
+		}
+		if err != nil || printer.remainingCount == 0 {
+			return err
+		}
+	}
+	return nil
+}

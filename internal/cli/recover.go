@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+var attestationRisks = map[service.Attestation]string{
+	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup.
+If one was, acknowledged events can be lost and their offsets reused.`,
+	service.AttestTakeover: `This states that the previous machine with this voter's name is permanently lost, so its disk
+counts as lost. If it held the last copy of an acknowledged event, that event is lost.`,
+}
+
+type recoverOptions struct {
+	connection    *connectionFlags
+	isNotRestored bool
+	takeOverName  string
+}
+
+func newRecoverCommand() *cobra.Command {
+	var options recoverOptions
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Show why voters wait, and attest that they may proceed",
+		Long: `Show which voters wait, and why. Without a flag, this changes nothing.
+
+A voter waits when it cannot prove that its disk is current. Starting the missing voters
+is always safe. If that is impossible, an attestation replaces the proof, and a false
+attestation can lose acknowledged events.`,
+		Args: cobra.NoArgs,
+		RunE: options.run,
+	}
+	options.connection = addConnectionFlags(command)
+	command.Flags().BoolVar(&options.isNotRestored, "attest-not-restored", false, "attest that no waiting voter's disk was restored from an image")
+	command.Flags().StringVar(&options.takeOverName, "take-over", "", "attest that the previous machine of voter `NAME` is permanently lost")
+	markAlternatives(command, "attest-not-restored", "take-over")
+	return command
+}
+
+func (o *recoverOptions) run(command *cobra.Command, _ []string) error {
+	ctx, output := command.Context(), command.OutOrStdout()
+	cluster, err := o.connection.newClient(service.RoleVoter)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	report, err := fetchReport(ctx, cluster, o.connection.timeout)
+	if err != nil {
+		return err
+	}
+	if err := printReport(output, report); err != nil {
+		return err
+	}
+	fmt.Fprintln(output)
+	switch {
+	case o.isNotRestored:
+		voters := listAcceptingVoters(report, service.AttestNotRestored)
+		if len(voters) == 0 {
+			return errors.New("no reachable voter waits for --attest-not-restored; nothing was sent")
+		}
+		return sendAttestation(ctx, output, cluster, service.AttestNotRestored, voters)
+	case command.Flags().Changed("take-over"):
+		voters := slices.DeleteFunc(listAcceptingVoters(report, service.AttestTakeover), func(voter voterReport) bool { return voter.Name != o.takeOverName })
+		if len(voters) == 0 {
+			return fmt.Errorf("--take-over is %q, but no reachable voter of that name waits for a takeover; nothing was sent", o.takeOverName)
+		}
+		return sendAttestation(ctx, output, cluster, service.AttestTakeover, voters)
+	}
+	printRemedies(output, report)
+	return nil
+}
+
+func listAcceptingVoters(report clusterReport, attestation service.Attestation) []voterReport {
+	return slices.DeleteFunc(slices.Clone(report.Voters), func(voter voterReport) bool {
+		return voter.Status == nil || voter.AcceptedAttestation != attestation
+	})
+}
+
+func printRemedies(output io.Writer, report clusterReport) {
+	if len(report.WaitingFor) > 0 {
+		fmt.Fprintf(output, "The safe remedy is to start or reconnect %s.\n", escapeText(strings.Join(report.WaitingFor, ", ")))
+	}
+	notRestored, takeovers := listAcceptingVoters(report, service.AttestNotRestored), listAcceptingVoters(report, service.AttestTakeover)
+	if len(notRestored)+len(takeovers) == 0 {
+		fmt.Fprintln(output, "No reachable voter waits for an attestation.")
+	}
+	const remedy = "\nTo proceed without the missing voters, repeat this command with %s.\n%s\n"
+	if len(notRestored) > 0 {
+		fmt.Fprintf(output, remedy, "--attest-not-restored", attestationRisks[service.AttestNotRestored])
+	}
+	for _, voter := range takeovers {
+		fmt.Fprintf(output, remedy, "--take-over "+escapeText(quoteForShell(voter.Name)), attestationRisks[service.AttestTakeover])
+	}
+}
+
+func sendAttestation(ctx context.Context, output io.Writer, cluster *client.Client, attestation service.Attestation, voters []voterReport) error {
+	fmt.Fprintf(output, "%s\n\n", attestationRisks[attestation])
+	for index, voter := range voters {
+		switch err := cluster.Attest(ctx, voter.Address, attestation); {
+		case err == nil:
+			fmt.Fprintf(output, "%s accepted the attestation.\n", escapeText(voter.Name))
+		// The earlier attestations can form the majority that this voter waited for.
+		case index > 0 && errors.Is(err, client.ErrInvalidRequest):
+			fmt.Fprintf(output, "%s no longer waits for the attestation.\n", escapeText(voter.Name))
+		default:
+			return fmt.Errorf("attest to %s: %w", voter.Name, err)
+		}
+	}
+	return nil
+}

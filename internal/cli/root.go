@@ -1,0 +1,66 @@
+// Package cli implements the commands of the quorlog binary.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit codes.
+const (
+	exitSuccess  = 0
+	exitFailure  = 1
+	exitNoQuorum = 3
+)
+
+// Run executes the command that arguments name, and returns the process's exit code.
+func Run(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(os.Stderr, "quorlog:", escapeLines(err.Error()))
+	if errors.Is(err, errNoQuorum) {
+		return exitNoQuorum
+	}
+	return exitFailure
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use: "quorlog",
+		Long: `quorlog is a replicated, totally ordered event log with exactly-once appends.
+
+Start a local cluster with "quorlog dev". Every flag has an environment variable:
+QUORLOG_DATA_DIR sets --data-dir, and so on.`,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
+	root.AddCommand(
+		newDevCommand(),
+		newAppendCommand(),
+		newReadCommand(),
+		newTailCommand(),
+		newStatusCommand(),
+		newMembersCommand(),
+		newRecoverCommand(),
+	)
+	return root
+}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// errNoQuorum selects exitNoQuorum.
+var errNoQuorum = errors.New("the cluster has no quorum and refuses appends; start the missing voters, or see `quorlog recover`")
+
+// roles lists the roles in the order of tables.
+var roles = []service.Role{service.RoleVoter, service.RoleFollower, service.RoleGateway}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show every voter's view of the cluster",
+		Long:  "Show every voter's view of the cluster. It works without a quorum, and then exits 3.",
+		Args:  cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON instead of tables")
+	command.RunE = func(*cobra.Command, []string) error {
+		cluster, err := connection.newClient(service.RoleVoter)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		report, err := fetchReport(command.Context(), cluster, connection.timeout)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = printJSON(command.OutOrStdout(), report)
+		} else {
+			err = printReport(command.OutOrStdout(), report)
+		}
+		if err == nil && !report.HasQuorum {
+			return errNoQuorum
+		}
+		return err
+	}
+	return command
+}
+
+func printReport(output io.Writer, report clusterReport) error {
+	if report.HasQuorum {
+		fmt.Fprintf(output, "%s leads term %d with a quorum. The end offset is %d.\n\n", escapeText(*report.Leader), report.Term, report.EndOffset)
+	} else {
+		fmt.Fprint(output, "No quorum.\n\n")
+	}
+	voterRows := [][]string{{"VOTER", "ADDRESS", "STATE", "TERM", "LEADER", "END OFFSET", "QUORUM", "WAITING FOR", "CATCH-UP"}}
+	for _, voter := range report.Voters {
+		voterRows = append(voterRows, formatVoterRow(voter))
+	}
+	if err := printTable(output, voterRows); err != nil {
+		return err
+	}
+	roleRows := [][]string{{}, {"ROLE", "ALIVE", "SUSPECT", "DEAD", "LEFT"}}
+	for _, role := range roles {
+		row := []string{string(role)}
+		for _, state := range []service.Liveness{service.Alive, service.Suspect, service.Dead, service.Left} {
+			row = append(row, fmt.Sprint(report.MemberCounts[role][state]))
+		}
+		roleRows = append(roleRows, row)
+	}
+	if err := printTable(output, roleRows); err != nil {
+		return err
+	}
+	if len(report.Warnings) > 0 {
+		fmt.Fprintln(output)
+		printWarnings(output, report.Warnings...)
+	}
+	return nil
+}
+
+func formatVoterRow(voter voterReport) []string {
+	if voter.Status == nil {
+		return []string{voter.Name, voter.Address, "unreachable", "", "", "", "", "", ""}
+	}
+	leader, quorum := "", "no"
+	if voter.Leader != nil {
+		leader = *voter.Leader
+	}
+	if voter.HasQuorum {
+		quorum = "yes"
+	}
+	return []string{voter.Name, voter.Address, string(voter.State), fmt.Sprint(voter.Term), leader,
+		fmt.Sprint(voter.EndOffset), quorum, strings.Join(voter.WaitingFor, ","), formatCatchUp(voter.CatchUp)}
+}
+
+func formatCatchUp(progress *service.CatchUpProgress) string {
+	if progress == nil {
+		return ""
+	}
+	text := fmt.Sprintf("offset %d of %d, %s copied", progress.EndOffset, progress.TargetEndOffset, humanize.Bytes(uint64(progress.CopiedBytes)))
+	if progress.BytesPerSecond > 0 {
+		text += fmt.Sprintf(", %s/s, %s left", humanize.Bytes(uint64(progress.BytesPerSecond)), time.Duration(progress.RemainingSeconds)*time.Second)
+	}
+	return text
+}

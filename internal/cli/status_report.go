@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// voterStatusTimeout keeps a paused voter from delaying the report by all of --timeout.
+const voterStatusTimeout = 2 * time.Second
+
+// clusterReport is the output of `quorlog status`.
+type clusterReport struct {
+	// HasQuorum is true if a majority of the voters answer and report a quorum.
+	HasQuorum bool `json:"has_quorum"`
+	// Leader is nil without a quorum.
+	Leader     *string       `json:"leader"`
+	Term       event.Term    `json:"term"`
+	EndOffset  event.Offset  `json:"end_offset"`
+	WaitingFor []string      `json:"waiting_for"`
+	Warnings   []string      `json:"warnings"`
+	Voters     []voterReport `json:"voters"`
+	// MemberCounts is one member's gossip view.
+	MemberCounts map[service.Role]map[service.Liveness]int `json:"member_counts"`
+}
+
+// voterReport holds a voter's own Status, or the Error that prevented getting it.
+type voterReport struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Error   string `json:"error,omitempty"`
+	*service.Status
+}
+
+// fetchReport asks any member for the voters, and then each voter for its status.
+func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Duration) (clusterReport, error) {
+	members, err := cluster.ListMembers(ctx, "")
+	if err != nil {
+		return clusterReport{}, err
+	}
+	var voters []voterReport
+	for _, member := range members {
+		if member.Role == service.RoleVoter {
+			voters = append(voters, voterReport{Name: member.Name, Address: member.Address})
+		}
+	}
+	statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
+	defer cancel()
+	var group sync.WaitGroup
+	for index := range voters {
+		group.Go(func() { voters[index].fetchStatus(statusCtx, cluster) })
+	}
+	group.Wait()
+	return buildReport(members, voters), ctx.Err()
+}
+
+func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
+	switch status, err := cluster.GetStatus(ctx, v.Address); {
+	case err != nil:
+		v.Error = err.Error()
+	case status.Name != v.Name:
+		v.Error = fmt.Sprintf("the member at %s is %s", v.Address, status.Name)
+	default:
+		v.Status = &status
+	}
+}
+
+func buildReport(members []service.Member, voters []voterReport) clusterReport {
+	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: countMembers(members)}
+	quorumCount, leaderTerm := 0, event.Term(0)
+	for _, voter := range voters {
+		if voter.Status == nil {
+			continue
+		}
+		report.Term, report.EndOffset = max(report.Term, voter.Term), max(report.EndOffset, voter.EndOffset)
+		report.WaitingFor = append(report.WaitingFor, voter.WaitingFor...)
+		if voter.HasQuorum && voter.Leader != nil {
+			if quorumCount++; voter.Term >= leaderTerm {
+				report.Leader, leaderTerm = voter.Leader, voter.Term
+			}
+		}
+	}
+	slices.Sort(report.WaitingFor)
+	report.WaitingFor = slices.Compact(report.WaitingFor)
+	// Gossip does not know a voter that has been down since the others started.
+	for _, name := range report.WaitingFor {
+		if !slices.ContainsFunc(voters, func(voter voterReport) bool { return voter.Name == name }) {
+			report.Voters = append(report.Voters, voterReport{Name: name, Error: "it has not joined the cluster"})
+		}
+	}
+	slices.SortFunc(report.Voters, func(a, b voterReport) int { return strings.Compare(a.Name, b.Name) })
+	if report.HasQuorum = quorumCount > len(report.Voters)/2; !report.HasQuorum {
+		report.Leader = nil
+	}
+	for _, voter := range report.Voters {
+		report.Warnings = append(report.Warnings, voter.listWarnings()...)
+	}
+	report.Warnings = append(report.Warnings, listSharedHostWarnings(report.Voters)...)
+	return report
+}
+
+func (v *voterReport) listWarnings() (warnings []string) {
+	if v.Status == nil {
+		return []string{fmt.Sprintf("%s is unreachable: %s", v.Name, strings.TrimPrefix(v.Error, client.ErrUnreachable.Error()+": "))}
+	}
+	for _, warning := range v.Warnings {
+		warnings = append(warnings, v.Name+": "+warning)
+	}
+	return warnings
+}
+
+func countMembers(members []service.Member) map[service.Role]map[service.Liveness]int {
+	counts := map[service.Role]map[service.Liveness]int{}
+	for _, member := range members {
+		if counts[member.Role] == nil {
+			counts[member.Role] = map[service.Liveness]int{}
+		}
+		counts[member.Role][member.State]++
+	}
+	return counts
+}
+
+// listSharedHostWarnings ignores loopback addresses, which only a development cluster uses.
+func listSharedHostWarnings(voters []voterReport) (warnings []string) {
+	namesByHost := map[string][]string{}
+	for _, voter := range voters {
+		if host, _, err := net.SplitHostPort(voter.Address); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			namesByHost[host] = append(namesByHost[host], voter.Name)
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(namesByHost)) {
+		if names := namesByHost[host]; len(names) > 1 {
+			warnings = append(warnings, fmt.Sprintf("%s share the host %s and can fail together; run each voter on its own host", strings.Join(names, ", "), host))
+		}
+	}
+	return warnings
+}
