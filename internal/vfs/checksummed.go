@@ -121,13 +121,7 @@ func RemoveIfExists(fileSystem FS, path string) error {
 	return nil
 }
 
-// SyncAndDropCache makes later reads of path return only durable bytes. A killed process
+// SyncAndDropCache makes later reads of file return only durable bytes. A killed process
 // leaves dirty pages, which the sync writes. A failed fsync leaves clean pages that the disk
 // lacks, which only eviction removes.
-func SyncAndDropCache(fileSystem FS, path string) error {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.DropCache(0, 0), file.Close())
-}
+func SyncAndDropCache(file File) error { return errors.Join(file.Sync(), file.DropCache(0, 0)) }

@@ -1,0 +1,128 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const pageBytes = 4096
+
+type readMode struct {
+	// isSealed makes unreadable pages read as zeros, which turns them into repairable damage.
+	// In the last segment they are errors, because zeros there could pass for a torn write.
+	isSealed bool
+	// isHistory evicts what was read from the page cache.
+	isHistory bool
+}
+
+// fileReader reads one segment. Each lookup opens its own, so idle segments hold no descriptor.
+// A missing file reads as an empty one.
+type fileReader struct {
+	readMode
+	file vfs.File // nil if the file is missing
+	size int64
+	// isCache stops scanners at the first bad bytes. A Cache has no secret salt, so a search
+	// for the next record could find one forged inside an event.
+	isCache bool
+}
+
+func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, error) {
+	file, err := d.fileSystem.Open(d.getSegmentPath(segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return &fileReader{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err == nil && mode.isHistory {
+		// Pages read ahead would lie outside the range that readRange evicts.
+		err = file.DisableReadahead()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &fileReader{readMode: mode, file: file, size: size, isCache: d.isCache()}, nil
+}
+
+func (r *fileReader) close() {
+	if r.file != nil {
+		r.file.Close()
+	}
+}
+
+// readRange returns a new buffer with the bytes from position, fewer than length at the end of the file.
+func (r *fileReader) readRange(position, length int64) ([]byte, error) {
+	length = min(length, r.size-position)
+	if length <= 0 {
+		return nil, nil
+	}
+	buffer := make([]byte, length)
+	if err := r.fillBuffer(buffer, position); err != nil {
+		return nil, err
+	}
+	if !r.isHistory {
+		return buffer, nil
+	}
+	// The kernel evicts only the pages that the range covers completely.
+	start := position - position%pageBytes
+	return buffer, r.file.DropCache(start, position-start+length+pageBytes-1)
+}
+
+func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
+	_, err := r.file.ReadAt(buffer, position)
+	if err == nil || errors.Is(err, io.EOF) {
+		return nil
+	}
+	if !r.isSealed || !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for len(buffer) > 0 {
+		length := min(int64(len(buffer)), pageBytes-position%pageBytes)
+		if _, err := r.file.ReadAt(buffer[:length], position); err != nil {
+			clear(buffer[:length])
+		}
+		buffer, position = buffer[length:], position+length
+	}
+	return nil
+}
+
+// dropCache makes later reads come from the disk.
+func (r *fileReader) dropCache() error {
+	if r.file == nil {
+		return nil
+	}
+	return r.file.DropCache(0, 0)
+}
+
+// hasNonZeroBytes reports whether anything but preallocated space follows position.
+func (r *fileReader) hasNonZeroBytes(position int64) (bool, error) {
+	for ; position < r.size; position += scanChunkBytes {
+		chunk, err := r.readRange(position, scanChunkBytes)
+		if err != nil || bytes.Count(chunk, []byte{0}) < len(chunk) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (r *fileReader) readHeader() (header, error) {
+	buffer, err := r.readRange(0, headerBytes)
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(buffer)
+}
+
+func (d directory) readSegmentHeader(segment descriptor) (header, error) {
+	reader, err := d.openReader(segment, readMode{isSealed: true, isHistory: true})
+	if err != nil {
+		return header{}, err
+	}
+	defer reader.close()
+	return reader.readHeader()
+}

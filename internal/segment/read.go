@@ -1,0 +1,118 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// maxReadBytes caps the maxBytes of one Read.
+const maxReadBytes = 16 << 20
+
+// query selects a first batch, and its successors up to an index and a total size.
+type query struct {
+	isReached target
+	through   event.Index
+	maxBytes  int
+}
+
+// Read returns verified consecutive batches that start at from and end at or before through.
+// It returns at least one, and more only within maxBytes; it may stop early. The batches share
+// one new buffer. Its errors include ErrNotStored and ErrDamaged.
+func (c *catalog) Read(from, through event.Index, maxBytes int) ([]event.Batch, error) {
+	if through < from {
+		return nil, fmt.Errorf("%w: through %d is below from %d", ErrNotStored, through, from)
+	}
+	_, batches, err := c.runQuery(query{isReached: newIndexTarget(from), through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes)})
+	return batches, err
+}
+
+// FindOffset returns the index of the batch that holds the event at offset.
+func (c *catalog) FindOffset(offset event.Offset) (event.Index, error) {
+	return c.findIndex(func(tip event.Tip) bool { return tip.EndOffset > offset })
+}
+
+// FindTimestamp returns the index of the log's first batch with at least timestamp. It returns
+// ErrNotStored unless the stored batches prove which one that is.
+func (c *catalog) FindTimestamp(timestamp event.Timestamp) (event.Index, error) {
+	return c.findIndex(func(tip event.Tip) bool { return tip.Index > 0 && tip.Timestamp >= timestamp })
+}
+
+func (c *catalog) findIndex(isReached target) (event.Index, error) {
+	first, _, err := c.runQuery(query{isReached: isReached})
+	if err != nil {
+		return 0, err
+	}
+	return first.batch.Index(), nil
+}
+
+func (c *catalog) readRecordAt(index event.Index) (record, error) {
+	first, _, err := c.runQuery(query{isReached: newIndexTarget(index)})
+	return first, err
+}
+
+func (c *catalog) runQuery(request query) (first record, batches []event.Batch, err error) {
+	for {
+		segment, reader, err := c.openView(request.isReached)
+		if err != nil {
+			return record{}, nil, err
+		}
+		first, batches, gap, err := querySegment(reader, &segment, request)
+		reader.close()
+		if err != nil {
+			return record{}, nil, err
+		}
+		damage, isCurrent := c.recordDamage(segment.generation, gap)
+		if !isCurrent {
+			continue
+		}
+		// A listed batch can pass its own checksums and still be off the chain.
+		for _, damaged := range damage {
+			if len(batches) > 0 && damaged.Last >= first.batch.Index() && damaged.First <= batches[len(batches)-1].Index() {
+				batches, gap = batches[:max(damaged.First, first.batch.Index())-first.batch.Index()], damaged
+			}
+		}
+		switch {
+		case len(batches) > 0:
+			return first, batches, nil
+		case c.isCache():
+			return record{}, nil, ErrNotStored
+		}
+		return record{}, nil, fmt.Errorf("%w: %v in %s", ErrDamaged, gap, c.getSegmentPath(segment.descriptor))
+	}
+}
+
+// querySegment returns the batches, their first record and any gap directly before it; or only
+// the gap that holds the target. Undamaged data takes one read.
+func querySegment(reader *fileReader, segment *view, request query) (first record, batches []event.Batch, gap Range, err error) {
+	start, afterFirst := segment.index.findBounds(request.isReached)
+	_, afterLast := segment.index.findBounds(newIndexTarget(request.through))
+	readEnd := max(afterFirst.position, min(afterFirst.position+int64(request.maxBytes), afterLast.position))
+	records := scanner{reader: reader, position: start.position, limit: segment.index.end.position}
+	if err := records.fillWindow(minRecordBytes, readEnd-start.position); err != nil {
+		return record{}, nil, Range{}, err
+	}
+	for tip := start.tip; first.batch == nil || !request.isReached(tip); tip = first.batch.Tip() {
+		first, err = records.readRecord()
+		switch {
+		case errors.Is(err, io.EOF):
+			return record{}, nil, findGap(tip, segment.end), nil
+		case err != nil:
+			return record{}, nil, Range{}, err
+		}
+		if gap = findGap(tip, first.previous); request.isReached(first.previous) {
+			return record{}, nil, gap, nil
+		}
+	}
+	batches = []event.Batch{first.batch}
+	for tip, totalBytes := first.batch.Tip(), len(first.batch); tip.Index < request.through; {
+		next, isValid := records.takeBufferedRecord()
+		if totalBytes += len(next.batch); !isValid || totalBytes > request.maxBytes || !next.batch.Follows(tip) {
+			break
+		}
+		batches, tip = append(batches, next.batch), next.batch.Tip()
+	}
+	return first, batches, gap, nil
+}

@@ -1,0 +1,207 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// ListDamage returns, in ascending order and without I/O, the batches that Repair still needs.
+// Reads of a partly repaired range fail until all of it is repaired.
+func (l *Log) ListDamage() []Range {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	needed := slices.Clone(l.damage)
+	for i, damaged := range needed {
+		needed[i].First = max(damaged.First, l.getSpool(damaged).tip.Index+1)
+	}
+	return needed
+}
+
+// getSpool returns the zero value if the range has no spool, or has shrunk to within it.
+func (l *Log) getSpool(damaged Range) spool {
+	if current := l.spools[damaged.First]; current.tip.Index < damaged.Last {
+		return current
+	}
+	return spool{}
+}
+
+// Repair replaces damage with consecutive committed batches from another member. It uses those
+// that continue a range of ListDamage from its First, and ignores the others. When a range is
+// complete and its checksum chain meets the local log, Repair rewrites the affected segments.
+// After an error the range is listed in full again; one that matches event.ErrCorruptBatch
+// means that the batches did not fit.
+func (l *Log) Repair(batches []event.Batch) error {
+	if len(batches) == 0 {
+		return nil
+	}
+	if err := CheckChain(batches[0].Tip(), batches[1:]); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	damage := l.damage
+	l.mutex.Unlock()
+	for _, first := range slices.Sorted(maps.Keys(l.spools)) {
+		if !slices.ContainsFunc(damage, func(damaged Range) bool { return damaged.First == first }) {
+			l.discardSpool(first)
+		}
+	}
+	offered := Range{First: batches[0].Index(), Last: batches[len(batches)-1].Index()}
+	for _, damaged := range damage {
+		next := max(damaged.First, l.getSpool(damaged).tip.Index+1)
+		if next < offered.First || next > offered.Last {
+			continue
+		}
+		if err := l.continueRepair(damaged, batches[next-offered.First:min(damaged.Last, offered.Last)+1-offered.First]); err != nil {
+			l.discardSpool(damaged.First)
+			return fmt.Errorf("repair %v in %s: %w", damaged, l.path, err)
+		}
+	}
+	return nil
+}
+
+func (l *Log) discardSpool(first event.Index) {
+	// The next open removes the file if this fails.
+	_ = l.fileSystem.Remove(l.getSpoolPath(first))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.spools, first)
+}
+
+func (l *Log) continueRepair(damaged Range, batches []event.Batch) error {
+	extended, err := l.extendSpool(damaged.First, l.getSpool(damaged), batches)
+	if err != nil {
+		return err
+	}
+	if extended.tip.Index < damaged.Last {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.spools[damaged.First] = extended
+		return nil
+	}
+	defer l.discardSpool(damaged.First)
+	if err = l.checkSuccessor(extended.tip); err == nil {
+		err = l.installSpool(damaged, extended)
+	}
+	if errors.Is(err, ErrDamaged) {
+		// A neighbor of the range is damaged too, and ListDamage now has the wider range.
+		return nil
+	}
+	return err
+}
+
+// checkSuccessor verifies that the local log continues from tip.
+func (l *Log) checkSuccessor(tip event.Tip) error {
+	segment, err := l.findView(newIndexTarget(tip.Index))
+	if err != nil {
+		return err
+	}
+	expected := segment.end
+	if expected.Index > tip.Index {
+		successor, err := l.readRecordAt(tip.Index + 1)
+		if err != nil {
+			return err
+		}
+		expected = successor.previous
+	}
+	if tip != expected {
+		return fmt.Errorf("%w: batch %d has checksum %#x, expected %#x", event.ErrCorruptBatch, tip.Index, tip.Checksum, expected.Checksum)
+	}
+	return nil
+}
+
+func (l *Log) installSpool(damaged Range, complete spool) error {
+	file, err := l.fileSystem.Open(l.getSpoolPath(damaged.First))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source := &spoolReader{file: file, size: complete.size}
+	for err = source.readNextBatch(); err == nil && source.batch != nil; {
+		err = l.repairSegment(source, damaged.Last)
+	}
+	return err
+}
+
+// repairSegment rewrites one segment with the batches of source through lastIndex that belong
+// in it. Records keep their positions, so sparse indexes stay valid.
+func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
+	firstIndex := source.batch.Index()
+	owner, err := l.findView(newIndexTarget(firstIndex))
+	if err != nil {
+		return err
+	}
+	next, err := l.findRepairStart(&owner, source.batch)
+	if err != nil {
+		return err
+	}
+	// Damage through the end of a sealed segment may span missing files, which are created again.
+	segment, isThroughEnd := owner.descriptor, owner.isSealed && lastIndex >= owner.end.Index
+	copyBytes, maxBytes := int64(math.MaxInt64), int64(math.MaxInt64)
+	if isThroughEnd {
+		if !hasRoomFor(source.batch, next.position, l.segmentBytes) {
+			segment, next.position = descriptor{previous: next.tip, sequence: owner.sequence + 1}, headerBytes
+		}
+		copyBytes, maxBytes = next.position, l.segmentBytes
+	}
+	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
+		salt, err := l.restoreHeader(original, output)
+		for err == nil && source.batch != nil && next.tip.Index < owner.end.Index && hasRoomFor(source.batch, next.position, maxBytes) {
+			repaired := record{batch: source.batch, previous: next.tip, position: next.position, syncedIndex: maxIndex, salt: salt}
+			if err := writeTemporary(output, repaired.appendTo(nil), repaired.position); err != nil {
+				return err
+			}
+			next = boundary{tip: repaired.batch.Tip(), position: repaired.getEndPosition()}
+			err = source.readNextBatch()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !owner.isSealed {
+		l.writer.closeFile()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if segment != owner.descriptor {
+		l.segments = slices.Insert(l.segments, slices.Index(l.segments, owner.descriptor)+1, segment)
+	}
+	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
+	l.invalidateReads()
+	return nil
+}
+
+// findRepairStart returns the boundary in owner before a batch that is known to be on the chain.
+func (l *Log) findRepairStart(owner *view, batch event.Batch) (boundary, error) {
+	if batch.Index() == owner.getFirstIndex() {
+		return boundary{tip: owner.previous, position: headerBytes}, CheckChain(owner.previous, []event.Batch{batch})
+	}
+	predecessor, err := l.readRecordAt(batch.Index() - 1)
+	if err != nil {
+		return boundary{}, err
+	}
+	if !batch.Follows(predecessor.batch.Tip()) {
+		// The file is an old version whose last batches were later truncated.
+		l.recordDamage(owner.generation, Range{First: owner.getFirstIndex(), Last: batch.Index()})
+		return boundary{}, ErrDamaged
+	}
+	return boundary{tip: predecessor.batch.Tip(), position: predecessor.getEndPosition()}, nil
+}
+
+// restoreHeader writes a header with the salt of the original's surviving records.
+func (l *Log) restoreHeader(original *fileReader, output vfs.File) (salt uint64, err error) {
+	surviving, err := newFileScanner(original).readRecord()
+	if errors.Is(err, io.EOF) {
+		surviving.salt = l.writer.salt
+	} else if err != nil {
+		return 0, err
+	}
+	return surviving.salt, writeTemporary(output, appendHeader(nil, l.writer.clusterID, surviving.salt), 0)
+}

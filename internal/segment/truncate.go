@@ -1,0 +1,129 @@
+package segment
+
+import (
+	"errors"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// FindTip describes the log through index. It needs either that batch or the next to be intact.
+func (l *Log) FindTip(index event.Index) (event.Tip, error) {
+	if tip := l.Tip(); index == tip.Index {
+		return tip, nil
+	}
+	end, _, err := l.findBoundary(index)
+	return end.tip, err
+}
+
+// findBoundary returns the boundary after batch index. Its position is in the segment that
+// holds batch anchorIndex.
+func (l *Log) findBoundary(index event.Index) (end boundary, anchorIndex event.Index, err error) {
+	if index == 0 {
+		return boundary{}, 0, nil
+	}
+	found, err := l.readRecordAt(index)
+	if err == nil {
+		return boundary{tip: found.batch.Tip(), position: found.getEndPosition()}, index, nil
+	}
+	if next, nextErr := l.readRecordAt(index + 1); nextErr == nil && errors.Is(err, ErrDamaged) {
+		return boundary{tip: next.previous, position: next.position}, index + 1, nil
+	}
+	return boundary{}, 0, err
+}
+
+// Truncate durably removes the batches from index from, which is at least 1.
+//
+// It is not atomic, and a partial truncation looks like damage. The caller must therefore
+// record from durably before the call, and pass it as LogConfig.TruncateFrom until a call succeeds.
+func (l *Log) Truncate(from event.Index) error {
+	if from <= l.lastIndex.end.tip.Index {
+		if err := l.hideBatches(from); err != nil {
+			return err
+		}
+	}
+	return l.trimFiles()
+}
+
+// hideBatches truncates the catalog. That precedes any change to the files, so that no reader
+// mistakes the change for damage.
+func (l *Log) hideBatches(from event.Index) error {
+	end, anchorIndex, err := l.findBoundary(from - 1)
+	if err != nil {
+		return err
+	}
+	var index sparseIndex
+	if anchorIndex > 0 {
+		anchor, err := l.readRecordAt(anchorIndex)
+		if err != nil {
+			return err
+		}
+		segment, reader, err := l.openView(newIndexTarget(anchorIndex))
+		if err != nil {
+			return err
+		}
+		reader.close()
+		index, l.writer.salt = segment.index.cloneThrough(end), anchor.salt
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.discardSegments(anchorIndex + 1)
+	l.lastIndex, l.needsTrim = index, true
+	l.damage = removeRange(l.damage, Range{First: from, Last: maxIndex})
+	l.invalidateReads()
+	return nil
+}
+
+// discardSegments schedules the removal of the segments that start at or after from.
+func (l *Log) discardSegments(from event.Index) {
+	keptCount := countSegmentsBefore(l.segments, from)
+	if keptCount < len(l.segments) {
+		l.discardedSegments = append(l.discardedSegments, l.segments[keptCount:]...)
+		l.segments, l.wasLastSealed = l.segments[:keptCount], keptCount > 0
+	}
+}
+
+// trimFiles durably removes all bytes beyond the tip. Otherwise an intact record of a torn or
+// truncated write could reappear after newer records that end exactly where it starts.
+func (l *Log) trimFiles() error {
+	if !l.needsTrim {
+		return nil
+	}
+	l.writer.closeFile()
+	if len(l.segments) > 0 {
+		if err := l.trimLastSegment(); err != nil {
+			return err
+		}
+	}
+	for _, segment := range l.discardedSegments {
+		if err := l.removeSegment(segment); err != nil {
+			return vfs.WrapWriteFailure(err)
+		}
+	}
+	if len(l.discardedSegments) > 0 {
+		if err := l.fileSystem.SyncDirectory(l.path); err != nil {
+			return vfs.WrapWriteFailure(err)
+		}
+	}
+	l.discardedSegments, l.needsTrim, l.wasLastSealed = nil, false, false
+	return nil
+}
+
+func (l *Log) trimLastSegment() error {
+	segment, size := l.getLastSegment(), l.lastIndex.end.position
+	if l.wasLastSealed {
+		if err := l.rewriteSegment(segment, readMode{}, size, nil); err != nil {
+			return err
+		}
+		return vfs.RemoveIfExists(l.fileSystem, l.getIndexPath(segment))
+	}
+	file, err := l.fileSystem.OpenReadWrite(l.getSegmentPath(segment))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Truncate(size); err != nil {
+		return vfs.WrapWriteFailure(err)
+	}
+	return vfs.WrapWriteFailure(file.Sync())
+}

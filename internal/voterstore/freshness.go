@@ -1,0 +1,76 @@
+package voterstore
+
+import (
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+func (s *Store) hashIdentity(state *raft.HardState) uint64 {
+	incarnation := state.Vector[s.voterIndex]
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 128)}
+	state.ClusterID.Encode(&encoder)
+	encoder.PutString(s.config.Name)
+	encoder.PutUint64(incarnation.Number)
+	encoder.PutUint64(uint64(incarnation.Nonce))
+	encoder.PutString(incarnation.Address)
+	return xxh3.Hash(encoder.Buffer)
+}
+
+// describeDisk returns the highest marker that the disk covers.
+func (s *Store) describeDisk() marker {
+	state, tip := &s.state.current, s.log.Tip()
+	identity := s.hashIdentity(&state.hardState)
+	return marker{
+		identity:     identity,
+		nextIdentity: identity,
+		stateCounter: state.stateCounter,
+		logCounter:   state.logCounterBase + uint64(tip.Index),
+		tipIndex:     tip.Index,
+		tipChecksum:  tip.Checksum,
+	}
+}
+
+func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
+	// Apply writes the state before the first batch, so a log without it has lost it.
+	if isStateUnreadable || s.state.current.stateCounter == 0 && s.log.Tip().Index > 0 {
+		return raft.FreshnessLost, nil
+	}
+	if !s.marker.isValid {
+		if recovery.HasLostBatches {
+			return raft.FreshnessLost, nil
+		}
+		return raft.FreshnessUnknown, nil
+	}
+	// Batches lost beyond the marker do not matter: they were never acknowledged, or an earlier
+	// process reported their loss and completed its recovery.
+	isCovered, err := s.isMarkerCovered(s.marker.current)
+	if err != nil || !isCovered || recovery.HasMissingSegment {
+		return raft.FreshnessLost, err
+	}
+	return raft.FreshnessProven, nil
+}
+
+// isMarkerCovered compares counters, because term and index can both look new in an old image:
+//
+//  1. An image taken in term 3 ends at index 100 of term 2.
+//  2. The voter truncates, and acknowledges index 95 of term 3.
+//  3. The image is restored.
+//
+// It also compares the tip's checksum, which exposes an old log beside current state files.
+func (s *Store) isMarkerCovered(required marker) (bool, error) {
+	disk := s.describeDisk()
+	hasIdentity := disk.identity == required.identity || disk.identity == required.nextIdentity && disk.stateCounter > required.stateCounter
+	if !hasIdentity || disk.stateCounter < required.stateCounter || disk.logCounter < required.logCounter || disk.tipIndex < required.tipIndex {
+		return false, nil
+	}
+	tip, err := s.log.FindTip(required.tipIndex)
+	if errors.Is(err, segment.ErrDamaged) {
+		return false, nil
+	}
+	return tip.Checksum == required.tipChecksum, err
+}

@@ -1,0 +1,207 @@
+// Package voterstore is a voter's disk: it executes raft.DiskWrite and produces raft.DiskImage.
+//
+//	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
+//	DATA/log/                    the segments of a segment.Log
+//	RUNTIME/NAME.marker          the freshness marker
+//
+// The package starts no goroutine, reads no clock and is deterministic.
+package voterstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// LogDirectoryName is the subdirectory of the data directory that holds the segments.
+const LogDirectoryName = "log"
+
+// reservedSegmentCount sizes the space that HasFreeSpace keeps for batches already in flight,
+// for a new term's first batch, for repairs and for the request ID index.
+const reservedSegmentCount = 4
+
+// Config holds the arguments of Open.
+type Config struct {
+	// FS holds DataDirectory, and RuntimeFS holds RuntimeDirectory.
+	FS, RuntimeFS vfs.FS
+	DataDirectory string
+	// RuntimeDirectory holds the freshness marker. It must never be restored with DataDirectory.
+	RuntimeDirectory string
+	// BootID identifies the current boot of the kernel; see ReadBootID.
+	BootID string
+	// Name is one of VoterNames, whose order does not matter.
+	Name       string
+	VoterNames []string
+	// SegmentBytes is the size of a segment file, or 0 for segment.DefaultSegmentBytes.
+	SegmentBytes int64
+}
+
+// Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
+// must not overlap. Only Apply, Repair and Close wait for one another.
+type Store struct {
+	config     Config
+	voterIndex int
+	lock       io.Closer
+	log        *segment.Log
+
+	writeMutex sync.Mutex
+	state      *stateFiles
+	marker     *markerFile
+	// failure, once set, is the result of every later write.
+	failure error
+	// retrySequence is the first write that a full disk left incomplete, or 0.
+	retrySequence raft.WriteSequence
+}
+
+// ReadBootID returns the ID that the kernel draws at each boot.
+func ReadBootID() (string, error) {
+	contents, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", fmt.Errorf("read the kernel's boot ID: %w", err)
+	}
+	return strings.TrimSpace(string(contents)), nil
+}
+
+// Open locks a data directory, creating it if needed, and reports what it holds.
+func Open(config Config) (*Store, raft.DiskImage, error) {
+	config.VoterNames = slices.Sorted(slices.Values(config.VoterNames))
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, segment.DefaultSegmentBytes)
+	if err := config.validate(); err != nil {
+		return nil, raft.DiskImage{}, err
+	}
+	if err := config.FS.MkdirAll(config.DataDirectory); err != nil {
+		return nil, raft.DiskImage{}, fmt.Errorf("create the data directory: %w", err)
+	}
+	lock, err := lockDataDirectory(config.FS, config.DataDirectory)
+	if err != nil {
+		return nil, raft.DiskImage{}, err
+	}
+	store := &Store{
+		config:     config,
+		voterIndex: slices.Index(config.VoterNames, config.Name),
+		lock:       lock,
+		state:      &stateFiles{},
+		marker:     newMarkerFile(&config),
+	}
+	image, err := store.loadImage()
+	if err != nil {
+		return nil, raft.DiskImage{}, errors.Join(err, store.Close())
+	}
+	return store, image, nil
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.VoterNames) > raft.MaxVoters:
+		return fmt.Errorf("the voter set has %d names and the limit is %d; check --voters", len(c.VoterNames), raft.MaxVoters)
+	case !slices.Contains(c.VoterNames, c.Name):
+		return fmt.Errorf("name %q is not in the voter set %q; check --name and --voters", c.Name, c.VoterNames)
+	case c.BootID == "":
+		return errors.New("BootID is empty; use ReadBootID")
+	}
+	if relativePath, err := filepath.Rel(c.DataDirectory, c.RuntimeDirectory); err == nil && c.FS == c.RuntimeFS && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("runtime directory %s is inside data directory %s, so a restored backup would look current; move --runtime-dir",
+			c.RuntimeDirectory, c.DataDirectory)
+	}
+	return nil
+}
+
+func lockDataDirectory(fileSystem vfs.FS, path string) (io.Closer, error) {
+	lock, err := fileSystem.Lock(path)
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("%w; stop the member that uses it, or name another data directory", err)
+	}
+	return lock, err
+}
+
+func (s *Store) loadImage() (raft.DiskImage, error) {
+	isStateUnreadable, err := s.state.open(&s.config)
+	if err != nil {
+		return raft.DiskImage{}, err
+	}
+	if err := s.marker.load(); err != nil {
+		return raft.DiskImage{}, err
+	}
+	var recovery segment.Recovery
+	s.log, recovery, err = segment.OpenLog(segment.LogConfig{
+		FS:           s.config.FS,
+		Directory:    filepath.Join(s.config.DataDirectory, LogDirectoryName),
+		SegmentBytes: s.config.SegmentBytes,
+		Salt:         xxh3.HashString(s.config.BootID + s.config.Name),
+		DurableIndex: s.marker.current.tipIndex,
+		TruncateFrom: s.state.current.truncateFrom,
+	})
+	if err != nil {
+		return raft.DiskImage{}, err
+	}
+	if err := s.log.SetClusterID(s.state.current.hardState.ClusterID); err != nil {
+		return raft.DiskImage{}, err
+	}
+	freshness, err := s.assessFreshness(&recovery, isStateUnreadable)
+	if err == nil && freshness == raft.FreshnessProven {
+		// The last process may have been killed between a sync and its marker update. This one
+		// can acknowledge that data without another write, so the marker must cover it now.
+		err = s.marker.write(s.describeDisk())
+	}
+	return raft.DiskImage{State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness}, err
+}
+
+// Log returns the stored batches. Callers only read from it.
+func (s *Store) Log() *segment.Log { return s.log }
+
+// ListDamage returns, without I/O, the batches that Repair still needs.
+func (s *Store) ListDamage() []segment.Range { return s.log.ListDamage() }
+
+// Repair replaces damage with committed batches from another member; see segment.Log.Repair.
+// An error that matches vfs.ErrWriteFailed is permanent, as in Apply. Others can be retried.
+func (s *Store) Repair(batches []event.Batch) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	err := s.log.Repair(batches)
+	if errors.Is(err, vfs.ErrWriteFailed) {
+		s.failure = err
+	}
+	return err
+}
+
+// ScrubNext verifies the next maxBytes or so of the log, and adds what fails to ListDamage.
+func (s *Store) ScrubNext(maxBytes int) (segment.ScrubProgress, error) {
+	return s.log.ScrubNext(maxBytes)
+}
+
+// HasFreeSpace reports whether the disk has more free space than a reserve of four segments.
+// New appends should be refused without it; Apply itself may use the reserve.
+func (s *Store) HasFreeSpace() (bool, error) {
+	freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory)
+	return freeBytes > reservedSegmentCount*s.config.SegmentBytes, err
+}
+
+// Close releases the data directory. It writes nothing and leaves the freshness marker.
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.failure = fmt.Errorf("write to %s: %w", s.config.DataDirectory, fs.ErrClosed)
+	if s.log != nil {
+		s.log.Close()
+	}
+	s.state.close()
+	s.marker.close()
+	return s.lock.Close()
+}
