@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Apply open-loop load, then verify every acknowledged append",
+		Long: `Apply open-loop load, then verify every acknowledged append by reading the log back.
+
+Events of 200 to 4,096 bytes arrive as a Poisson process, and 1% are resent as duplicates.
+They stay in the log. Latency counts from the intended send time and includes retries; an
+append that has not succeeded after --timeout fails, and counts as infinitely slow (null).
+Several instances can run at once. The exit code is 0 only if the log was verified and no
+append failed.`,
+		Args: cobra.NoArgs,
+	}
+	var config loadgen.Config
+	connection, flags := addConnectionFlags(command), command.Flags()
+	flags.IntVar(&config.Rate, "rate", 5000, "appends a second")
+	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "length of the load")
+	flags.IntVar(&config.Producers, "producers", 0, "producer connections (default 9,000 from a rate of 70,000, and fewer below it)")
+	flags.IntVar(&config.Readers, "readers", 0, "tailing readers in all (default one on each follower)")
+	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
+	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, or http with one request at a time on each connection")
+	isJSON := flags.Bool("json", false, "print JSON instead of a table")
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		switch {
+		case config.Duration <= 0:
+			return fmt.Errorf("--duration is %s; use a positive duration such as 10s", config.Duration)
+		case flags.Changed("producers") && config.Producers < 1:
+			return fmt.Errorf("--producers is %d; use at least 1", config.Producers)
+		case config.Readers < 0:
+			return fmt.Errorf("--readers is %d; use 0 or more", config.Readers)
+		case flags.Changed("readers") && config.Readers == 0:
+			config.Readers = loadgen.NoReaders
+		}
+		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
+			return err
+		}
+		config.Progress = command.ErrOrStderr()
+		result, err := loadgen.Run(command.Context(), config)
+		switch {
+		case result.Timeline == nil:
+			return err
+		case *isJSON:
+			return errors.Join(printJSON(command.OutOrStdout(), result), err, result.Err())
+		default:
+			return errors.Join(printBenchResult(command.OutOrStdout(), result), err, result.Err())
+		}
+	}
+	return command
+}
+
+func printBenchResult(output io.Writer, result loadgen.Result) error {
+	verdict := "no"
+	if result.IsVerified {
+		verdict = fmt.Sprintf("yes, %d events read back", result.VerifiedEventCount)
+	}
+	return printTable(output, [][]string{
+		{"load", fmt.Sprintf("%d/s for %.1f s, %s events, %d %s producers, %d readers",
+			result.Rate, result.DurationSeconds, result.Payload, result.ProducerCount, result.Protocol, result.ReaderCount)},
+		{"acknowledged", fmt.Sprintf("%d, at %.0f/s", result.AcknowledgedCount, result.AcknowledgedPerSecond)},
+		{"failed", fmt.Sprintf("%d, after %d refused and %d unknown attempts", result.FailedCount, result.RefusedAttemptCount, result.UnknownAttemptCount)},
+		{"latency", fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, max %v", result.P50, result.P99, result.P999, result.Max)},
+		{"send delay", fmt.Sprintf("p99 %v, included in the latency", result.SendDelayP99)},
+		{"longest gap", result.MaxAckGap.String()},
+		{"follower lag", fmt.Sprintf("p99 %v", result.FollowerLagP99)},
+		{"leader changes", fmt.Sprint(result.LeaderChangeCount)},
+		{"verified", verdict},
+	})
+}
