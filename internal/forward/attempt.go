@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -22,8 +21,6 @@ type attempt[Token any] struct {
 	// dueAt is the time of a scheduled retry, or else deadline.
 	dueAt     clock.Instant
 	heapIndex int
-	// priorEndOffset was committed before the first copy left.
-	priorEndOffset event.Offset
 
 	// copyCount is also the number of the latest copy.
 	copyCount          uint32

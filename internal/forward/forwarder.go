@@ -91,7 +91,7 @@ func (f *Forwarder[Token]) admit(now clock.Instant, a *attempt[Token]) {
 		return
 	}
 	f.lastAttemptID++
-	a.id, a.dueAt, a.priorEndOffset = f.lastAttemptID, a.deadline, f.endOffset
+	a.id, a.dueAt = f.lastAttemptID, a.deadline
 	f.pending.add(a)
 	f.sendCopy(now, a)
 }

@@ -51,10 +51,10 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 //  2. Copy 2 is refused, and the caller is told that nothing will be stored.
 //  3. Copy 1 arrives and commits.
 //
-// A result's Receipt.Duplicate is true only if another attempt certainly stored the events. The
-// leader also reports a duplicate when an earlier copy of this attempt stored them. When both
-// explanations are possible, Duplicate is false; so two attempts that overlap a lost connection
-// or a failover can both report false, with the same offset.
+// A result's Receipt.Duplicate is false only if this attempt certainly stored the events, so at
+// most one attempt ever gets false, and a repeat always gets true. True means that an earlier
+// attempt stored them, with one exception that nobody can detect: the reply to an earlier copy of
+// this attempt was lost or overtaken, because a leader or a connection failed.
 func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
 		if reply.Problem == nil {
@@ -67,11 +67,7 @@ func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply R
 }
 
 func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {
-	receipt := &outcome.Receipt
-	if a.mayCommit() && receipt.Offset >= a.priorEndOffset {
-		receipt.Duplicate = false
-	}
-	f.endOffset = max(f.endOffset, receipt.Offset+event.Offset(receipt.Count))
+	f.endOffset = max(f.endOffset, outcome.Receipt.Offset+event.Offset(outcome.Receipt.Count))
 	f.observeCommit(outcome.Commit)
 	f.finish(a, outcome)
 }

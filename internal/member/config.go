@@ -3,6 +3,8 @@ package member
 
 import (
 	"log/slog"
+	"net"
+	"strconv"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -37,4 +39,17 @@ type Config struct {
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger
+}
+
+func (c Config) hasAdvertiseAddress() bool {
+	return c.AdvertiseAddress != "" && c.AdvertiseAddress != c.ListenAddress
+}
+
+// getAdvertiseAddress defaults to the host of ListenAddress, which is valid, with boundPort.
+func (c Config) getAdvertiseAddress(boundPort int) string {
+	if c.hasAdvertiseAddress() {
+		return c.AdvertiseAddress
+	}
+	host, _, _ := net.SplitHostPort(c.ListenAddress)
+	return net.JoinHostPort(host, strconv.Itoa(boundPort))
 }

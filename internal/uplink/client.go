@@ -91,8 +91,8 @@ func (c *Client) Run(ctx context.Context) {
 // It never blocks.
 func (c *Client) RefreshVoters() { notify(c.votersChanged) }
 
-// Append implements service.Appender. Receipt.Duplicate is true only if another call certainly
-// stored the events; see forward.Forwarder.ReceiveReply.
+// Append implements service.Appender. An append that was resent after a failure can get
+// Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.
 func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	c.submit(forward.Operation{Kind: forward.KindAppend, Append: request}, deadline, appendCompletion(callback))
 }

@@ -1,0 +1,121 @@
+package member
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/membership"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/uplink"
+)
+
+// Host is the part of a member that does not depend on its role. Its fields are immutable.
+type Host struct {
+	// Config always has an AdvertiseAddress, with the bound port if ListenAddress has port 0.
+	Config     Config
+	Identity   *transport.Identity
+	Dialer     transport.Dialer
+	Membership *membership.Service
+	Uplink     *uplink.Client
+	// HTTPURL is where clients reach the HTTP API.
+	HTTPURL string
+
+	sockets *sockets
+}
+
+// Open validates config and binds the member's ports. Nothing runs until Serve.
+func Open(config Config) (*Host, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	bound, err := bindSockets(config)
+	if err != nil {
+		return nil, err
+	}
+	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
+	h := &Host{Config: config, Identity: &transport.Identity{Name: config.Name}, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
+	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
+
+	gossip := membership.Config{
+		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL,
+		SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
+	}
+	for _, voter := range config.Voters {
+		if voter.Name != config.Name {
+			gossip.SeedAddresses = append(gossip.SeedAddresses, voter.Address)
+		}
+	}
+	if err := gossip.Validate(); err != nil {
+		h.Close()
+		return nil, err
+	}
+	h.Membership = membership.New(gossip)
+	h.Uplink = uplink.NewClient(uplink.ClientConfig{
+		Dialer:     h.Dialer,
+		ListVoters: func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		Logger:     config.Logger,
+	})
+	h.Membership.Subscribe(func(changed service.Member) {
+		if changed.Role == service.RoleVoter {
+			h.Uplink.RefreshVoters()
+		}
+	})
+	return h, nil
+}
+
+// Close releases the ports. Call it after Serve has returned, or instead of Serve. It is idempotent.
+func (h *Host) Close() { h.sockets.closeAll() }
+
+// ListEndpoints is Membership.ListEndpoints, plus the configured voters that gossip does not
+// know yet. The result must not be modified.
+func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
+	endpoints := h.Membership.ListEndpoints(role)
+	if role != service.RoleVoter {
+		return endpoints
+	}
+	for _, voter := range h.Config.Voters {
+		index, isKnown := slices.BinarySearchFunc(endpoints, voter, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
+		if !isKnown {
+			endpoints = slices.Insert(slices.Clip(endpoints), index, voter) // Clip forces a copy of gossip's slice.
+		}
+	}
+	return endpoints
+}
+
+// NewFeed returns this member's view of the committed log, which the role must Run.
+// store is nil on gateways.
+func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
+	return feed.New(feed.Config{
+		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.TailBytes, Dialer: h.Dialer,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.ListEndpoints, Logger: h.Config.Logger,
+	})
+}
+
+// GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
+// leader is reachable. It is a gateway's whole status; other roles override what they know better.
+func (h *Host) GetBaseStatus() service.Status {
+	leadership := h.Uplink.GetLeadership()
+	status := service.Status{
+		Name: h.Config.Name, Role: h.Config.Role, State: service.StateServing, Term: leadership.Term,
+		EndOffset: h.Uplink.GetEndOffset(), HasQuorum: leadership.HasQuorum, IsReady: leadership.HasQuorum, WaitingFor: []string{},
+	}
+	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
+		status.ClusterID = clusterID.String()
+	}
+	if leadership.HasQuorum {
+		status.Leader = &leadership.Leader
+		return status
+	}
+	for _, peer := range h.Membership.ListMembers() {
+		if peer.Role == service.RoleVoter && peer.State != service.Alive {
+			status.WaitingFor = append(status.WaitingFor, peer.Name)
+		}
+	}
+	if len(h.ListEndpoints(service.RoleVoter)) == 0 {
+		status.Warnings = append(status.Warnings, "this member has not found a voter yet; check that --join has the --listen address of a running member")
+	}
+	return status
+}

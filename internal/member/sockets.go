@@ -1,0 +1,88 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"syscall"
+)
+
+// sockets are a member's bound ports.
+type sockets struct {
+	native *net.TCPListener
+	// gossip has the same address as native.
+	gossip *net.UDPConn
+	http   *net.TCPListener
+}
+
+func bindSockets(config Config) (*sockets, error) {
+	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.IsInsecure)
+	if err != nil {
+		return nil, err
+	}
+	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.IsInsecure)
+	if err != nil {
+		return nil, err
+	}
+	s := &sockets{}
+	if s.native, err = net.ListenTCP("tcp", nativeAddress); err != nil {
+		return nil, describeBindError("--listen", err)
+	}
+	if s.gossip, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(getAddress(s.native).AddrPort())); err != nil {
+		s.native.Close()
+		return nil, describeBindError("--listen", err)
+	}
+	if s.http, err = net.ListenTCP("tcp", httpAddress); err != nil {
+		s.native.Close()
+		s.gossip.Close()
+		return nil, describeBindError("--http-listen", err)
+	}
+	return s, nil
+}
+
+// resolveListenAddress checks the IP address that will be bound, because a host name can resolve to any.
+func resolveListenAddress(flag, address string, isInsecure bool) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s %q: %w", flag, address, err)
+	}
+	if !resolved.IP.IsLoopback() && !isInsecure {
+		return nil, fmt.Errorf("%s %q is not a loopback address, and anyone who reaches it could read and change the log; "+
+			"use 127.0.0.1, or pass --insecure on a trusted network", flag, address)
+	}
+	return resolved, nil
+}
+
+func describeBindError(flag string, err error) error {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%s: %w; stop the process that uses the port, or choose another", flag, err)
+	}
+	return fmt.Errorf("%s: %w", flag, err)
+}
+
+func getAddress(listener *net.TCPListener) *net.TCPAddr { return listener.Addr().(*net.TCPAddr) }
+
+// getSourceIP returns the local address for outgoing connections, or nil to let the kernel choose.
+func (s *sockets) getSourceIP() net.IP {
+	if ip := getAddress(s.native).IP; !ip.IsUnspecified() {
+		return ip
+	}
+	return nil
+}
+
+// getHTTPURL replaces a wildcard host by that of advertiseAddress, which is valid.
+func (s *sockets) getHTTPURL(advertiseAddress string) string {
+	address := getAddress(s.http)
+	if !address.IP.IsUnspecified() {
+		return "http://" + address.String()
+	}
+	host, _, _ := net.SplitHostPort(advertiseAddress)
+	return "http://" + net.JoinHostPort(host, strconv.Itoa(address.Port))
+}
+
+func (s *sockets) closeAll() {
+	s.native.Close()
+	s.gossip.Close()
+	s.http.Close()
+}
