@@ -24,6 +24,8 @@ type nameConflict struct {
 	// nextCheck and backoff slow down two live processes that cannot reach each other.
 	nextCheck clock.Instant
 	backoff   time.Duration
+	// takeoverIncarnation is the last incarnation that superseded another process's record.
+	takeoverIncarnation uint64
 }
 
 // mergeOwnRecord handles a record that has this node's name.
@@ -49,6 +51,9 @@ func (n *Node) refuteRecord(r *record) {
 	refutation.incarnation = max(refutation.incarnation, r.incarnation+1)
 	n.setRecord(n.self, refutation)
 	n.queue.push(n.self)
+	if r.processID != n.self.processID {
+		n.conflict.takeoverIncarnation = refutation.incarnation
+	}
 }
 
 func (n *Node) advanceConflict() {

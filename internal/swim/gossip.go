@@ -11,6 +11,8 @@ import (
 const (
 	gossipFanout = 3
 	gossipRounds = 3
+	// minBacklogLength is the queue length above which records may be dropped.
+	minBacklogLength = 48
 )
 
 // gossipQueue holds the members whose records await gossip, each at most once. The newest is
@@ -28,6 +30,14 @@ func (q *gossipQueue) remove(m *member) {
 	if m.queueElement != nil {
 		q.members.Remove(m.queueElement)
 		m.queueElement = nil
+	}
+}
+
+// halveBacklog drops the oldest records of a long queue. It is called when a peer has the same
+// view: after a mass join, state exchanges converge seconds before the queues would drain.
+func (q *gossipQueue) halveBacklog() {
+	for length := max(minBacklogLength, q.members.Len()/2); q.members.Len() > length; {
+		q.remove(q.members.Back().Value.(*member))
 	}
 }
 

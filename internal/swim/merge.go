@@ -36,18 +36,31 @@ func (n *Node) mergeRecord(r record, origin source) *member {
 	case order < 0:
 		return nil
 	case order == 0:
-		if m.state != stateSuspect || !m.mergeAccusations(r.accusations) {
+		hasNewAccusation := m.state == stateSuspect && m.mergeAccusations(r.accusations)
+		if hasNewAccusation {
+			r = m.record
+		}
+		// A state exchange may deliver a verdict just before the gossip that proves it.
+		endsVerification := m.listedState != m.state && n.isProven(&r, origin)
+		if !hasNewAccusation && !endsVerification {
 			return nil
 		}
-		r = m.record
 	}
-	// In a cluster of two there is only one observer.
-	isRefused := r.countRefusals() >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
-	if r.state == stateSuspect && isRefused {
+	if r.state == stateSuspect && n.hasDecisiveRefusals(&r) {
 		r.state = stateDead
 	}
-	n.replaceRecord(m, r, origin == sourceLocal || origin == sourceGossip && isRefused)
+	n.replaceRecord(m, r, n.isProven(&r, origin))
 	return m
+}
+
+// isProven reports whether a death verdict may be listed without verification.
+func (n *Node) isProven(verdict *record, origin source) bool {
+	return origin == sourceLocal || origin == sourceGossip && n.hasDecisiveRefusals(verdict)
+}
+
+// hasDecisiveRefusals accepts one refusal in a cluster of two, which has only one observer.
+func (n *Node) hasDecisiveRefusals(r *record) bool {
+	return r.countRefusals() >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
 }
 
 func (r *record) mergeAccusations(accusations []accusation) (hasChanged bool) {

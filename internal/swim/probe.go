@@ -4,11 +4,12 @@ import "slices"
 
 const (
 	// A probe makes one direct attempt, and two that are both direct and indirect.
+	// It lasts at least 1 s, so that a pause of 900 ms causes no suspicion.
 	probeAttempts      = 3
-	probeAttemptRounds = 5
+	probeAttemptRounds = 7
 	relaysPerAttempt   = 3
 	// relayRounds is below probeAttemptRounds, so that a nack arrives within the attempt.
-	relayRounds = 4
+	relayRounds = 5
 	maxRelays   = 256
 )
 

@@ -59,6 +59,9 @@ func (n *Node) mergePacket(p *packet) *member {
 	for _, r := range p.records {
 		n.mergeGossip(r)
 	}
+	if p.digest == n.digest {
+		n.queue.halveBacklog()
+	}
 	if sender != nil && (hasJoined || p.kind == kindHeartbeat || p.kind == kindAck) {
 		n.compareDigest(sender, p.digest, hasJoined)
 	}

@@ -20,6 +20,8 @@ type seed struct {
 	address string
 	// name is the member that last answered at address, or empty.
 	name string
+	// sentIncarnation is this node's incarnation in the last request.
+	sentIncarnation uint64
 	// nextAttempt is clock.Never during an exchange.
 	nextAttempt clock.Instant
 	backoff     time.Duration
@@ -36,6 +38,11 @@ func newSeeds(addresses []string, now clock.Instant) []seed {
 func (n *Node) contactSeeds() {
 	for i := range n.seeds {
 		s := &n.seeds[i]
+		// A takeover of the name is announced over TCP too, because members ignore the packets
+		// of an unknown process until it has the cluster ID.
+		if s.sentIncarnation < n.conflict.takeoverIncarnation && s.nextAttempt != clock.Never {
+			*s = seed{address: s.address, nextAttempt: n.now}
+		}
 		if n.now < s.nextAttempt {
 			continue
 		}
@@ -43,7 +50,7 @@ func (n *Node) contactSeeds() {
 			n.scheduleSeed(s)
 			continue
 		}
-		s.nextAttempt = clock.Never
+		s.nextAttempt, s.sentIncarnation = clock.Never, n.self.incarnation
 		n.startExchange(s.address, nil)
 	}
 }

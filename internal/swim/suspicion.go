@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A suspicion lasts 1.3 s with maxAccusations accusers, and 8 s with one.
-	minSuspicionRounds  = 26
+	// A suspicion lasts 1 s with maxAccusations accusers, and 8 s with one.
+	minSuspicionRounds  = 20
 	maxSuspicionRounds  = 160
 	suspicionPingRounds = 4
 )

@@ -37,7 +37,7 @@ func (n *Node) startVerification(target *member, verdict *record) {
 
 func (n *Node) advanceVerifications() {
 	n.verifications = slices.DeleteFunc(n.verifications, func(v *verification) bool {
-		if v.target.compare(&v.verdict) != 0 {
+		if v.target.compare(&v.verdict) != 0 || v.target.listedState == stateDead {
 			return true
 		}
 		v.remainingRounds--
