@@ -1,0 +1,162 @@
+package loadgen
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func runSuccessfully(ctx context.Context, t *testing.T, config Config) Result {
+	t.Helper()
+	result, err := Run(ctx, config)
+	if err != nil || result.Err() != nil || !result.IsVerified || result.AcknowledgedCount == 0 {
+		t.Errorf("error %v with result %+v", err, result)
+	}
+	return result
+}
+
+func TestCorrectClusterIsVerified(t *testing.T) {
+	for _, protocol := range []Protocol{ProtocolNative, ProtocolHTTP} {
+		t.Run(string(protocol), func(t *testing.T) {
+			var progress bytes.Buffer
+			config := new(fakeCluster).startServers(t)
+			config.Protocol, config.IsMixed, config.Progress, config.Duration = protocol, true, &progress, time.Second
+			result := runSuccessfully(t.Context(), t, config)
+			if result.AcknowledgedCount < 1800 || result.AcknowledgedCount > 2200 || result.ReaderCount != 2 ||
+				result.LeaderReadCount == 0 || result.OrderedAppendCount == 0 || !result.Max.IsFinite() || !result.FollowerLagP99.IsFinite() {
+				t.Errorf("result is %+v", result)
+			}
+			if intervals := result.Timeline.ListIntervals(300 * time.Millisecond); len(intervals) != 4 || intervals[3].Leader != "voter-5" {
+				t.Errorf("intervals are %+v", intervals)
+			}
+			if !strings.HasPrefix(progress.String(), "measuring\n") {
+				t.Errorf("progress is %q", progress.String())
+			}
+		})
+	}
+}
+
+func TestGeneratorsShareALog(t *testing.T) {
+	config := new(fakeCluster).startServers(t)
+	config.Seed = 0
+	runSuccessfully(t.Context(), t, config)
+	var runs sync.WaitGroup
+	for range 2 {
+		runs.Go(func() { runSuccessfully(t.Context(), t, config) })
+	}
+	runs.Wait()
+}
+
+func TestLoadWithoutDurationEndsWithTheContext(t *testing.T) {
+	config := new(fakeCluster).startServers(t)
+	config.Duration = 0
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	runSuccessfully(ctx, t, config)
+}
+
+func TestHungGatewayIsBypassed(t *testing.T) {
+	cluster := new(fakeCluster)
+	cluster.interceptAppend = func(member service.Member, request event.Append, callback service.AppendCallback) {
+		if receipt, err := cluster.storeAppend(request); member.Name == "gateway-1" {
+			context.AfterFunc(t.Context(), func() { callback(receipt, err) })
+		} else {
+			callback(receipt, err)
+		}
+	}
+	result := runSuccessfully(t.Context(), t, cluster.startServers(t))
+	if result.UnknownAttemptCount == 0 || result.Max < 2000 {
+		t.Errorf("the latency does not include the retries: %+v", result)
+	}
+}
+
+func TestAppendsFailAfterTheTimeout(t *testing.T) {
+	cluster := &fakeCluster{interceptAppend: func(_ service.Member, _ event.Append, callback service.AppendCallback) {
+		callback(event.Receipt{}, problem.Errorf(problem.StorageFull, "no space"))
+	}}
+	config := cluster.startServers(t)
+	config.Rate, config.Timeout = 100, time.Second
+	result, err := Run(t.Context(), config)
+	if err != nil || !result.IsVerified || result.P50.IsFinite() || result.MaxAckGap != 500 ||
+		result.Err() == nil || !strings.Contains(result.Err().Error(), "storage_full") {
+		t.Errorf("error %v with result %+v", err, result)
+	}
+}
+
+func TestServerBugsAreDetected(t *testing.T) {
+	appendBugs := map[history.Rule]func(*fakeCluster, event.Append) (event.Receipt, error){
+		history.RuleDurable: func(*fakeCluster, event.Append) (event.Receipt, error) { return event.Receipt{Count: 1}, nil },
+		history.RuleIntact: func(c *fakeCluster, request event.Append) (event.Receipt, error) {
+			request.Payload[len(request.Payload)-1]++
+			return c.storeAppend(request)
+		},
+		history.RuleExactlyOnce: func(c *fakeCluster, request event.Append) (event.Receipt, error) {
+			c.forgetRequestID(request.RequestID)
+			return c.storeAppend(request)
+		},
+		history.RuleRefusalIsFinal: func(c *fakeCluster, request event.Append) (event.Receipt, error) {
+			receipt, err := c.storeAppend(request)
+			if err == nil && !receipt.Duplicate {
+				err = problem.Errorf(problem.Overloaded, "stored nevertheless")
+			}
+			return receipt, err
+		},
+	}
+	clusters := map[history.Rule]*fakeCluster{
+		history.RuleLeaderRead: {editPage: func(member service.Member, page *service.Page) {
+			if page.IsLeaderRead && member.Role != service.RoleVoter {
+				page.Batches, page.NextOffset, page.EndOffset = nil, page.From, page.From
+			}
+		}},
+		history.RuleSameLog: {editPage: func(member service.Member, page *service.Page) {
+			if member.Name == "follower-4" && page.From == 0 && page.NextOffset > 0 {
+				divergent, _ := event.NewAppend("divergent", "", event.Event{})
+				page.Batches, page.NextOffset = []event.Batch{event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{divergent})}, 1
+			}
+		}},
+	}
+	for rule, handleAppend := range appendBugs {
+		cluster := new(fakeCluster)
+		cluster.interceptAppend = func(_ service.Member, request event.Append, callback service.AppendCallback) {
+			callback(handleAppend(cluster, request))
+		}
+		clusters[rule] = cluster
+	}
+	for rule, cluster := range clusters {
+		t.Run(string(rule), func(t *testing.T) {
+			t.Parallel()
+			config := cluster.startServers(t)
+			config.IsMixed, config.Timeout = true, 3*time.Second
+			result, _ := Run(t.Context(), config)
+			if result.IsVerified || !slices.ContainsFunc(result.Violations, func(v history.Violation) bool { return v.Rule == rule }) {
+				t.Errorf("result is %+v", result)
+			}
+		})
+	}
+}
+
+func TestInvalidConfigNamesTheParameter(t *testing.T) {
+	for expected, config := range map[string]Config{
+		"rate is 0":          {},
+		"duration is -1s":    {Rate: 1, Duration: -time.Second},
+		"lower either":       {Rate: 1e6, Duration: 2 * time.Hour},
+		"producers is -1":    {Rate: 1, Producers: -1},
+		`payload is "xml"`:   {Rate: 1, Payload: "xml"},
+		`protocol is "grpc"`: {Rate: 1, Protocol: "grpc"},
+		"ulimit -n":          {Rate: 1, Producers: 1 << 40},
+	} {
+		config.Servers = []string{"unused"}
+		if _, err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}

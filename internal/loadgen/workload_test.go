@@ -1,0 +1,105 @@
+package loadgen
+
+import (
+	"encoding/json"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func TestRequestIDsAreInvertibleVersion4UUIDs(t *testing.T) {
+	own, other := workload{seed: 1}, workload{seed: 2}
+	for number := history.AppendNumber(1); number < 10_000; number++ {
+		requestID := own.formatRequestID(number)
+		if id := uuid.MustParse(requestID); id.Version() != 4 || id.Variant() != uuid.RFC4122 {
+			t.Fatalf("%s is not a version 4 UUID", id)
+		}
+		if parsed := own.parseRequestID(requestID); parsed != number {
+			t.Fatalf("%s has number %d, expected %d", requestID, parsed, number)
+		}
+		if other.parseRequestID(requestID) != history.Foreign || own.parseRequestID(requestID[1:]) != history.Foreign {
+			t.Fatalf("a foreign variant of %s was recognized", requestID)
+		}
+	}
+}
+
+func TestEventsFollowTheSizeMix(t *testing.T) {
+	for _, payload := range []Payload{PayloadJSON, PayloadRandom} {
+		const eventCount = 20_000
+		contents := workload{seed: 1, payload: payload}
+		var buffer eventBuffer
+		totalBytes := 0
+		for number := range history.AppendNumber(eventCount) {
+			data := contents.generateEvents(number, &buffer)[0].Data
+			if len(data) < 200 || len(data) > 4096 || json.Valid(data) != (payload == PayloadJSON) {
+				t.Fatalf("%s event of %d bytes: %q", payload, len(data), data)
+			}
+			totalBytes += len(data)
+		}
+		if mean := totalBytes / eventCount; mean < 507 || mean > 537 {
+			t.Errorf("%s events have a mean of %d bytes, expected about 522", payload, mean)
+		}
+	}
+}
+
+func TestPeakLoadIsSpreadOverTheGateways(t *testing.T) {
+	g := &Generator{config: Config{Rate: PeakRate}, servers: make([]service.Member, 600)}
+	g.config.applyDefaults()
+	shards := newShards(g)
+	producerCounts, totalRate := map[int]int{}, 0.0
+	for _, s := range shards {
+		totalRate += s.getRate()
+		for _, current := range s.producers {
+			producerCounts[current.homeServerIndex]++
+		}
+	}
+	for index := range g.servers {
+		if producerCounts[index] != 15 {
+			t.Fatalf("gateway %d has %d producers, expected 15", index, producerCounts[index])
+		}
+	}
+	if busiestShare := shards[0].cumulativeRates[0] / totalRate; math.Round(totalRate) != PeakRate || busiestShare < 0.01 || busiestShare > 0.011 {
+		t.Errorf("the total rate is %v, and the busiest producer's share is %v", totalRate, busiestShare)
+	}
+}
+
+func TestLatencyOfFailedAppendsIsNull(t *testing.T) {
+	latencies := []time.Duration{infiniteLatency}
+	for i := range 99 {
+		latencies = append(latencies, time.Duration(i+1)*time.Millisecond)
+	}
+	encoded, err := json.Marshal(summarizeLatencies(latencies))
+	if expected := `{"p50_ms":50.000,"p99_ms":99.000,"p999_ms":null,"max_ms":null}`; err != nil || string(encoded) != expected {
+		t.Errorf("got %s and error %v, expected %s", encoded, err, expected)
+	}
+}
+
+func TestLongestGapIncludesTheEdgesOfTheRun(t *testing.T) {
+	timeline := Timeline{Duration: 100, acknowledgementTimes: []time.Duration{10, 12, 30, 31}}
+	for _, test := range []struct {
+		start, end time.Duration
+		expected   Gap
+	}{{0, 11, Gap{0, 10}}, {20, 21, Gap{12, 18}}, {0, 100, Gap{31, 69}}} {
+		if gap := timeline.FindLongestGap(test.start, test.end); gap != test.expected {
+			t.Errorf("the longest gap in [%d, %d) is %v, expected %v", test.start, test.end, gap, test.expected)
+		}
+	}
+}
+
+func BenchmarkGenerateAppend(b *testing.B) {
+	for _, payload := range []Payload{PayloadJSON, PayloadRandom} {
+		b.Run(string(payload), func(b *testing.B) {
+			contents := workload{seed: 1, payload: payload}
+			var buffer eventBuffer
+			for number := history.AppendNumber(1); b.Loop(); number++ {
+				contents.formatRequestID(number)
+				contents.generateEvents(number, &buffer)
+			}
+		})
+	}
+}
