@@ -3,20 +3,20 @@ package dedup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
 	manifestName          = "manifest"
-	temporaryManifestName = "manifest.tmp"
+	temporaryManifestName = manifestName + vfs.TemporarySuffix
 	runSuffix             = ".run"
-	maxManifestBytes      = 16 << 20
 )
 
 func formatRunName(number uint64) string { return fmt.Sprintf("%012d%s", number, runSuffix) }
@@ -29,31 +29,24 @@ type directory struct {
 
 func (d directory) getPath(name string) string { return filepath.Join(d.path, name) }
 
-func (d directory) readManifest() (manifest, error) {
-	file, err := d.fs.Open(d.getPath(manifestName))
-	if err != nil {
-		return manifest{}, err
+func (d directory) readManifest() (decoded manifest, err error) {
+	encoded, err := vfs.ReadChecksummedFile(d.fs, d.getPath(manifestName))
+	if err == nil {
+		decoded, err = decodeManifest(encoded)
 	}
-	encoded, readErr := io.ReadAll(io.NewSectionReader(file, 0, maxManifestBytes))
-	decoded, decodeErr := decodeManifest(encoded)
-	if err := errors.Join(readErr, decodeErr, file.Close()); err != nil {
-		return manifest{}, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
+	if errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	return decoded, nil
+	return decoded, err
 }
 
-// writeManifest replaces the manifest atomically. The next removeFilesExcept makes it durable.
+// writeManifest syncs the directory first, or a crash could keep the manifest and lose the
+// name of a new run.
 func (d directory) writeManifest(contents manifest) error {
-	file, err := d.fs.Create(d.getPath(temporaryManifestName))
-	if err != nil {
+	if err := d.fs.SyncDirectory(d.path); err != nil {
 		return err
 	}
-	_, err = file.WriteAt(contents.encode(), 0)
-	// The directory is synced first, or a crash could keep the rename and lose a new run's name.
-	if err := errors.Join(err, file.Sync(), file.Close(), d.fs.SyncDirectory(d.path)); err != nil {
-		return err
-	}
-	return d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName))
+	return vfs.WriteChecksummedFile(d.fs, d.getPath(manifestName), contents.encode())
 }
 
 func (d directory) openRun(descriptor runDescriptor) (*run, error) {

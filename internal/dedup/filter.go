@@ -27,20 +27,24 @@ func chooseFilterPageCount(entryCount int, budgetBytes int64) int {
 // filterMask holds the bits that one hash sets in its block.
 type filterMask [filterBlockWords]uint64
 
+// selectFilterBit multiplies to spread the low bits of hash, since the hashes of one block
+// share their high bits.
+func selectFilterBit(hash uint64, word int) uint64 {
+	return (hash * 0x9e3779b97f4a7c15) >> ((58 - 6*word) & 63) & 63
+}
+
 func newFilterMask(hash uint64) (mask filterMask) {
-	// The hashes of one block share their high bits, so the multiplication spreads the low ones.
-	mixed := hash * 0x9e3779b97f4a7c15
-	for i := range mask {
-		mask[i] = 1 << (mixed >> 58)
-		mixed <<= 6
+	for word := range mask {
+		mask[word] = 1 << selectFilterBit(hash, word)
 	}
 	return mask
 }
 
 func (p *page) addToFilter(block int, hash uint64) {
-	for i, bit := range newFilterMask(hash) {
-		index := block*filterBlockWords + i
-		p.setWord(index, p.getWord(index)|bit)
+	blockBytes := (*[filterBlockWords * wordBytes]byte)(p[block*filterBlockWords*wordBytes:])
+	for word := range filterBlockWords {
+		bit := selectFilterBit(hash, word)
+		blockBytes[word*wordBytes+int(bit/8)] |= 1 << (bit % 8)
 	}
 }
 
@@ -53,15 +57,18 @@ type filter struct {
 	memory   wordArray
 }
 
+// getBlock returns nil if the block of hash is not resident.
+func (f *filter) getBlock(hash uint64) *filterMask {
+	if start := scaleHash(hash, f.blockCount) * filterBlockWords; start < len(f.resident) {
+		return (*filterMask)(f.resident[start:])
+	}
+	return nil
+}
+
 // mayContain is true for every hash whose block is not resident.
 func (f *filter) mayContain(hash uint64, mask *filterMask) bool {
-	start := scaleHash(hash, f.blockCount) * filterBlockWords
-	if start >= len(f.resident) {
-		return true
-	}
-	// One predictable branch for each block lets the cache misses of several runs overlap.
-	block := (*filterMask)(f.resident[start:])
-	return mask[0]&^block[0]|mask[1]&^block[1]|mask[2]&^block[2]|mask[3]&^block[3]|
+	block := f.getBlock(hash)
+	return block == nil || mask[0]&^block[0]|mask[1]&^block[1]|mask[2]&^block[2]|mask[3]&^block[3]|
 		mask[4]&^block[4]|mask[5]&^block[5]|mask[6]&^block[6]|mask[7]&^block[7] == 0
 }
 

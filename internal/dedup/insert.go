@@ -57,9 +57,7 @@ func (x *Index) Insert(batch event.Batch) error {
 		if active == nil {
 			return ErrMaintenanceRequired
 		}
-		for _, added := range x.batchEntries {
-			active.insert(added)
-		}
+		active.insertEntries(x.batchEntries)
 		active.tip = tip
 		active.logBytes += len(batch)
 	}

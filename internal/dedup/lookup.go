@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -31,6 +32,18 @@ func (x *Index) hashRequestID(requestID string) uint64 {
 	return x.hash(x.key, unsafe.Slice(unsafe.StringData(requestID), len(requestID)))
 }
 
+// prefetchLocked overlaps a search's cache misses, one for each table and run.
+func (x *Index) prefetchLocked(hash uint64) {
+	for _, current := range x.tables {
+		current.prefetchSlot(hash)
+	}
+	for _, current := range x.runs {
+		if block := current.filter.getBlock(hash); block != nil {
+			atomic.LoadUint64(&block[0])
+		}
+	}
+}
+
 // Probe returns an offset before which no append has requestID, from memory alone. It returns
 // 0 when only Lookup can tell.
 func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
@@ -40,6 +53,7 @@ func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
 	defer x.mutex.RUnlock()
 	// The offset is read first: read last, it could cover a batch inserted during the search.
 	absentBefore = x.getIndexedOffsetLocked()
+	x.prefetchLocked(hash)
 	for _, current := range x.runs {
 		if current.filter.mayContain(hash, &mask) {
 			return 0
@@ -71,6 +85,7 @@ func (x *Index) collectCandidates(hash uint64) candidates {
 	if found.indexedOffset == 0 {
 		return found
 	}
+	x.prefetchLocked(hash)
 	for _, current := range x.tables {
 		found.tableOffsets = current.appendOffsets(found.tableOffsets, hash)
 	}

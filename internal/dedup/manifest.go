@@ -1,8 +1,6 @@
 package dedup
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -15,8 +13,9 @@ const (
 )
 
 // manifest names the runs that together hold every request ID of the log that ends at tip.
+// It is the payload of a checksummed file:
 //
-//	version u32 | key 2 x u64 | tip | run count uvarint | runs | XXH3 of the preceding bytes u64
+//	version u32 | key 2 x u64 | tip | run count uvarint | runs
 //	run: number uvarint | salt u64 | entry count uvarint | filter pages uvarint | entry pages uvarint
 type manifest struct {
 	key  Key
@@ -38,7 +37,6 @@ func (m manifest) encode() []byte {
 		encoder.PutUvarint(uint64(descriptor.filterPageCount))
 		encoder.PutUvarint(uint64(descriptor.entryPageCount))
 	}
-	encoder.PutUint64(xxh3.Hash(encoder.Buffer))
 	return encoder.Buffer
 }
 
@@ -56,9 +54,6 @@ func decodeManifest(encoded []byte) (manifest, error) {
 			filterPageCount: decodePositiveCount(decoder),
 			entryPageCount:  decodePositiveCount(decoder),
 		})
-	}
-	if expected := xxh3.Hash(encoded[:len(encoded)-decoder.Len()]); decoder.ReadUint64() != expected {
-		decoder.Failf("checksum mismatch")
 	}
 	return decoded, decoder.Finish()
 }

@@ -50,6 +50,7 @@ type run struct {
 func newRun(descriptor runDescriptor, file vfs.File) *run {
 	created := &run{runDescriptor: descriptor, file: file, filter: filter{blockCount: descriptor.filterPageCount * filterPageBlocks}}
 	created.referenceCount.Store(1)
+	_ = file.DisableReadahead() // Advisory: a lookup needs one page, and scans read in large units.
 	return created
 }
 

@@ -46,6 +46,21 @@ func (t *table) getNextSlot(slot int) int {
 	return slot + 1
 }
 
+// prefetchSlot uses an atomic load because the compiler would remove a plain one.
+func (t *table) prefetchSlot(hash uint64) {
+	atomic.LoadUint64(&t.memory.words[2*scaleHash(hash, t.slotCount)+1])
+}
+
+// insertEntries prefetches, because the atomic store in insert waits for each miss in turn.
+func (t *table) insertEntries(entries []entry) {
+	for _, added := range entries {
+		t.prefetchSlot(added.hash)
+	}
+	for _, added := range entries {
+		t.insert(added)
+	}
+}
+
 func (t *table) insert(added entry) {
 	slot := scaleHash(added.hash, t.slotCount)
 	for t.memory.words[2*slot+1] != 0 {

@@ -16,6 +16,9 @@ type driver struct {
 	current   *sequencer.Sequencer
 	admission Admission
 	isStopped bool
+	arrived   inputs
+	// indexedOffset is what current last received.
+	indexedOffset event.Offset
 
 	expiryTimer *time.Timer
 	// timerExpiry is the instant for which expiryTimer was last set.
@@ -25,23 +28,28 @@ type driver struct {
 func (d *driver) run() {
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.notify)
 	defer d.expiryTimer.Stop()
-	var arrived inputs
 	for {
-		d.inbox.swapInputs(&arrived)
-		d.applyInputs(&arrived)
-		arrived.reset()
-		switch {
-		case d.isStopped:
+		// Requests that were accepted before the stop still get their replies.
+		wasStopped := d.isStopped
+		d.applyInputs(true)
+		if wasStopped {
 			return
-		case d.current == nil:
-			<-d.inbox.wakeup
-		default:
-			d.advanceSequencer()
+		}
+		// Admitted appends go before new requests. When this goroutine is the bottleneck, the
+		// inbox therefore fills, and the cost of refusals falls on the callers of Append.
+		for d.current != nil && d.proposeBatch() {
+			d.applyInputs(false)
+		}
+		if !d.isStopped {
+			d.waitForInput()
 		}
 	}
 }
 
-func (d *driver) applyInputs(arrived *inputs) {
+func (d *driver) applyInputs(includesRequests bool) {
+	arrived := &d.arrived
+	d.inbox.swapInputs(arrived, includesRequests)
+	defer arrived.reset()
 	for _, received := range arrived.controls {
 		d.applyControl(received)
 	}
@@ -94,24 +102,20 @@ func (d *driver) endTerm() {
 	}
 }
 
-// advanceSequencer proposes one batch, so that controls take effect between batches, or waits
-// for a reason to try again.
-func (d *driver) advanceSequencer() {
-	indexedOffset := d.index.GetIndexedOffset()
-	d.current.SetIndexedOffset(indexedOffset)
-	d.startLookups()
+// proposeBatch proposes at most one batch, so that controls take effect between batches.
+func (d *driver) proposeBatch() (hasProposed bool) {
+	d.indexedOffset = d.index.GetIndexedOffset()
+	d.current.SetIndexedOffset(d.indexedOffset)
 	now := time.Now()
 	batch := d.current.NextBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
 	if batch != nil && !d.config.Propose(batch) {
 		d.current.RejectBatch()
 		d.endTerm()
-		return
+		return false
 	}
 	d.startLookups()
 	d.current.DeliverReplies()
-	if batch == nil {
-		d.waitForInput(indexedOffset)
-	}
+	return batch != nil
 }
 
 func (d *driver) startLookups() {
@@ -129,18 +133,18 @@ func (d *driver) startLookups() {
 	}
 }
 
-// waitForInput takes the offset that the sequencer last received. The index advances after
-// every commit, so it is a reason to wake only while the sequencer waits for it.
-func (d *driver) waitForInput(indexedOffset event.Offset) {
-	if expiry := d.current.GetNextExpiry(); expiry != d.timerExpiry && expiry != clock.Never {
-		d.timerExpiry = expiry
-		d.expiryTimer.Reset(expiry.Sub(clock.Now()))
+// waitForInput wakes for index progress only while the sequencer waits for it, because the index
+// advances after every commit.
+func (d *driver) waitForInput() {
+	if d.current != nil {
+		if expiry := d.current.GetNextExpiry(); expiry != d.timerExpiry && expiry != clock.Never {
+			d.timerExpiry = expiry
+			d.expiryTimer.Reset(expiry.Sub(clock.Now()))
+		}
 	}
-	if !d.current.IsWaitingForIndex() {
+	if d.current == nil || !d.current.IsWaitingForIndex() {
 		<-d.inbox.wakeup
-		return
-	}
-	if progress := d.indexer.progress.subscribe(); d.index.GetIndexedOffset() == indexedOffset {
+	} else if progress := d.indexer.progress.subscribe(); d.index.GetIndexedOffset() == d.indexedOffset {
 		select {
 		case <-d.inbox.wakeup:
 		case <-progress:

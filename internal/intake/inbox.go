@@ -109,10 +109,14 @@ func (b *inbox) addLookup(added completedLookup) {
 }
 
 // swapInputs exchanges the queued inputs with the empty ones in target.
-func (b *inbox) swapInputs(target *inputs) {
+func (b *inbox) swapInputs(target *inputs, includesRequests bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	*target, b.queued, b.requestBytes = b.queued, *target, 0
+	target.controls, b.queued.controls = b.queued.controls, target.controls
+	target.lookups, b.queued.lookups = b.queued.lookups, target.lookups
+	if includesRequests {
+		target.requests, b.queued.requests, b.requestBytes = b.queued.requests, target.requests, 0
+	}
 }
 
 func (b *inbox) isLeader() bool {

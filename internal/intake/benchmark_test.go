@@ -1,0 +1,70 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// channelLog passes each batch to the indexer once and retains nothing.
+type channelLog chan event.Batch
+
+func (channelLog) Tip() event.Tip { return event.Tip{} }
+
+func (l channelLog) ReadBatches(ctx context.Context, _ event.Index, _ int) ([]event.Batch, error) {
+	select {
+	case batch := <-l:
+		return []event.Batch{batch}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (channelLog) ReadBatchAt(context.Context, event.Offset) (event.Batch, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// BenchmarkAppend sends new 522-byte appends from 64 goroutines to a log that commits at once.
+func BenchmarkAppend(b *testing.B) {
+	const connectionCount, burstLength = 64, 64
+	log := make(channelLog, 1024)
+	var pipeline *Pipeline
+	pipeline, _ = runPipeline(b, Config{FS: vfs.OS, IndexDirectory: b.TempDir(), Log: log, Propose: func(batch event.Batch) bool {
+		log <- batch
+		pipeline.Commit(batch.Tip())
+		return true
+	}})
+	first := event.BuildBatch(event.Tip{}, 1, 0, 0, nil)
+	log <- first
+	pipeline.Lead(first.Tip())
+	payload := make([]byte, 522)
+	b.ReportAllocs()
+	b.ResetTimer()
+	var connections sync.WaitGroup
+	for connection := range connectionCount {
+		connections.Go(func() {
+			var unanswered sync.WaitGroup
+			callback := func(_ event.Receipt, err error) {
+				if err != nil {
+					b.Error(err)
+				}
+				unanswered.Done()
+			}
+			for start := connection * burstLength; start < b.N; start += connectionCount * burstLength {
+				unanswered.Add(burstLength)
+				deadline := time.Now().Add(time.Minute)
+				for i := range burstLength {
+					pipeline.Append(event.Append{RequestID: strconv.Itoa(1e18 + start + i), EventCount: 1, Payload: payload}, deadline, callback)
+				}
+				unanswered.Wait()
+			}
+		})
+	}
+	connections.Wait()
+}

@@ -1,0 +1,169 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sort"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const testDirectory = "/data/index"
+
+// fakeVoter is a single voter's log. Like a real voter, it calls the Pipeline under its mutex.
+type fakeVoter struct {
+	t    testing.TB
+	disk vfs.FS
+	*Pipeline
+	stopPipeline func()
+	commits      broadcast
+
+	mutex     sync.Mutex
+	batches   []event.Batch
+	committed event.Tip
+	// leaderTerm is 0 unless the voter leads.
+	leaderTerm    event.Term
+	hasLostQuorum bool
+	// isReadBlocked makes ReadBatchAt wait until its context ends.
+	isReadBlocked bool
+}
+
+func newLeader(t testing.TB, disk vfs.FS) *fakeVoter {
+	voter := &fakeVoter{t: t, disk: disk}
+	voter.startPipeline()
+	voter.becomeLeader()
+	return voter
+}
+
+// startPipeline gives the index four tables of 340 entries.
+func (v *fakeVoter) startPipeline() {
+	v.Pipeline, v.stopPipeline = runPipeline(v.t, Config{FS: v.disk, IndexDirectory: testDirectory, IndexMemoryBytes: 64 << 10, Log: v, Propose: v.proposeBatch})
+}
+
+func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
+	config.Logger = slog.New(slog.DiscardHandler)
+	pipeline, err := New(config)
+	requireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- pipeline.Run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		requireNoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return pipeline, stop
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (v *fakeVoter) runLocked(function func()) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	function()
+}
+
+func (v *fakeVoter) Tip() (tip event.Tip) {
+	v.runLocked(func() { tip = v.committed })
+	return tip
+}
+
+func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (batches []event.Batch, err error) {
+	for ctx.Err() == nil {
+		nextCommit := v.commits.subscribe()
+		if v.Tip().Index >= from {
+			v.runLocked(func() { batches = v.batches[from-1 : v.committed.Index] })
+			return batches, nil
+		}
+		waitForChannel(ctx, nextCommit)
+	}
+	return nil, ctx.Err()
+}
+
+func (v *fakeVoter) ReadBatchAt(ctx context.Context, offset event.Offset) (batch event.Batch, err error) {
+	v.runLocked(func() {
+		if committed := v.batches[:v.committed.Index]; !v.isReadBlocked {
+			batch = committed[sort.Search(len(committed), func(i int) bool { return committed[i].EndOffset() > offset })]
+		}
+	})
+	if batch == nil {
+		<-ctx.Done()
+	}
+	return batch, ctx.Err()
+}
+
+// commitLocked replaces any uncommitted batches.
+func (v *fakeVoter) commitLocked(batch event.Batch) {
+	v.batches, v.committed = append(v.batches[:v.committed.Index], batch), batch.Tip()
+	v.commits.notify()
+}
+
+func (v *fakeVoter) proposeBatch(batch event.Batch) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	switch {
+	case batch.Term() != v.leaderTerm:
+		return false
+	case !batch.Follows(v.batches[len(v.batches)-1].Tip()):
+		v.t.Errorf("batch %d does not extend the log", batch.Index())
+	case v.hasLostQuorum:
+		v.batches = append(v.batches, batch)
+	default:
+		v.commitLocked(batch)
+		v.Commit(v.committed)
+	}
+	return true
+}
+
+func (v *fakeVoter) becomeLeader() {
+	v.runLocked(func() {
+		v.StepDown()
+		v.leaderTerm, v.hasLostQuorum = v.committed.Term+1, false
+		v.commitLocked(event.BuildBatch(v.committed, v.leaderTerm, 0, 0, nil))
+		v.Lead(v.committed)
+	})
+}
+
+type appendResult struct {
+	receipt event.Receipt
+	err     error
+}
+
+func newAppend(requestID, after string) event.Append {
+	return event.Append{RequestID: requestID, After: after, EventCount: 1, Payload: []byte(requestID)}
+}
+
+func (v *fakeVoter) startAppend(requestID, after string) <-chan appendResult {
+	result := make(chan appendResult, 1)
+	v.Append(newAppend(requestID, after), time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		result <- appendResult{receipt: receipt, err: err}
+		close(result) // A second reply panics.
+	})
+	return result
+}
+
+func (v *fakeVoter) requireReceipt(requestID string, offset int, isDuplicate bool) {
+	v.t.Helper()
+	expected := appendResult{receipt: event.Receipt{Offset: event.Offset(offset), Count: 1, Duplicate: isDuplicate}}
+	if actual := <-v.startAppend(requestID, ""); actual != expected {
+		v.t.Fatalf("%s got %+v, %v, expected %+v", requestID, actual.receipt, actual.err, expected.receipt)
+	}
+}
+
+func (v *fakeVoter) requireError(result <-chan appendResult, expected error) {
+	v.t.Helper()
+	if actual := <-result; !errors.Is(actual.err, expected) {
+		v.t.Fatalf("got %+v, %v, expected %v", actual.receipt, actual.err, expected)
+	}
+}
