@@ -18,6 +18,12 @@ const (
 	noTimeout time.Duration = math.MaxInt64
 )
 
+// WaitForIndex returns once Tip has reached index.
+func (l *Log) WaitForIndex(ctx context.Context, index event.Index) error {
+	_, err := l.awaitMemory(ctx, feedplan.NewQuery(feedplan.AtIndex(index), 1))
+	return err
+}
+
 // ReadBatches waits until index from is committed, and returns consecutive batches from it: at
 // least one, and more within maxBytes. While no member can supply them it retries until ctx ends.
 func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
@@ -50,7 +56,7 @@ func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes 
 func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
 	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
 	query.Through = through
-	return l.fetchVerified(ctx, historyRequest{Query: query})
+	return l.readRemote(ctx, historyRequest{Query: query})
 }
 
 // readQuery waits until the request's start is committed, and returns at least one batch.
@@ -90,13 +96,13 @@ func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.
 			if batches != nil {
 				return batches, nil
 			}
-			return l.fetchVerified(ctx, request)
+			return l.readRemote(ctx, request)
 		case <-time.After(storeStallTimeout):
 		}
 	}
 	remote := make(chan readResult, 1)
 	go func() {
-		batches, err := l.fetchVerified(ctx, request)
+		batches, err := l.readRemote(ctx, request)
 		remote <- readResult{batches, err}
 	}()
 	var result readResult
@@ -121,15 +127,7 @@ func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.
 	return result.batches, result.err
 }
 
-// fetchVerified returns batches from another member, unless they contradict those in memory.
-func (l *Log) fetchVerified(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+func (l *Log) readRemote(ctx context.Context, request historyRequest) ([]event.Batch, error) {
 	result, err := l.fetcher.fetchChunk(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.checkTip(feedplan.GetLastTip(result.batches)); err != nil {
-		logSourceError(l.config.Logger, result.source.Endpoint, err)
-		return nil, err
-	}
-	return result.batches, nil
+	return result.batches, err
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -25,7 +27,9 @@ type fetcher struct {
 	pool        connectionPool
 	gate        *gate
 	getTopology func() feedplan.Topology
-	logger      *slog.Logger
+	// checkTip compares a source's checksum with those in this member's memory.
+	checkTip func(event.Tip) error
+	logger   *slog.Logger
 
 	// mutex guards selector.
 	mutex    sync.Mutex
@@ -122,7 +126,7 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 	if result.err == nil && len(result.batches) == 0 {
 		result.err = errNotAtSource
 	} else if result.err == nil {
-		result.err = checkSelection(request.Query, result.batches)
+		result.err = cmp.Or(checkSelection(request.Query, result.batches), f.checkTip(result.tip), f.checkTip(feedplan.GetLastTip(result.batches)))
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

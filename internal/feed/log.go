@@ -88,7 +88,10 @@ func New(config Config) *Log {
 		selectSignal:    newSignal(),
 		view:            feedplan.NewView(config.Committed, config.TailBytes),
 	}
-	l.fetcher = &fetcher{pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes), getTopology: l.getTopology, logger: config.Logger}
+	l.fetcher = &fetcher{
+		pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes),
+		getTopology: l.getTopology, checkTip: l.checkTip, logger: config.Logger,
+	}
 	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
 	l.SetStoredIndex(config.Committed.Index)
 	return l

@@ -1,0 +1,138 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func isNeverUrgent() bool { return false }
+
+func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
+	c := startCluster(t, 4, 64<<10)
+	c.commitBatches(1000, 35, 500)
+	receiver := c.startMember(service.RoleVoter, "voter-5")
+	errInterrupted := errors.New("interrupted")
+	var progress *service.CatchUpProgress
+	err := receiver.CatchUp(c.ctx, receiver.Tip(), isNeverUrgent, func(batches []event.Batch) error {
+		if progress = receiver.GetCatchUpProgress(); batches[0].Index() > 500 {
+			return errInterrupted
+		}
+		return receiver.installBatches(batches)
+	})
+	if !errors.Is(err, errInterrupted) || progress.EndOffset != receiver.Tip().EndOffset || progress.TargetEndOffset != 35_000 ||
+		progress.BytesFromLeader != 0 || progress.BytesPerSecond <= 0 || progress.RemainingSeconds <= 0 {
+		t.Fatalf("error %v with progress %+v", err, progress)
+	}
+	requireNoError(t, receiver.CatchUp(c.ctx, receiver.Tip(), func() bool { return true }, receiver.installBatches))
+	if receiver.Tip() != c.getTip() || receiver.GetCatchUpProgress() != nil {
+		t.Fatalf("tip %+v with progress %+v", receiver.Tip(), receiver.GetCatchUpProgress())
+	}
+	for i, source := range c.replicas {
+		if byteCount := source.store.readBytes.Load(); (byteCount == 0) != (i == 0) {
+			t.Errorf("%s supplied %d bytes", source.Name, byteCount)
+		}
+	}
+}
+
+func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, 64<<10)
+	c.commitBatches(1000, 35, 500)
+	c.setLeader("")
+	c.replicas[1].isSilent.Store(true)
+	c.replicas[2].store.isDamaged.Store(true)
+	c.startMember(service.RoleFollower, "follower-1")
+	receiver := c.startMember(service.RoleVoter, "voter-5")
+	receiver.isCutOff.Store(true)
+	requireNoError(t, receiver.CatchUp(c.ctx, event.Tip{}, isNeverUrgent, func(batches []event.Batch) error {
+		if batches[0].Index() > 100 {
+			c.replicas[3].stop()
+		}
+		return receiver.installBatches(batches)
+	}))
+	if receiver.Tip() != c.getTip() {
+		t.Fatalf("the tip is %+v, expected %+v", receiver.Tip(), c.getTip())
+	}
+}
+
+func TestCatchUpEndsWhileLogGrows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 64<<10)
+	c.commitBatches(300, 35, 500)
+	receiver := c.startMember(service.RoleVoter, "voter-3")
+	var result atomic.Pointer[error]
+	go func() {
+		result.Store(new(receiver.CatchUp(c.ctx, event.Tip{}, isNeverUrgent, receiver.installBatches)))
+	}()
+	c.waitUntil("the catch-up ends", func() bool {
+		c.commitBatches(4, 5, 500)
+		return result.Load() != nil
+	})
+	if requireNoError(t, *result.Load()); receiver.Tip().Index < 300 {
+		t.Fatalf("the catch-up ended at index %d, expected at least 300", receiver.Tip().Index)
+	}
+}
+
+// A former leader restarts with uncommitted batches 95 to 100, which the others have replaced.
+func TestFormerLeaderNeverServesUncommittedBatches(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1000)
+	c.commitBatches(120, 1, 50)
+	formerLeader := c.startMember(service.RoleVoter, "voter-3")
+	requireNoError(t, formerLeader.installBatches(c.listCommitted()[:94]))
+	storedTip := formerLeader.Tip()
+	for storedTip.Index < 100 {
+		batch := buildBatch(t, storedTip, 1, 1, 60)
+		formerLeader.store.appendBatches([]event.Batch{batch})
+		storedTip = batch.Tip()
+	}
+	// The Store keeps the stale batches, as it does until the disk has caught up.
+	publish := func(batches []event.Batch) error { formerLeader.Publish(batches); return nil }
+	if err := formerLeader.CatchUp(c.ctx, storedTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrChainMismatch) {
+		t.Fatalf("a catch-up from an uncommitted tip returned %v", err)
+	}
+	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.Tip(), isNeverUrgent, publish))
+	c.requirePage(formerLeader, newLeaderRead(90), 90, 120)
+
+	c.replicas[1].stop()
+	batches, err := c.replicas[0].FetchBatches(c.ctx, 90, 100)
+	if requireNoError(t, err); len(batches) != 5 {
+		t.Fatalf("the former leader supplied %d batches, expected 90 to 94", len(batches))
+	}
+	if batches, err := c.replicas[0].FetchBatches(c.ctx, 95, 100); err == nil {
+		t.Fatalf("the former leader supplied %d uncommitted batches", len(batches))
+	}
+}
+
+func TestCatchUpWaitsForSource(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1000)
+	c.replicas[0].stop()
+	ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
+	defer cancel()
+	if err := c.replicas[1].CatchUp(ctx, event.Tip{}, isNeverUrgent, c.replicas[1].installBatches); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("CatchUp returned %v with no source", err)
+	}
+}
+
+func TestFetchRedialsRestartedSource(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1000)
+	c.commitBatches(20, 1, 50)
+	for range 2 {
+		source := c.startMember(service.RoleVoter, "voter-2")
+		requireNoError(t, source.installBatches(c.listCommitted()))
+		batches, err := c.replicas[0].FetchBatches(c.ctx, 3, 5)
+		if requireNoError(t, err); len(batches) != 3 || batches[0].Index() != 3 {
+			t.Fatalf("received %d batches from index %d, expected 3 to 5", len(batches), batches[0].Index())
+		}
+		source.stop()
+	}
+}

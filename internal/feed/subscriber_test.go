@@ -1,0 +1,110 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func (c *testCluster) waitForChildCounts(members []*testMember, expected ...int32) {
+	c.tb.Helper()
+	c.waitUntil(fmt.Sprint("the child counts are ", expected), func() bool {
+		return slices.EqualFunc(members, expected, func(m *testMember, count int32) bool { return m.childCount.Load() == count })
+	})
+}
+
+func TestTreeDeliversEveryEventThroughFailures(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 32<<10)
+	voters := slices.Clone(c.replicas)
+	var followers []*testMember
+	for i := range 30 {
+		followers = append(followers, c.startMember(service.RoleFollower, fmt.Sprintf("follower-%02d", i)))
+	}
+	c.waitForChildCounts(slices.Concat(voters, followers[:6]), 0, 2, 1, 1, 1, 5, 5, 5, 5, 5, 0)
+	faults := []func(){
+		voters[2].stop,
+		followers[0].stop,
+		func() { c.replicas = voters[:4] }, // The fifth voter stays reachable and receives no commits.
+		func() { c.setLeader("voter-2") },
+	}
+	var results []<-chan error
+	for _, follower := range followers[1:] {
+		results = append(results, c.startTail(follower, 0, event.Offset(len(faults)*100*3)))
+	}
+	for _, injectFault := range faults {
+		injectFault()
+		for range 100 {
+			c.commitBatches(1, 3, 100)
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for _, result := range results {
+		requireNoError(t, <-result)
+	}
+	c.waitForChildCounts(voters[1:2], 0)
+}
+
+func TestLeaderFeedsOnlyWhileOthersFail(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1<<20)
+	c.replicas[1].isSilent.Store(true)
+	c.replicas[2].stop()
+	follower := c.startMember(service.RoleFollower, "follower-1")
+	c.waitForChildCounts(c.replicas, 1, 0, 0)
+	c.commitBatches(5, 1, 50)
+	c.waitUntilCurrent(follower)
+	c.replicas[1].isSilent.Store(false)
+	c.waitForChildCounts(c.replicas, 0, 1, 0)
+}
+
+func TestGatewayIsIdleWithoutWaitingReaders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1<<20)
+	follower := c.startMember(service.RoleFollower, "follower-1")
+	gateway := c.startMember(service.RoleGateway, "gateway-1")
+	sources := []*testMember{c.replicas[0], follower}
+	c.commitBatches(5, 1, 50)
+	c.requirePage(gateway, newLeaderRead(0), 0, 5)
+	c.waitForChildCounts(sources, 1, 0)
+	if count := gateway.confirmationCount.Load(); count != 1 {
+		t.Fatalf("the gateway made %d confirmations for one read", count)
+	}
+	result := c.startTail(gateway, 2, 6)
+	c.waitForChildCounts(sources, 1, 1)
+	c.commitBatches(1, 1, 50)
+	requireNoError(t, <-result)
+	c.waitForChildCounts(sources, 1, 0)
+	c.commitBatches(1, 1, 50)
+	c.requirePage(gateway, newLeaderRead(0), 0, 7)
+}
+
+func TestForeignHistoryIsNeverServed(t *testing.T) {
+	t.Parallel()
+	for name, clusterID := range map[string]event.ClusterID{"same cluster ID": {1}, "other cluster ID": {2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 1<<20)
+			c.commitBatches(1, 1, 50)
+			c.clusterID = clusterID
+			foreign := c.startMember(service.RoleVoter, "voter-2")
+			for range 5 {
+				requireNoError(t, foreign.installBatches([]event.Batch{buildBatch(t, foreign.Tip(), 7, 1, 50)}))
+			}
+			c.clusterID = event.ClusterID{1}
+			follower := c.startMember(service.RoleFollower, "follower-1")
+			c.waitForChildCounts(c.replicas, 1)
+			c.commitBatches(4, 1, 50)
+			c.requirePage(follower, newLeaderRead(0), 0, 5)
+			c.requireReadError(foreign, newFollowerRead(0), problem.Lagging)
+			if follower.errorCount.Load() == 0 || foreign.errorCount.Load() == 0 || foreign.CheckDivergence() == nil {
+				t.Fatal("a member did not report the mismatch")
+			}
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package feedplan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func buildEndpoints(prefix string, count int) (endpoints []service.Endpoint) {
+	for i := range count {
+		endpoints = append(endpoints, service.Endpoint{Name: fmt.Sprintf("%s%02d", prefix, i)})
+	}
+	return endpoints
+}
+
+func TestThirtyFollowersFormTwoLevels(t *testing.T) {
+	topology := Topology{Role: service.RoleFollower, Leader: "v02", Voters: buildEndpoints("v", 5), Followers: buildEndpoints("f", 30)}
+	depths, childCounts := map[string]int{}, map[string]int{}
+	for _, follower := range topology.Followers {
+		topology.Name = follower.Name
+		parent := topology.RankParents()[0].Name
+		depths[follower.Name] = depths[parent] + 1
+		if childCounts[parent]++; depths[follower.Name] > 2 || childCounts[parent] > fanOut || parent == topology.Leader {
+			t.Fatalf("%s is child %d of %s, at depth %d", follower.Name, childCounts[parent], parent, depths[follower.Name])
+		}
+	}
+}
+
+func TestParentRankingIsAcyclicInEveryView(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		followers, voters := buildEndpoints("f", 50), buildEndpoints("v", rapid.IntRange(1, 5).Draw(t, "voterCount"))
+		topology := Topology{
+			Name: rapid.SampledFrom(followers).Draw(t, "member").Name, Role: service.RoleFollower,
+			Leader: rapid.SampledFrom(voters).Draw(t, "leader").Name, Voters: voters,
+			Followers: slices.DeleteFunc(slices.Clone(followers), func(service.Endpoint) bool { return rapid.Bool().Draw(t, "isUnknown") }),
+		}
+		ranking := topology.RankParents()
+		for i, parent := range ranking {
+			if strings.HasPrefix(parent.Name, "f") && parent.Name >= topology.Name || (parent.Name == topology.Leader) != (i == len(ranking)-1) {
+				t.Fatalf("%s ranks %v", topology.Name, ranking)
+			}
+		}
+	})
+}
+
+// selectorScript drives a ParentSelector whose ranking is v00, v01, v02.
+type selectorScript struct {
+	ParentSelector
+	t                     *testing.T
+	ranking               []service.Endpoint
+	tipIndex, commitIndex event.Index
+}
+
+// startScript makes v00 the parent, with subscription ID 1.
+func startScript(t *testing.T) *selectorScript {
+	s := &selectorScript{t: t, ranking: buildEndpoints("v", 3), tipIndex: 10, commitIndex: 10}
+	s.ObserveFrame(0, s.requireSelection(0, "", "v00").Candidate.ID, 10, false)
+	requireEqual(t, s.requireSelection(0, "v00", "").Deadline, clock.Never)
+	return s
+}
+
+func (s *selectorScript) requireSelection(milliseconds int, parent, candidate string) Selection {
+	s.t.Helper()
+	selection := s.Select(atMillisecond(milliseconds), s.ranking, s.tipIndex, s.commitIndex)
+	requireEqual(s.t, []string{selection.Parent.Source.Name, selection.Candidate.Source.Name}, []string{parent, candidate})
+	return selection
+}
+
+func TestSilentParentIsReplacedAndLaterRestored(t *testing.T) {
+	s := startScript(t)
+	requireEqual(t, s.ObserveFrame(0, 1, 10, true), true)
+	s.requireSelection(199, "v00", "")
+	s.ObserveFrame(0, s.requireSelection(200, "", "v01").Candidate.ID, 10, false)
+	s.requireSelection(200, "v01", "")
+	s.requireSelection(1200, "v01", "v00")
+	s.requireSelection(1600, "v01", "")
+	s.ObserveFrame(0, s.requireSelection(2600, "v01", "v00").Candidate.ID, 10, false)
+	s.requireSelection(2600, "v00", "")
+}
+
+func TestLeaderIsChosenOnlyAfterOthersLag(t *testing.T) {
+	s := startScript(t)
+	s.commitIndex = 20
+	requireEqual(t, s.requireSelection(1000, "v00", "").Deadline, atMillisecond(1400))
+	s.ObserveFrame(0, s.requireSelection(1400, "", "v01").Candidate.ID, 19, true)
+	s.requireSelection(1401, "", "v01")
+	s.ObserveFailure(s.requireSelection(1800, "", "v02").Candidate.ID)
+	requireEqual(t, s.requireSelection(1800, "", "").Deadline, atMillisecond(1900))
+	s.requireSelection(1900, "", "v00")
+}
+
+func TestParentThatBecomesLeaderFeedsUntilReplaced(t *testing.T) {
+	s := startScript(t)
+	s.ranking = rotateLeft(s.ranking, 1)
+	s.ObserveFrame(0, s.requireSelection(10, "v00", "v01").Candidate.ID, 10, false)
+	s.ObserveFailure(1)
+	s.requireSelection(10, "v01", "")
+}
+
+func TestSourcesRotateAndFailuresRankBeforeOnlyTheLeader(t *testing.T) {
+	topology := Topology{Name: "v04", Role: service.RoleVoter, Leader: "v00", Voters: buildEndpoints("v", 5), Followers: buildEndpoints("f", 1)}
+	var selector SourceSelector
+	listNames := func(milliseconds int) (names []string) {
+		for _, source := range selector.RankSources(atMillisecond(milliseconds), topology) {
+			names = append(names, source.Name)
+		}
+		return names
+	}
+	requireEqual(t, listNames(0), []string{"f00", "v02", "v03", "v01", "v00"})
+	selector.ObserveFailure(0, "f00")
+	selector.ObserveFailure(1, "f00")
+	requireEqual(t, listNames(999), []string{"v03", "v01", "v02", "f00", "v00"})
+	requireEqual(t, listNames(1000)[0], "f00")
+	selector.ObserveFailure(atMillisecond(1000), "f00")
+	requireEqual(t, listNames(2999)[3], "f00")
+	selector.ObserveSuccess("f00")
+	requireEqual(t, listNames(2999)[0], "f00")
+}

@@ -1,0 +1,121 @@
+package follower
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const (
+	// writeInterval lets small batches share a write of up to maxWriteBytes.
+	writeInterval = 10 * time.Millisecond
+	maxWriteBytes = 1 << 20
+	// A write that takes slowWriteDuration shows a saturated disk, which voters may share.
+	slowWriteDuration = 100 * time.Millisecond
+	// minFreeBytes is left to a voter on the same disk.
+	minFreeBytes = 1 << 30
+	// skipDuration is how long caching stops after disk pressure or an error.
+	skipDuration = 2 * time.Second
+	// warningInterval bounds the rate of warnings about skipped batches.
+	warningInterval = time.Minute
+)
+
+// cacheStore is a follower's feed.Store. It copies from the feed's memory on its own goroutine,
+// so the tail never waits for the disk.
+type cacheStore struct {
+	// Cache is nil until the cluster ID is known. The feed reads it only after SetStoredIndex.
+	*segment.Cache
+	fileSystem vfs.FS
+	directory  string
+	maxBytes   int64
+	logger     *slog.Logger
+}
+
+// maintainCache opens the cache once the log has a tip, and fills it until ctx ends.
+func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity *transport.Identity) (err error) {
+	defer func() {
+		if ctx.Err() != nil {
+			err = nil
+		}
+	}()
+	// The first tip comes from the leader, whose cluster ID the member has adopted by then.
+	if err := log.WaitForIndex(ctx, 1); err != nil {
+		return err
+	}
+	if s.Cache, err = segment.OpenCache(s.fileSystem, s.directory, identity.ClusterID(), s.maxBytes); err != nil {
+		return err
+	}
+	defer s.Close()
+	if err := checkCacheTip(ctx, log, s.Tip()); err != nil {
+		return fmt.Errorf("the cache in %s is not part of the cluster's log; check --join, or delete the cache: %w", s.directory, err)
+	}
+	return s.copyBatches(ctx, log)
+}
+
+// checkCacheTip verifies that the cache ends with a batch of the committed log.
+func checkCacheTip(ctx context.Context, log *feed.Log, cacheTip event.Tip) error {
+	if cacheTip.Index == 0 {
+		return nil
+	}
+	if tip := log.Tip(); cacheTip.Index > tip.Index {
+		return fmt.Errorf("%w: the cache has batch %d, but the log ends at %d", feedplan.ErrChainMismatch, cacheTip.Index, tip.Index)
+	}
+	batches, err := log.ReadBatches(ctx, cacheTip.Index, 1)
+	if err != nil {
+		return err
+	}
+	return feedplan.CheckTips(batches[0].Tip(), cacheTip)
+}
+
+func (s *cacheStore) copyBatches(ctx context.Context, log *feed.Log) error {
+	var skipEndTime, warningTime time.Time
+	for next := s.Tip().Index + 1; ctx.Err() == nil; {
+		log.SetStoredIndex(s.Tip().Index)
+		batches, err := log.ReadRecentBatches(ctx, next, maxWriteBytes)
+		if err != nil {
+			return err
+		}
+		next = feedplan.GetLastTip(batches).Index + 1
+		if !time.Now().Before(skipEndTime) {
+			err = s.writeBatches(batches)
+		}
+		if err != nil {
+			skipEndTime = time.Now().Add(skipDuration)
+			if time.Since(warningTime) >= warningInterval {
+				warningTime = time.Now()
+				s.logger.Warn("the cache skips batches; other members serve them", "error", err)
+			}
+		}
+		if feedplan.CountBytes(batches) < maxWriteBytes/2 {
+			time.Sleep(writeInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+// writeBatches also returns an error for disk pressure.
+func (s *cacheStore) writeBatches(batches []event.Batch) error {
+	startTime := time.Now()
+	freeBytes, err := s.fileSystem.GetFreeBytes(s.directory)
+	if err != nil {
+		return err
+	}
+	if freeBytes < minFreeBytes {
+		return fmt.Errorf("%s has %d free bytes, and caching needs %d", s.directory, freeBytes, minFreeBytes)
+	}
+	if err := s.Append(batches); err != nil {
+		return err
+	}
+	if duration := time.Since(startTime); duration >= slowWriteDuration {
+		return fmt.Errorf("a write to %s took %s", s.directory, duration)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+// Package follower runs the role that serves readers: it tails the committed log from other
+// members, and keeps a size-limited cache of it on disk.
+package follower
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// Run serves until ctx ends. It fails if the data directory is in use, or if the cache in it
+// cannot be opened or holds another history.
+func Run(ctx context.Context, config member.Config) error {
+	host, err := member.Open(config)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	if err := vfs.OS.MkdirAll(config.DataDirectory); err != nil {
+		return fmt.Errorf("create --data-dir: %w", err)
+	}
+	lock, err := vfs.OS.Lock(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	store := &cacheStore{
+		fileSystem: vfs.OS, directory: filepath.Join(config.DataDirectory, segment.CacheDirectoryName),
+		maxBytes: config.CacheBytes, logger: config.Logger,
+	}
+	log := host.NewFeed(store, event.Tip{})
+	defer member.StartComponent(log.Run)()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return store.maintainCache(ctx, log, host.Identity) })
+	group.Go(func() error {
+		return host.Serve(ctx, member.Role{
+			Reader:    log,
+			GetStatus: func() service.Status { return getStatus(host, log) },
+			Handlers:  transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory},
+		})
+	})
+	return group.Wait()
+}
+
+func getStatus(host *member.Host, log *feed.Log) service.Status {
+	status := host.GetBaseStatus()
+	status.EndOffset = log.Tip().EndOffset
+	if !log.IsReady() {
+		status.State, status.IsReady = service.StateRecovering, false
+	}
+	if err := log.CheckDivergence(); err != nil {
+		status.Warnings = append(status.Warnings, err.Error())
+	}
+	return status
+}
