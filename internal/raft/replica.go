@@ -30,6 +30,10 @@ const (
 	PhaseRetired
 )
 
+func (p Phase) String() string {
+	return [...]string{"bootstrapping", "asking", "fencing", "restoring", "verified", "retired"}[p]
+}
+
 // Health is what the driver knows about local resources.
 type Health struct {
 	// IsUnfitToLead prevents campaigns, for unrepaired damage or an incomplete request ID index.

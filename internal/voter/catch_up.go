@@ -1,0 +1,58 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+const (
+	// catchUpBacklogBytes bounds the pulled batches that wait for the disk. A vote or a fence
+	// reply waits behind them.
+	catchUpBacklogBytes = 8 << 20
+	catchUpRetryDelay   = time.Second
+)
+
+var errInstallRefused = errors.New("the replica no longer accepts pulled batches")
+
+// runCatchUp pulls committed batches from other members whenever the replica asks for that.
+func (c *consensus) runCatchUp(ctx context.Context) {
+	for {
+		summary, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp != raft.CatchUpNone })
+		if err != nil {
+			return
+		}
+		switch err := c.pullBatches(ctx, summary.Commit); {
+		case err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errInstallRefused):
+			c.logger.Error("cannot copy committed batches; retrying", "after_index", summary.Commit.Index, "error", err)
+			notify.Sleep(ctx, catchUpRetryDelay)
+		case c.getSummary().Commit == summary.Commit:
+			notify.Sleep(ctx, raft.HeartbeatInterval)
+		}
+	}
+}
+
+func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone }) // Either result ends the pull.
+	}()
+	isUrgent := func() bool { return c.getSummary().CatchUp == raft.CatchUpUrgent }
+	return c.log.CatchUp(ctx, after, isUrgent, func(batches []event.Batch) error {
+		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.BacklogBytes < catchUpBacklogBytes }); err != nil {
+			return err
+		}
+		isInstalled := false
+		if c.step(func(now clock.Instant) { isInstalled = c.replica.InstallCommitted(now, batches) }); !isInstalled {
+			return errInstallRefused
+		}
+		return nil
+	})
+}

@@ -1,0 +1,241 @@
+package voter
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/intake"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/uplink"
+	"github.com/quorlog/quorlog/internal/witness"
+)
+
+// consensus is the protocol loop. Whichever goroutine has an input steps the replica under the
+// mutex, which saves a goroutine hand-off for each message. Nothing blocks under that mutex.
+type consensus struct {
+	// names is indexed by raft.VoterID.
+	names    []string
+	self     raft.VoterID
+	identity *transport.Identity
+	logger   *slog.Logger
+
+	log       *feed.Log
+	pipeline  *intake.Pipeline
+	links     *links
+	watcher   *witness.Watcher
+	announcer *uplink.Server
+
+	writesQueued notify.Signal
+
+	mutex   sync.Mutex
+	replica *raft.Replica
+	// summary is the replica's state after the last input.
+	summary raft.Summary
+	writes  []raft.DiskWrite
+	waiters []*waiter
+}
+
+// waiter is a goroutine that waits for a condition on the summary.
+type waiter struct {
+	isSatisfied func(*raft.Summary) bool
+	result      chan raft.Summary
+}
+
+func newConsensus(host *member.Host, names []string, image raft.DiskImage) *consensus {
+	c := &consensus{
+		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
+		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(),
+		summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
+	}
+	c.replica = raft.NewReplica(raft.Config{
+		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: raft.DefaultLimits,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, clock.Now(), image)
+	c.adoptClusterID()
+	return c
+}
+
+// step gives the replica an input and performs its effects.
+func (c *consensus) step(input func(now clock.Instant)) {
+	var connArray [4 * raft.MaxVoters]*transport.Conn
+	c.mutex.Lock()
+	input(clock.Now())
+	effects := c.replica.TakeEffects()
+	conns := c.links.queueMessages(connArray[:0], &effects)
+	if len(effects.Writes) > 0 {
+		c.writes = append(c.writes, effects.Writes...)
+		c.writesQueued.Notify()
+	}
+	if len(effects.Committed) > 0 {
+		c.log.Publish(effects.Committed)
+	}
+	for _, notice := range effects.Notices {
+		c.recordNotice(notice)
+	}
+	c.applySummary(c.replica.GetSummary())
+	c.mutex.Unlock()
+	for _, conn := range conns {
+		conn.Flush()
+	}
+}
+
+// applySummary tells the other components what changed.
+func (c *consensus) applySummary(current raft.Summary) {
+	previous := c.summary
+	c.summary = current
+	if current.StoredIndex != previous.StoredIndex {
+		c.log.SetStoredIndex(current.StoredIndex)
+	}
+	if admission := getAdmission(&current); admission != getAdmission(&previous) {
+		c.pipeline.SetAdmission(admission)
+	}
+	switch {
+	case current.IsServing && !previous.IsServing:
+		c.pipeline.Lead(current.Commit)
+	case previous.IsServing && current.Commit != previous.Commit && current.Commit.Term == previous.Term:
+		c.pipeline.Commit(current.Commit)
+	}
+	if previous.IsServing && !current.IsServing {
+		c.pipeline.StepDown()
+	}
+	if current.Term != previous.Term || current.Phase != previous.Phase {
+		c.adoptClusterID()
+		c.watcher.ClearLeader()
+	}
+	if current.Phase != previous.Phase {
+		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
+	}
+	if current.Term != previous.Term || current.Leader != previous.Leader || current.IsServing != previous.IsServing {
+		c.announcer.Announce()
+	}
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
+		isSatisfied := w.isSatisfied(&c.summary)
+		if isSatisfied {
+			w.result <- current
+		}
+		return isSatisfied
+	})
+}
+
+func getAdmission(summary *raft.Summary) intake.Admission {
+	switch {
+	case summary.IsStorageExhausted:
+		return intake.AdmissionStorageFull
+	case summary.IsTransferring || summary.IsBacklogged:
+		return intake.AdmissionPaused
+	}
+	return intake.AdmissionOpen
+}
+
+func (c *consensus) adoptClusterID() {
+	if err := c.identity.AdoptClusterID(c.replica.GetClusterID()); err != nil {
+		c.logger.Error("this voter's peers belong to two clusters; check --voters and their data directories", "error", err)
+	}
+}
+
+// waitUntil returns the first summary that satisfies isSatisfied, which runs under the mutex.
+func (c *consensus) waitUntil(ctx context.Context, isSatisfied func(*raft.Summary) bool) (raft.Summary, error) {
+	c.mutex.Lock()
+	if isSatisfied(&c.summary) {
+		defer c.mutex.Unlock()
+		return c.summary, ctx.Err()
+	}
+	added := &waiter{isSatisfied: isSatisfied, result: make(chan raft.Summary, 1)}
+	c.waiters = append(c.waiters, added)
+	c.mutex.Unlock()
+	select {
+	case summary := <-added.result:
+		return summary, nil
+	case <-ctx.Done():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w == added })
+		return raft.Summary{}, ctx.Err()
+	}
+}
+
+func (c *consensus) getSummary() raft.Summary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.summary
+}
+
+func (c *consensus) getName(id raft.VoterID) string {
+	if id == raft.NoVoter {
+		return ""
+	}
+	return c.names[id]
+}
+
+func (c *consensus) getLeadership() service.Leadership {
+	summary := c.getSummary()
+	leadership := service.Leadership{Term: summary.Term, Commit: summary.Commit}
+	if summary.IsServing || summary.Leader != raft.NoVoter && summary.Leader != c.self {
+		leadership.Leader, leadership.HasQuorum = c.getName(summary.Leader), true
+	}
+	return leadership
+}
+
+func (c *consensus) runClock(ctx context.Context) {
+	ticker := time.NewTicker(raft.TickInterval)
+	defer ticker.Stop()
+	for notify.Wait(ctx, ticker.C) {
+		c.step(c.replica.Tick)
+	}
+}
+
+// receive processes a message that arrived on conn.
+func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
+	c.step(func(now clock.Instant) {
+		c.replica.Step(now, message)
+		c.links.requestConn = conn
+		isFromLeader := message.Term == c.summary.Term && message.From == c.summary.Leader
+		if isFromLeader && (message.Kind == raft.KindAppend || message.Kind == raft.KindHeartbeat) {
+			c.links.getLink(message.From, message.Kind).inbound = conn
+		}
+		if isFromLeader && message.Kind == raft.KindHeartbeat {
+			c.watcher.ObserveHeartbeat(message.Term, service.Endpoint{Name: c.names[message.From], Address: c.replica.GetAddress(message.From)})
+		}
+	})
+	if message.Kind == raft.KindPresence {
+		c.watcher.ObserveVoter(c.names[message.From], uint64(message.Nonce))
+	}
+}
+
+func (c *consensus) propose(batch event.Batch) (isAccepted bool) {
+	c.step(func(now clock.Instant) { isAccepted = c.replica.Propose(now, batch) })
+	return isAccepted
+}
+
+func (c *consensus) suspectLeader(term event.Term, _ failover.Evidence) {
+	c.step(func(now clock.Instant) { c.replica.SuspectLeader(now, term) })
+}
+
+func (c *consensus) recordNotice(notice raft.Notice) {
+	c.logger.Info("election event", "event", notice.Kind, "term", notice.Term, "peer", c.getName(notice.Peer))
+}
+
+// transferLeadership returns once another voter leads, or when none can take over.
+func (c *consensus) transferLeadership(ctx context.Context) {
+	hasStarted := false
+	c.step(func(now clock.Instant) { hasStarted = c.replica.StartTransfer(now) })
+	if hasStarted {
+		ctx, cancel := context.WithTimeout(ctx, 2*raft.TransferTimeout)
+		defer cancel()
+		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.Leader != c.self && s.Leader != raft.NoVoter }); err != nil {
+			c.logger.Warn("stopping without a successor; the other voters will hold an election", "error", err)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// The frames of transport.ChannelRaft.
+const (
+	// frameVoterSet is each side's first frame: the sorted voter names, joined by commas.
+	// Messages name voters by their index in that list, so both sides must have the same one.
+	frameVoterSet transport.Kind = iota + 1
+	// frameMessage is a raft.Message followed by its batches.
+	frameMessage
+)
+
+// lane separates batches from heartbeats and votes, which must not queue behind them.
+type lane int
+
+const (
+	laneControl lane = iota
+	laneData
+	laneCount
+)
+
+// links holds the connections to the other voters. The consensus mutex guards its mutable fields.
+// A message that has no connection is dropped; the protocol repeats what matters.
+type links struct {
+	host      *member.Host
+	consensus *consensus
+	voterSet  string
+	peers     [raft.MaxVoters][laneCount]link
+
+	// requestConn carried the message that the replica processed last.
+	requestConn *transport.Conn
+	encoder     wire.Encoder
+	parts       [][]byte
+}
+
+// link is one lane to one voter.
+type link struct {
+	redial notify.Signal
+
+	outbound *transport.Conn
+	// inbound is the connection on which that voter last sent as the leader. Replies use it, so
+	// that they carry TCP's acknowledgements and follow the leader's redials.
+	inbound *transport.Conn
+	// mismatch is why that voter cannot be part of this cluster, or nil.
+	mismatch error
+}
+
+func newLinks(host *member.Host, c *consensus) *links {
+	l := &links{host: host, consensus: c, voterSet: strings.Join(c.names, ",")}
+	for id := range l.peers {
+		for lane := range laneCount {
+			l.peers[id][lane].redial = notify.NewSignal()
+		}
+	}
+	return l
+}
+
+func (l *links) run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for id := range raft.VoterID(len(l.consensus.names)) {
+		for lane := range laneCount {
+			if id != l.consensus.self {
+				group.Go(func() { l.maintainOutbound(ctx, id, lane) })
+			}
+		}
+	}
+}
+
+func (l *links) getLink(id raft.VoterID, kind raft.MessageKind) *link {
+	switch kind {
+	case raft.KindAppend, raft.KindAppendReply, raft.KindAppendRejection, raft.KindCopyReply:
+		return &l.peers[id][laneData]
+	default:
+		return &l.peers[id][laneControl]
+	}
+}
+
+// queueMessages queues each message on its connection, and appends those to conns for flushing.
+func (l *links) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*transport.Conn {
+	for i := range effects.Replies {
+		conns = l.queueMessage(conns, l.requestConn, &effects.Replies[i])
+	}
+	for i := range effects.Messages {
+		message := &effects.Messages[i]
+		route := l.getLink(message.To, message.Kind)
+		conn := route.outbound
+		isReplyToLeader := message.Kind == raft.KindAppendReply || message.Kind == raft.KindAppendRejection || message.Kind == raft.KindHeartbeatReply
+		if isReplyToLeader && route.inbound != nil && route.inbound.Context().Err() == nil {
+			conn = route.inbound
+		}
+		conns = l.queueMessage(conns, conn, message)
+	}
+	return conns
+}
+
+func (l *links) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
+	if conn == nil {
+		return conns
+	}
+	l.encoder.Buffer = l.encoder.Buffer[:0]
+	message.Encode(&l.encoder)
+	l.parts = append(l.parts[:0], l.encoder.Buffer)
+	if !transport.IsCopied(l.encoder.Buffer) {
+		l.encoder.Buffer = nil
+	}
+	for _, batch := range message.Batches {
+		l.parts = append(l.parts, batch)
+	}
+	defer clear(l.parts)
+	if conn.Queue(frameMessage, l.parts...) != nil || slices.Contains(conns, conn) {
+		return conns
+	}
+	return append(conns, conn)
+}
+
+// serveConn is the handler of transport.ChannelRaft.
+func (l *links) serveConn(conn *transport.Conn) {
+	id := raft.VoterID(slices.Index(l.consensus.names, conn.Peer().Name))
+	if id == raft.NoVoter || l.consensus.getSummary().Phase == raft.PhaseRetired {
+		return
+	}
+	for lane := range laneCount {
+		l.peers[id][lane].redial.Notify()
+	}
+	// The dialing side reports errors, and redials.
+	if l.compareVoterSets(conn) == nil {
+		_ = l.receiveMessages(conn, id)
+	}
+}
+
+func (l *links) compareVoterSets(conn *transport.Conn) error {
+	if err := conn.Send(frameVoterSet, []byte(l.voterSet)); err != nil {
+		return err
+	}
+	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
+	defer conn.SetReceiveDeadline(time.Time{})
+	frame, err := conn.Receive()
+	if err == nil && (frame.Kind != frameVoterSet || string(frame.Payload) != l.voterSet) {
+		return fmt.Errorf("%w: it has %.400q, and this voter has %q", errVoterSetMismatch, frame.Payload, l.voterSet)
+	}
+	return err
+}
+
+// receiveMessages receives from voter id until the connection fails.
+func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		message, err := raft.DecodeMessage(frame.Payload)
+		if err != nil {
+			return err
+		}
+		if frame.Kind != frameMessage || message.From != id {
+			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
+		}
+		l.consensus.receive(conn, &message)
+	}
+}

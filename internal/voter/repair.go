@@ -1,0 +1,68 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const (
+	repairInterval = 200 * time.Millisecond
+	// The scrubber reads 10 MB/s, so that one pass over a terabyte takes 28 hours.
+	scrubStepBytes = 512 << 10
+	scrubStepDelay = 50 * time.Millisecond
+	// scrubPassDelay separates passes. The first starts with the process, after which damage is most likely.
+	scrubPassDelay = 10 * time.Minute
+)
+
+// repairDamage replaces the damage that start-up, reads and the scrubber find with peers' copies.
+func (s *storage) repairDamage(ctx context.Context) error {
+	logger := s.consensus.logger
+	wasDamaged := false
+	for ctx.Err() == nil {
+		damage := s.store.ListDamage()
+		if isDamaged := len(damage) > 0; isDamaged && !wasDamaged {
+			logger.Warn("stored batches are damaged; repairing them from other members", "ranges", damage)
+		} else if wasDamaged && !isDamaged {
+			logger.Info("all damaged batches are repaired")
+		}
+		wasDamaged = len(damage) > 0
+		hasProgress := false
+		for _, damaged := range damage {
+			err := s.repairRange(ctx, damaged)
+			if errors.Is(err, vfs.ErrWriteFailed) {
+				return err
+			}
+			hasProgress = hasProgress || err == nil
+		}
+		if !hasProgress {
+			notify.Sleep(ctx, repairInterval)
+		}
+	}
+	return nil
+}
+
+func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error {
+	batches, err := s.consensus.log.FetchBatches(ctx, damaged.First, damaged.Last)
+	if err != nil {
+		return err
+	}
+	return s.store.Repair(batches)
+}
+
+func (s *storage) scrubLog(ctx context.Context) error {
+	for delay := scrubStepDelay; notify.Sleep(ctx, delay); {
+		progress, err := s.store.ScrubNext(scrubStepBytes)
+		if err != nil {
+			s.consensus.logger.Warn("cannot scrub the log; retrying later", "error", err)
+		}
+		if delay = scrubStepDelay; err != nil || progress.IsPassComplete {
+			delay = scrubPassDelay
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+// Package voter runs the voter role: it drives a raft.Replica with sockets, a disk and a clock,
+// and connects it to the sequencer, the feed and the member's APIs.
+package voter
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/intake"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/uplink"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/witness"
+)
+
+// diskShutdownTimeout bounds how long a hung disk delays the exit. Every acknowledged write is
+// already durable, so abandoning the others loses nothing.
+const diskShutdownTimeout = 3 * time.Second
+
+// Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
+func Run(ctx context.Context, config member.Config) error {
+	host, err := member.Open(config)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	var names []string
+	for _, voter := range config.Voters {
+		names = append(names, voter.Name)
+	}
+	slices.Sort(names)
+	store, image, err := openStore(config, names)
+	if err != nil {
+		return err
+	}
+	c, err := assembleConsensus(host, names, store, image)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+
+	serving, stopServing := context.WithCancelCause(context.Background())
+	defer stopServing(nil)
+	defer context.AfterFunc(ctx, func() {
+		c.transferLeadership(serving)
+		stopServing(nil)
+	})()
+	storage := &storage{store: store, consensus: c, fail: stopServing}
+	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
+	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp} {
+		defer member.StartComponent(run)()
+	}
+	reporter := &statusReporter{host: host, consensus: c, storage: storage}
+	err = host.Serve(serving, member.Role{
+		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter,
+		Handlers: transport.Handlers{
+			transport.ChannelRaft:    c.links.serveConn,
+			transport.ChannelWitness: witness.ServeConn,
+			transport.ChannelUplink:  c.announcer.ServeConn,
+			transport.ChannelFeed:    c.log.ServeFeed,
+			transport.ChannelHistory: c.log.ServeHistory,
+		},
+	})
+	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return err
+}
+
+func openStore(config member.Config, names []string) (*voterstore.Store, raft.DiskImage, error) {
+	bootID, err := voterstore.ReadBootID()
+	if err != nil {
+		return nil, raft.DiskImage{}, err
+	}
+	return voterstore.Open(voterstore.Config{
+		FS: vfs.OS, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
+		BootID: bootID, Name: config.Name, VoterNames: names,
+	})
+}
+
+func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
+	config := host.Config
+	c = newConsensus(host, names, image)
+	c.log = host.NewFeed(store.Log(), image.Committed)
+	c.pipeline, err = intake.New(intake.Config{
+		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, "index"), IndexMemoryBytes: config.IndexMemoryBytes,
+		Log: c.log, Propose: c.propose, Logger: config.Logger,
+	})
+	c.links = newLinks(host, c)
+	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
+	c.announcer = uplink.NewServer(uplink.ServerConfig{
+		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
+		Client: host.Uplink, Logger: config.Logger,
+	})
+	host.Membership.Subscribe(func(changed service.Member) {
+		if changed.Role == service.RoleVoter && changed.State != service.Alive {
+			c.watcher.ObserveAccusation(changed.Name)
+		}
+	})
+	return c, err
+}
+
+func stopWithin(timeout time.Duration, stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		stop()
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(timeout):
+	}
+}
