@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -22,6 +21,8 @@ const (
 // probably has wrong addresses, whereas one that has is probably seeing a restart.
 var errNeverConnected = errors.New("check the server addresses and that the cluster is running")
 
+var errFollower = errors.New("is a follower; appends need the address of a running gateway or voter")
+
 // dialServer connects to address, whether or not that member has joined a cluster.
 func (s *serverSet) dialServer(ctx context.Context, address string) (*session, error) {
 	conn, err := transport.Dialer{Identity: &s.identity}.Dial(ctx, address, transport.ChannelClient)
@@ -35,19 +36,19 @@ func (s *serverSet) dialServer(ctx context.Context, address string) (*session, e
 }
 
 // openDataSession connects to a member of the pinned cluster, and learns of other members.
-func (s *serverSet) openDataSession(ctx context.Context, address string) (*session, error) {
+func (s *serverSet) openDataSession(ctx context.Context, address string, preferredRole Role) (*session, error) {
 	opened, err := s.dialServer(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.identifyServer(ctx, opened); err != nil {
+	if err := s.identifyServer(ctx, opened, preferredRole); err != nil {
 		opened.close()
 		return nil, err
 	}
 	return opened, nil
 }
 
-func (s *serverSet) identifyServer(ctx context.Context, opened *session) error {
+func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferredRole Role) error {
 	var discovery native.Discovery
 	if err := opened.fetchDocument(ctx, native.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
 		return err
@@ -63,24 +64,23 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session) error {
 	if err := s.identity.AdoptClusterID(clusterID); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrHistoryMismatch, opened.address, err)
 	}
+	if !canSubstitute(discovery.Role, preferredRole) {
+		return fmt.Errorf("%w: the member at %s %w", ErrUnreachable, opened.address, errFollower)
+	}
 	return nil
 }
 
 // connectForRole opens a data session to the best server for requests that suit preferredRole.
 func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*session, error) {
-	opened, err := s.connectToFirst(ctx, s.listCandidates(preferredRole), s.openDataSession)
-	if err != nil || preferredRole != service.RoleGateway {
-		return opened, err
+	open := func(ctx context.Context, address string) (*session, error) {
+		return s.openDataSession(ctx, address, preferredRole)
 	}
-	// A server's role is known only once it is connected, and followers are the last choice for appends.
-	candidates := s.listCandidates(preferredRole)
-	for _, candidate := range candidates[1:] {
-		if candidate.address == opened.address && candidate.role == service.RoleFollower && candidates[0].role != service.RoleFollower {
-			opened.close()
-			return s.connectToFirst(ctx, candidates, s.openDataSession)
-		}
+	opened, err := s.connectToFirst(ctx, s.listCandidates(preferredRole), open)
+	if errors.Is(err, errFollower) {
+		// The follower has named other members.
+		return s.connectToFirst(ctx, s.listCandidates(preferredRole), open)
 	}
-	return opened, nil
+	return opened, err
 }
 
 // connectToFirst tries candidates in order, overlapping slow attempts, and returns the first
@@ -119,7 +119,9 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 			if received.err == nil {
 				return received.session, nil
 			}
-			s.recordFailure(received.address)
+			if !errors.Is(received.err, errFollower) {
+				s.recordFailure(received.address)
+			}
 			failedCount++
 			// The answer of a server explains more than a failed connection.
 			if failure == nil || !errors.Is(received.err, ErrUnreachable) {

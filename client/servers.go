@@ -27,11 +27,14 @@ type server struct {
 	failureTime time.Time
 }
 
+// canSubstitute reports whether role serves the requests of preferredRole. Followers take no appends.
+func canSubstitute(role, preferredRole Role) bool {
+	return role != service.RoleFollower || preferredRole != service.RoleGateway
+}
+
 // getRank orders the servers that have not failed, for a request that suits preferredRole.
 func (s *server) getRank(preferredRole Role) int {
 	switch {
-	case s.role == service.RoleFollower && preferredRole == service.RoleGateway:
-		return 5
 	case s.isConfigured && s.role == preferredRole:
 		return 0
 	case s.isConfigured:
@@ -79,6 +82,7 @@ func (s *serverSet) findLocked(address string) *server {
 }
 
 // listCandidates returns all servers, best first. Among those that failed, the oldest failure is best.
+// Servers that cannot serve the request come last, as sources of other addresses.
 func (s *serverSet) listCandidates(preferredRole Role) []server {
 	s.mutex.Lock()
 	candidates := slices.Clone(s.servers)
@@ -89,6 +93,12 @@ func (s *serverSet) listCandidates(preferredRole Role) []server {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b server) int {
+		switch canUseA, canUseB := canSubstitute(a.role, preferredRole), canSubstitute(b.role, preferredRole); {
+		case canUseA && !canUseB:
+			return -1
+		case !canUseA && canUseB:
+			return 1
+		}
 		return cmp.Or(a.failureTime.Compare(b.failureTime), a.getRank(preferredRole)-b.getRank(preferredRole))
 	})
 	return candidates

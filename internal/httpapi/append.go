@@ -24,11 +24,10 @@ type appendResult struct {
 type pendingAppend struct {
 	done   sync.WaitGroup
 	result appendResult
-	size   int
 }
 
 func startAppend(appender service.Appender, request event.Append) *pendingAppend {
-	pending := &pendingAppend{size: request.Size()}
+	pending := new(pendingAppend)
 	pending.done.Add(1)
 	appender.Append(request, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 		pending.result.receipt = receipt

@@ -1,0 +1,99 @@
+package event
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+	"pgregory.net/rapid"
+)
+
+func drawEvent(t *rapid.T) Event {
+	byteStrings := rapid.SliceOfN(rapid.Byte(), 0, 200)
+	drawn := Event{Data: byteStrings.Draw(t, "data")}
+	if rapid.Bool().Draw(t, "hasKey") {
+		drawn.Key = byteStrings.Draw(t, "key")
+	}
+	for range rapid.IntRange(0, 2).Draw(t, "headerCount") {
+		drawn.Headers = append(drawn.Headers, Header{rapid.String().Draw(t, "name"), byteStrings.Draw(t, "value")})
+	}
+	return drawn
+}
+
+func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		previous := Tip{Index: 4, Term: 1, Checksum: 99, EndOffset: 5, Timestamp: 1000}
+		from, end := Offset(rapid.IntRange(0, 20).Draw(t, "from")), Offset(rapid.IntRange(0, 30).Draw(t, "end"))
+		var appends []Append
+		var expected []Record
+		offset := previous.EndOffset
+		for i, events := range rapid.SliceOfN(rapid.SliceOfN(rapid.Custom(drawEvent), 1, 4), 0, 5).Draw(t, "appends") {
+			request, err := NewAppend(fmt.Sprint("id-", i), "", events...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			appends = append(appends, request)
+			for _, current := range events {
+				if offset >= from && offset < end {
+					expected = append(expected, Record{Event: current, Offset: offset, RequestID: request.RequestID, Timestamp: previous.Timestamp})
+				}
+				offset++
+			}
+		}
+		batch, err := ParseBatch(BuildBatch(previous, 2, 3, previous.Timestamp-1, appends))
+		if err != nil || !batch.Follows(previous) || batch.EndOffset() != offset || batch.CommitIndex() != 3 || !previous.IsBehind(batch.Tip()) {
+			t.Fatalf("batch %x has an unexpected header, error %v", batch, err)
+		}
+		if records, err := batch.AppendRecords(nil, from, end); err != nil || !reflect.DeepEqual(records, expected) {
+			t.Fatalf("records are %v, expected %v, error %v", records, expected, err)
+		}
+	})
+}
+
+func TestParseBatchDetectsEveryBitFlipAndTruncation(t *testing.T) {
+	batch := BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(t)})
+	for bit := range 8 * len(batch) {
+		damaged := slices.Clone(batch)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		for _, input := range []Batch{damaged, batch[:bit/8]} {
+			if _, err := ParseBatch(input); !errors.Is(err, ErrCorruptBatch) {
+				t.Fatalf("bit %d: error is %v, expected ErrCorruptBatch", bit, err)
+			}
+		}
+	}
+}
+
+func TestParseBatchesVerifiesTheChain(t *testing.T) {
+	first := BuildBatch(Tip{}, 1, 0, 1, nil)
+	second := BuildBatch(first.Tip(), 1, 0, 1, nil)
+	if batches, err := ParseBatches(slices.Concat(first, second)); err != nil || len(batches) != 2 {
+		t.Fatalf("parsed %d batches, error %v", len(batches), err)
+	}
+	if _, err := ParseBatches(slices.Concat(BuildBatch(Tip{}, 2, 0, 1, nil), second)); !errors.Is(err, ErrCorruptBatch) {
+		t.Fatalf("error is %v, expected ErrCorruptBatch", err)
+	}
+}
+
+// The checksums are recomputed, so that mutations reach the directory and the events.
+func FuzzParseBatch(f *testing.F) {
+	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(f), newSampleAppend(f)})), uint64(1))
+	f.Fuzz(func(t *testing.T, input []byte, from uint64) {
+		if input = slices.Clone(input); len(input) >= BatchHeaderBytes {
+			binary.LittleEndian.PutUint64(input[bodyChecksumField:], xxh3.Hash(input[BatchHeaderBytes:]))
+			binary.LittleEndian.PutUint64(input[checksumField:], xxh3.Hash(input[:checksumField]))
+		}
+		batches, _ := ParseBatches(input)
+		for _, batch := range batches {
+			records, err := batch.AppendRecords(nil, Offset(from), math.MaxUint64)
+			first := min(max(Offset(from), batch.FirstOffset()), batch.EndOffset())
+			if err == nil && Offset(len(records)) != batch.EndOffset()-first {
+				t.Fatalf("decoded %d records for offsets [%d, %d)", len(records), first, batch.EndOffset())
+			}
+		}
+	})
+}

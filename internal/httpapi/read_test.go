@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+)
+
+func TestPageSelection(t *testing.T) {
+	const eventBytes = 50_000
+	server := startServer(t, servicetest.FillLog(t, 3, 3, eventBytes).NewBackend())
+	for query, expected := range map[string][2]int{
+		"":                                     {0, 9},
+		"from=2&limit=3&consistency=follower":  {2, 5},
+		"from=8&limit=99999999999999999999999": {8, 9},
+		"from=50&wait=1ms":                     {50, 50},
+		"since=2027-01-01T00:00:00.5Z":         {3, 9},
+		"since=2027-01-01T01:00:02+01:00":      {6, 9},
+		"since=1000-01-01T00:00:00Z":           {0, 9},
+		"since=9999-01-01T00:00:00Z":           {9, 9},
+	} {
+		var page struct {
+			Events []struct {
+				Offset int
+				Data   []byte
+			}
+			NextOffset int  `json:"next_offset"`
+			EndOffset  *int `json:"end_offset"`
+		}
+		err := json.Unmarshal([]byte(server.getTarget("/v1/events?"+query).readBody(200)), &page)
+		if err != nil || page.Events == nil || page.NextOffset != expected[1] || len(page.Events) != expected[1]-expected[0] ||
+			(page.EndOffset == nil) != strings.Contains(query, "follower") {
+			t.Fatalf("%s: %d events, next_offset %d, end_offset %v, error %v", query, len(page.Events), page.NextOffset, page.EndOffset, err)
+		}
+		for i, record := range page.Events {
+			if record.Offset != expected[0]+i || len(record.Data) != eventBytes {
+				t.Fatalf("%s: event %d has offset %d and %d bytes", query, i, record.Offset, len(record.Data))
+			}
+		}
+	}
+	server.getTarget("/v1/events?min_end_offset=10").expectProblem(503, problem.Lagging, "10")
+}
+
+func TestInvalidParametersAreNamed(t *testing.T) {
+	server := startServer(t, servicetest.NewLog().NewBackend())
+	for suffix, detail := range map[string]string{
+		"?form=1": "form", "?from=1&from=2": "2 times", "?from=-1": "from", "?from=": "from", "?from=18446744073709551615": "from",
+		"?limit=0": "limit", "?limit=x": "limit", "?wait=5": "wait", "?wait=-1s": "wait", "?wait=1000h": "wait", "?consistency=strong": "consistency",
+		"?since=yesterday": "since", "?from=1&since=2027-01-01T00:00:00Z": "both", "?from=%zz": "malformed", "/x": "offset", "/": "offset", "/0?limit=1": "limit",
+	} {
+		server.getTarget("/v1/events"+suffix).expectProblem(400, problem.InvalidRequest, detail)
+	}
+	server.getTarget("/v1/tail", "Last-Event-ID", "x").expectProblem(400, problem.InvalidRequest, "Last-Event-ID")
+}
+
+func TestTailResumesAfterLastEventID(t *testing.T) {
+	server := startServer(t, servicetest.FillLog(t, 1, 3, 1).NewBackend())
+	response := server.getTarget("/v1/tail?from=0", "Last-Event-ID", "1")
+	defer response.Body.Close()
+	var received []string
+	for scanner := bufio.NewScanner(response.Body); len(received) < 4 && scanner.Scan(); {
+		if line := scanner.Text(); line == ": keep-alive" {
+			server.postEvent("live", "a\nb").Body.Close()
+		} else if line != "" {
+			received = append(received, line)
+		}
+	}
+	const expected = `data: {"offset":3,"request_id":"live","timestamp":"2027-01-01T00:00:01.000000000Z","data":"YQpi"}`
+	if len(received) < 4 || received[0] != "id: 2" || received[2] != "id: 3" || received[3] != expected || response.Header.Get("Content-Type") != "text/event-stream" {
+		t.Fatalf("received %q with header %v", received, response.Header)
+	}
+}
+
+type laggingReader struct{ service.Reader }
+
+func (laggingReader) Tail(context.Context, event.Offset, func(service.Page) error) error {
+	return problem.Errorf(problem.Lagging, "no\nleader")
+}
+
+func TestLaggingTailEndsWithAnErrorEvent(t *testing.T) {
+	startServer(t, service.Backend{Reader: laggingReader{}}).getTarget("/v1/tail").expectBody(200,
+		"event: error\n"+`data: {"code":"lagging","detail":"no\nleader","outcome":"refused","status":503,"title":"Service Unavailable"}`+"\n")
+}
+
+func FuzzParseReadRequest(f *testing.F) {
+	f.Add("from=1&limit=5&wait=1s&consistency=leader&min_end_offset=3")
+	f.Add("since=2027-01-01T00:00:00Z")
+	f.Fuzz(func(t *testing.T, rawQuery string) {
+		var request service.ReadRequest
+		query, err := parseQuery(rawQuery, routes["/v1/events"].get.parameters)
+		if err == nil {
+			request, err = parseReadRequest(query)
+		}
+		if errors.Is(err, problem.InvalidRequest) {
+			return
+		}
+		if err != nil || request.Limit < 1 || request.Limit > service.MaxPageEvents || request.Wait < 0 || request.Wait > service.MaxWait {
+			t.Fatalf("query %q became %+v, error %v", rawQuery, request, err)
+		}
+	})
+}
+
+func BenchmarkReplay(b *testing.B) {
+	const eventCount, eventBytes = 100_000, 522
+	server := startServer(b, servicetest.FillLog(b, eventCount/100, 100, eventBytes).NewBackend())
+	b.SetBytes(eventCount * eventBytes)
+	for b.Loop() {
+		for from := 0; from < eventCount; from += defaultPageLimit {
+			if _, err := io.Copy(io.Discard, server.getTarget(fmt.Sprint("/v1/events?from=", from)).Body); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}

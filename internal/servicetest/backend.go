@@ -1,0 +1,70 @@
+package servicetest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Member is a service.Inspector and service.Recoverer with fixed answers.
+type Member struct {
+	Status  service.Status
+	Members []service.Member
+}
+
+// GetStatus implements service.Inspector.
+func (m Member) GetStatus() service.Status { return m.Status }
+
+// ListMembers implements service.Inspector.
+func (m Member) ListMembers() []service.Member { return m.Members }
+
+// Attest accepts only Status.AcceptedAttestation.
+func (m Member) Attest(attestation service.Attestation) error {
+	if attestation != m.Status.AcceptedAttestation {
+		return problem.Errorf(problem.InvalidRequest, "this member is not waiting for attestation %q", attestation)
+	}
+	return nil
+}
+
+// AppenderFunc adapts a function to service.Appender.
+type AppenderFunc func(request event.Append, deadline time.Time, callback service.AppendCallback)
+
+// Append calls f.
+func (f AppenderFunc) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	f(request, deadline, callback)
+}
+
+// NewBackend returns the backend of a ready gateway in front of l. Tests replace its parts.
+func (l *Log) NewBackend() service.Backend {
+	member := Member{
+		Status:  service.Status{Name: "gateway-1", Role: service.RoleGateway, State: service.StateServing, HasQuorum: true, IsReady: true, WaitingFor: []string{}},
+		Members: []service.Member{},
+	}
+	return service.Backend{Appender: l, Reader: l, RequestFinder: l, Inspector: member, Recoverer: member}
+}
+
+// NewAppend returns an append of one event, or fails the test.
+func NewAppend(t testing.TB, requestID string, data []byte) event.Append {
+	request, err := event.NewAppend(requestID, "", event.Event{Data: data})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return request
+}
+
+// FillLog returns a log of batchCount batches, each with appendCount events of eventBytes.
+func FillLog(t testing.TB, batchCount, appendCount, eventBytes int) *Log {
+	log, data := NewLog(), make([]byte, eventBytes)
+	appends := make([]event.Append, appendCount)
+	for i := range batchCount {
+		for j := range appends {
+			appends[j] = NewAppend(t, fmt.Sprintf("%036d", i*appendCount+j), data)
+		}
+		log.CommitBatch(appends...)
+	}
+	return log
+}
