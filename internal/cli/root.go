@@ -55,12 +55,15 @@ QUORLOG_DATA_DIR sets --data-dir, and so on.`,
 	})
 	root.AddCommand(
 		newDevCommand(),
+		newServeCommand(),
 		newAppendCommand(),
 		newReadCommand(),
 		newTailCommand(),
 		newStatusCommand(),
 		newMembersCommand(),
 		newRecoverCommand(),
+		newVerifyCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/follower"
+	"github.com/quorlog/quorlog/internal/gateway"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/voter"
+)
+
+// roleImplementations holds what differs between the roles of `quorlog serve`.
+var roleImplementations = map[service.Role]struct {
+	run              func(context.Context, member.Config) error
+	defaultTailBytes int64
+}{
+	// A killed voter looks paused until its memory is freed, so a larger tail slows failover.
+	service.RoleVoter:    {voter.Run, 64 * humanize.MiByte},
+	service.RoleFollower: {follower.Run, 256 * humanize.MiByte},
+	service.RoleGateway:  {gateway.Run, 4 * humanize.MiByte},
+}
+
+type serveOptions struct {
+	config      member.Config
+	voters      []string
+	threadCount uint16
+	cpuList     string
+	logLevel    slog.Level
+}
+
+func newServeCommand() *cobra.Command {
+	options := serveOptions{config: member.Config{CacheBytes: 16 * humanize.GiByte, IndexMemoryBytes: dedup.DefaultMemoryBytes}}
+	command := &cobra.Command{
+		Use:   "serve --role voter|follower|gateway --name NAME",
+		Short: "Run one member",
+		Long:  "Run one member until SIGINT or SIGTERM. It logs to standard error.",
+		Example: `  quorlog serve --role voter --name a --data-dir data/a --voters a=127.0.0.1:7400
+  quorlog serve --role follower --name f --data-dir data/f --listen 127.0.0.1:7402 --join 127.0.0.1:7400
+  quorlog serve --role gateway --name g --listen 127.0.0.1:7404 --join 127.0.0.1:7400`,
+		Args: cobra.NoArgs,
+		RunE: options.run,
+	}
+	config, flags := &options.config, command.Flags()
+	flags.SortFlags = false
+	flags.StringVar((*string)(&config.Role), "role", "", "`ROLE` of this member: voter, follower or gateway")
+	flags.StringVar(&config.Name, "name", "", "`NAME` of this member, unique in the cluster")
+	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprint("127.0.0.1:", localcluster.DefaultBasePort), "`ADDRESS` of the native protocol (TCP) and of gossip (UDP)")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners off loopback, with no encryption or authentication")
+	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
+	flags.Var((*byteSize)(&config.TailBytes), "tail-size", "memory for the newest events (default 64MiB on a voter, 256MiB on a follower, 4MiB on a gateway)")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "disk space for a follower's cache")
+	flags.Var((*byteSize)(&config.IndexMemoryBytes), "index-memory", "memory for a voter's request ID index")
+	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
+	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	return command
+}
+
+func (o *serveOptions) run(command *cobra.Command, _ []string) error {
+	config, err := o.buildConfig()
+	if err != nil {
+		return err
+	}
+	if o.cpuList != "" {
+		if err := pinProcess(o.cpuList); err != nil {
+			return fmt.Errorf("--cpus is %q: %w", o.cpuList, err)
+		}
+	}
+	runtime.GOMAXPROCS(int(o.threadCount))
+	// The exit of a log collector must not end the member.
+	signal.Ignore(syscall.SIGPIPE)
+	logOutput := &logWriter{output: command.ErrOrStderr()}
+	defer logOutput.flush()
+	config.Logger = newLogger(logOutput, o.logLevel)
+	return roleImplementations[config.Role].run(command.Context(), config)
+}
+
+// buildConfig applies the defaults that depend on other flags, and validates the result.
+func (o *serveOptions) buildConfig() (config member.Config, err error) {
+	config = o.config
+	for _, entry := range o.voters {
+		name, address, hasSeparator := strings.Cut(strings.TrimSpace(entry), "=")
+		if !hasSeparator {
+			return config, fmt.Errorf("--voters has the entry %q; use NAME=ADDRESS", entry)
+		}
+		config.Voters = append(config.Voters, service.Endpoint{Name: name, Address: address})
+	}
+	config.TailBytes = cmp.Or(config.TailBytes, roleImplementations[config.Role].defaultTailBytes)
+	config.HTTPListenAddress = cmp.Or(config.HTTPListenAddress, incrementPort(config.ListenAddress))
+	if config.Role == service.RoleVoter && config.RuntimeDirectory == "" {
+		dataDirectory, err := filepath.Abs(config.DataDirectory)
+		if err != nil {
+			return config, err
+		}
+		if config.RuntimeDirectory, err = prepareRuntimeDirectory(sharedMemoryDirectory, dataDirectory); err != nil {
+			return config, fmt.Errorf("%w; set --runtime-dir to a private directory on tmpfs", err)
+		}
+	}
+	return config, config.Validate()
+}
+
+// incrementPort leaves port 0, which selects any free port, and an invalid address unchanged.
+func incrementPort(address string) string {
+	host, portText, _ := net.SplitHostPort(address)
+	if port, _ := strconv.Atoi(portText); port > 0 {
+		return net.JoinHostPort(host, strconv.Itoa(port+1))
+	}
+	return address
+}
