@@ -47,6 +47,8 @@ type Forwarder[Token any] struct {
 	pending attemptTable[Token]
 	// route is where the latest copy of every pending attempt went.
 	route route
+	// routeStart is when route was selected.
+	routeStart clock.Instant
 	// refusalStart, while there is no route, is when new operations begin to be refused.
 	refusalStart clock.Instant
 	// pingAt is when the voters are pinged, unless the route's voter is heard first.

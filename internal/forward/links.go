@@ -69,7 +69,7 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	if selected == f.route {
 		return
 	}
-	f.route = selected
+	f.route, f.routeStart = selected, now
 	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
@@ -96,7 +96,7 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 	}
 }
 
-// removeStalledLinks returns when the route's voter was last heard if its link stalled, or else now.
+// removeStalledLinks returns when the route last worked, which is now unless its link stalled.
 func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock.Instant) {
 	failedAt = now
 	for _, l := range slices.Clone(f.router.links) {
@@ -106,7 +106,7 @@ func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock
 			l.stallAt = now.Add(ownPauseThreshold)
 		default:
 			if l.voter == f.route.voter {
-				failedAt = l.heardAt
+				failedAt = max(l.heardAt, f.routeStart)
 			}
 			f.router.removeLink(l.voter, l.heardAt)
 			f.effects.Redials = append(f.effects.Redials, l.voter)

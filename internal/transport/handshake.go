@@ -32,12 +32,13 @@ const (
 
 // Each side's first frame has kind 0 and this payload:
 //
-//	"QLOG" | protocol version u8 | channel u8 | cluster ID 16 bytes | name bytes
+//	"QLOG\n" | protocol version u8 | channel u8 | cluster ID 16 bytes | name bytes
 //
-// The dialing side sends first. The version covers the messages of every channel.
+// The dialing side sends first. The version covers the messages of every channel. The newline
+// makes an HTTP server that was dialed by mistake answer at once; it would otherwise wait for one.
 const (
 	helloKind       Kind = 0
-	helloMagic           = "QLOG"
+	helloMagic           = "QLOG\n"
 	protocolVersion      = 1
 	maxHelloBytes        = 512
 )

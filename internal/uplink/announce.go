@@ -20,7 +20,7 @@ const (
 
 // Announce reports that the result of GetLeadership or the cluster ID may have changed.
 // It never blocks and does not call GetLeadership.
-func (s *Server) Announce() { notify(s.leadershipChanged) }
+func (s *Server) Announce() { s.leadershipChanged.Notify() }
 
 // Run sends announcements until ctx ends.
 func (s *Server) Run(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -32,7 +33,7 @@ type ClientConfig struct {
 // service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
 type Client struct {
 	config        ClientConfig
-	votersChanged chan struct{}
+	votersChanged notify.Signal
 	confirmations confirmationRounds
 
 	mutex     sync.Mutex
@@ -59,7 +60,7 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 func NewClient(config ClientConfig) *Client {
 	return &Client{
 		config:        config,
-		votersChanged: make(chan struct{}, 1),
+		votersChanged: notify.NewSignal(),
 		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64()}, clock.Now()),
 		links:         map[string]*voterLink{},
 		timer:         time.NewTimer(0),
@@ -89,7 +90,7 @@ func (c *Client) Run(ctx context.Context) {
 
 // RefreshVoters makes the client read ListVoters again, and redial disconnected voters at once.
 // It never blocks.
-func (c *Client) RefreshVoters() { notify(c.votersChanged) }
+func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 
 // Append implements service.Appender. An append that was resent after a failure can get
 // Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.

@@ -151,11 +151,3 @@ func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode
 		encoderPool.Put(encoder)
 	}
 }
-
-// notify makes a channel of capacity 1 readable, without blocking.
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

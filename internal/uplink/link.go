@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -34,7 +35,7 @@ var (
 type voterLink struct {
 	name string
 	// redialNow interrupts the delay between dials.
-	redialNow chan struct{}
+	redialNow notify.Signal
 
 	address string
 	// conn is not nil while the forwarder regards the voter as connected.
@@ -50,7 +51,7 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 	for _, voter := range voters {
 		link := c.links[voter.Name]
 		if link == nil {
-			link = &voterLink{name: voter.Name, address: voter.Address, redialNow: make(chan struct{}, 1), disconnect: func(error) {}}
+			link = &voterLink{name: voter.Name, address: voter.Address, redialNow: notify.NewSignal(), disconnect: func(error) {}}
 			c.links[voter.Name] = link
 			group.Go(func() { c.maintainLink(ctx, link) })
 			continue
@@ -61,7 +62,7 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 		} else if link.conn != nil {
 			continue
 		}
-		notify(link.redialNow)
+		link.redialNow.Notify()
 	}
 }
 
@@ -118,6 +119,10 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink) (wasConnect
 	conn.SetQueueLimit(sendQueueBytes)
 	c.applyInput(func(now clock.Instant) {
 		link.conn = conn
+		select {
+		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
+		default:
+		}
 		c.forwarder.Connect(now, link.name)
 	})
 	cancel(c.receiveFrames(conn, link.name))
@@ -191,6 +196,6 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view servi
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never
 	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
-		notify(leader.redialNow)
+		leader.redialNow.Notify()
 	}
 }

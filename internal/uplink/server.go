@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -43,7 +44,7 @@ type ServerConfig struct {
 // Server is a voter's side of every member's uplink.
 type Server struct {
 	config            ServerConfig
-	leadershipChanged chan struct{}
+	leadershipChanged notify.Signal
 
 	// mutex is held from reading the leadership to queueing it, so that no connection gets an
 	// older announcement after a newer one.
@@ -58,7 +59,7 @@ type Server struct {
 
 // NewServer returns a Server. It announces changes only while Run is running.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, leadershipChanged: make(chan struct{}, 1), groups: map[*transport.Conn]int{}}
+	return &Server{config: config, leadershipChanged: notify.NewSignal(), groups: map[*transport.Conn]int{}}
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.

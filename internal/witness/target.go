@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 // The redial delay starts low, because a dying process closes its sockets one at a time: its
@@ -42,12 +43,10 @@ func (w *Watcher) maintainConnection(ctx context.Context, leader *target) {
 		if time.Since(start) > maxRedialDelay {
 			delay = 0
 		}
-		select {
-		case <-time.After(delay):
-			delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, delay) {
 			return
 		}
+		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -83,12 +84,7 @@ func (w *Watcher) Run(ctx context.Context) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	disconnect := func() {}
-	for {
-		select {
-		case <-w.timer.C:
-		case <-ctx.Done():
-			return
-		}
+	for notify.Wait(ctx, w.timer.C) {
 		var evidence failover.Evidence
 		w.applyInput(func(now clock.Instant) {
 			if w.dialed != w.target {

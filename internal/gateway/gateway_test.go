@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/uplink"
+)
+
+// manualLeader leaves the answer to each append to the test.
+type manualLeader struct {
+	uplink.Leader
+	callbacks chan service.AppendCallback
+}
+
+func (l manualLeader) Append(_ event.Append, _ time.Time, callback service.AppendCallback) {
+	l.callbacks <- callback
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startMember(t *testing.T, run func(context.Context) error) (stop func()) {
+	stop = member.StartComponent(func(ctx context.Context) {
+		if err := run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func serveLeader(t *testing.T, host *member.Host) <-chan service.AppendCallback {
+	requireNoError(t, host.Identity.AdoptClusterID(event.ClusterID{1}))
+	leader := manualLeader{callbacks: make(chan service.AppendCallback, 100)}
+	server := uplink.NewServer(uplink.ServerConfig{
+		Identity: host.Identity, Leader: leader, Client: host.Uplink, Logger: host.Config.Logger,
+		GetLeadership: func() service.Leadership { return service.Leadership{Term: 4, Leader: "voter", HasQuorum: true} },
+	})
+	t.Cleanup(member.StartComponent(server.Run))
+	role := member.Role{GetStatus: host.GetBaseStatus, Handlers: transport.Handlers{transport.ChannelUplink: server.ServeConn}}
+	startMember(t, func(ctx context.Context) error { return host.Serve(ctx, role) })
+	return leader.callbacks
+}
+
+// waitForStatus polls until isExpected accepts the status, which is zero if there is no answer.
+func waitForStatus(t *testing.T, baseURL string, isExpected func(service.Status) bool) service.Status {
+	t.Helper()
+	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		var status service.Status
+		if response, err := http.Get(baseURL + "/v1/status"); err == nil {
+			requireNoError(t, json.NewDecoder(response.Body).Decode(&status))
+			response.Body.Close()
+		}
+		if isExpected(status) {
+			return status
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("status is still %+v", status)
+		}
+	}
+}
+
+func TestGatewayBecomesReadyAndDrainsAtShutdown(t *testing.T) {
+	// No other socket uses this IP address, so the port stays free until the gateway binds it.
+	reservation, err := net.Listen("tcp", "127.0.74.1:0")
+	requireNoError(t, err)
+	reservation.Close()
+	httpAddress, logger := reservation.Addr().String(), slog.New(slog.DiscardHandler)
+	baseURL := "http://" + httpAddress
+	voter, err := member.Open(member.Config{
+		Role: service.RoleVoter, Name: "voter", ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", Logger: logger,
+		DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Voters: []service.Endpoint{{Name: "voter", Address: httpAddress}},
+	})
+	requireNoError(t, err)
+	t.Cleanup(voter.Close)
+	stopGateway := startMember(t, func(ctx context.Context) error {
+		return Run(ctx, member.Config{
+			Role: service.RoleGateway, Name: "gateway", ListenAddress: "127.0.0.1:0", HTTPListenAddress: httpAddress,
+			JoinAddresses: []string{voter.Config.AdvertiseAddress}, TailBytes: 1 << 20, Logger: logger,
+		})
+	})
+
+	status := waitForStatus(t, baseURL, func(status service.Status) bool { return status.Name != "" })
+	if status.IsReady || status.Leader != nil || status.WaitingFor == nil || len(status.Warnings) != 1 {
+		t.Errorf("status without a voter is %+v, expected not ready with a warning", status)
+	}
+	callbacks := serveLeader(t, voter)
+	status = waitForStatus(t, baseURL, func(status service.Status) bool { return status.IsReady })
+	if *status.Leader != "voter" || status.Term != 4 || status.ClusterID != voter.Identity.ClusterID().String() {
+		t.Errorf("status is %+v, expected the voter's leadership and cluster ID", status)
+	}
+
+	go func() {
+		callback := <-callbacks
+		go stopGateway()
+		time.Sleep(100 * time.Millisecond)
+		callback(event.Receipt{Offset: 7, Count: 1}, nil)
+	}()
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/v1/events", strings.NewReader("data"))
+	requireNoError(t, err)
+	request.Header.Set("Idempotency-Key", "x")
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusCreated {
+		t.Errorf("the append in flight at shutdown got %s, expected 201", response.Status)
+	}
+}

@@ -1,0 +1,225 @@
+package uplink
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const testTimeout = 15 * time.Second
+
+var (
+	testClusterID = event.ClusterID{1}
+	discardLogger = slog.New(slog.DiscardHandler)
+)
+
+// testCluster is three uplink servers on loopback, in front of one in-memory log.
+type testCluster struct {
+	t          testing.TB
+	goroutines sync.WaitGroup
+	voters     map[string]*testVoter
+
+	mutex      sync.Mutex
+	endpoints  []service.Endpoint
+	leadership service.Leadership
+	offsets    map[string]event.Offset
+}
+
+type testVoter struct {
+	cluster  *testCluster
+	identity *transport.Identity
+	server   *Server
+	stop     func()
+	// pause blocks every call into the voter while it is locked.
+	pause                        sync.RWMutex
+	copyCount, confirmationCount atomic.Int64
+	// confirmationGate, while locked, delays confirmations that have already read the commit tip.
+	confirmationGate sync.RWMutex
+	// gatewayConn is the latest connection from the member called gateway.
+	gatewayConn      atomic.Pointer[transport.Conn]
+	isGatewayBlocked atomic.Bool
+}
+
+// newTestCluster returns a cluster in which voter a leads.
+func newTestCluster(t testing.TB) *testCluster {
+	c := &testCluster{t: t, voters: map[string]*testVoter{}, offsets: map[string]event.Offset{}, endpoints: make([]service.Endpoint, 3)}
+	t.Cleanup(c.goroutines.Wait)
+	for _, name := range []string{"a", "b", "c"} {
+		c.startVoter(name, testClusterID)
+	}
+	for _, voter := range c.voters {
+		voter.server.config.Client.RefreshVoters()
+	}
+	c.electLeader("a")
+	return c
+}
+
+// startVoter starts voter a, b or c at a new address.
+func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.mutex.Lock()
+	c.endpoints[name[0]-'a'] = service.Endpoint{Name: name, Address: listener.Addr().String()}
+	c.mutex.Unlock()
+	ctx, cancel := context.WithCancel(c.t.Context())
+	client := c.startClient(ctx, name)
+	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel}
+	_ = voter.identity.AdoptClusterID(clusterID)
+	voter.server = NewServer(ServerConfig{Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger})
+	c.voters[name] = voter
+	c.goroutines.Go(func() { voter.server.Run(ctx) })
+	c.goroutines.Go(func() {
+		transport.Serve(ctx, listener, voter.identity, transport.Handlers{transport.ChannelUplink: voter.serveConn})
+	})
+}
+
+func (c *testCluster) startClient(ctx context.Context, name string) *Client {
+	client := NewClient(ClientConfig{Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters})
+	c.goroutines.Go(func() { client.Run(ctx) })
+	return client
+}
+
+// startGateway returns a client that has stored the append "first" at offset 0.
+func (c *testCluster) startGateway(ctx context.Context) *Client {
+	client := c.startClient(ctx, "gateway")
+	requireOffset(c.t, startAppend(client, "first"), 0)
+	return client
+}
+
+func (c *testCluster) listVoters() (voters []service.Endpoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, endpoint := range c.endpoints {
+		if endpoint.Name != "" {
+			voters = append(voters, endpoint)
+		}
+	}
+	return voters
+}
+
+func (c *testCluster) electLeader(name string) {
+	c.mutex.Lock()
+	c.leadership.Term++
+	c.leadership.Leader, c.leadership.HasQuorum = name, true
+	c.mutex.Unlock()
+	for _, voter := range c.voters {
+		voter.server.Announce()
+	}
+}
+
+func (v *testVoter) serveConn(conn *transport.Conn) {
+	if conn.Peer().Name == "gateway" {
+		if v.isGatewayBlocked.Load() {
+			return
+		}
+		v.gatewayConn.Store(conn)
+	}
+	v.server.ServeConn(conn)
+}
+
+// cutGatewayLink rejects the gateway's new connections, and makes the kernel silently drop the
+// segments of its open one, by demanding a time to live that they do not have.
+func (v *testVoter) cutGatewayLink() {
+	waitUntil(v.cluster.t, "the gateway is connected", func() bool { return v.gatewayConn.Load() != nil })
+	v.isGatewayBlocked.Store(true)
+	if err := transport.SetSocketOption(v.gatewayConn.Load().SyscallConn(), unix.IPPROTO_IP, unix.IP_MINTTL, 255); err != nil {
+		v.cluster.t.Fatal(err)
+	}
+}
+
+// lockCluster waits until the voter is not paused.
+func (v *testVoter) lockCluster() (unlock func()) {
+	v.pause.RLock()
+	defer v.pause.RUnlock()
+	v.cluster.mutex.Lock()
+	return v.cluster.mutex.Unlock
+}
+
+func (v *testVoter) getLeadership() service.Leadership {
+	defer v.lockCluster()()
+	return v.cluster.leadership
+}
+
+func (v *testVoter) Append(request event.Append, _ time.Time, callback service.AppendCallback) {
+	v.copyCount.Add(1)
+	defer v.lockCluster()()
+	if v.cluster.leadership.Leader != v.identity.Name {
+		callback(event.Receipt{}, problem.NotLeader)
+		return
+	}
+	offset, isDuplicate := v.cluster.offsets[request.RequestID]
+	if commit := &v.cluster.leadership.Commit; !isDuplicate {
+		offset, v.cluster.offsets[request.RequestID] = commit.EndOffset, commit.EndOffset
+		commit.Index++
+		commit.EndOffset++
+	}
+	callback(event.Receipt{Offset: offset, Count: 1, Duplicate: isDuplicate}, nil)
+}
+
+func (v *testVoter) FindRequest(_ context.Context, requestID string) (event.Receipt, error) {
+	defer v.lockCluster()()
+	if offset, exists := v.cluster.offsets[requestID]; exists {
+		return event.Receipt{Offset: offset, Count: 1}, nil
+	}
+	return event.Receipt{}, problem.NotFound
+}
+
+func (v *testVoter) ConfirmCommit(context.Context) (event.Tip, error) {
+	commit := v.getLeadership().Commit
+	v.confirmationCount.Add(1)
+	v.confirmationGate.RLock()
+	defer v.confirmationGate.RUnlock()
+	return commit, nil
+}
+
+type appendResult struct {
+	receipt event.Receipt
+	err     error
+}
+
+func makeAppend(requestID string, dataBytes int) event.Append {
+	request, err := event.NewAppend(requestID, "", event.Event{Data: make([]byte, dataBytes)})
+	if err != nil {
+		panic(err)
+	}
+	return request
+}
+
+func startSizedAppend(client *Client, requestID string, dataBytes int) <-chan appendResult {
+	result := make(chan appendResult, 1)
+	client.Append(makeAppend(requestID, dataBytes), time.Now().Add(testTimeout), func(receipt event.Receipt, err error) { result <- appendResult{receipt, err} })
+	return result
+}
+
+func startAppend(client *Client, requestID string) <-chan appendResult {
+	return startSizedAppend(client, requestID, 500)
+}
+
+func requireOffset(t testing.TB, results <-chan appendResult, expected event.Offset) {
+	t.Helper()
+	if result := <-results; result.err != nil || result.receipt.Offset != expected {
+		t.Fatalf("append returned %+v and error %v, expected offset %d", result.receipt, result.err, expected)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// fixture is a Watcher with open witness connections to a leader on loopback.
+type fixture struct {
+	watcher        *Watcher
+	suspicions     chan failover.Evidence
+	leaderConns    chan *transport.Conn
+	isReplaced     atomic.Bool
+	stopLeader     func()
+	stopHeartbeats func()
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{suspicions: make(chan failover.Evidence, 100), leaderConns: make(chan *transport.Conn, 100)}
+	f.watcher = New(Config{
+		Dialer: transport.Dialer{Identity: &transport.Identity{Name: "b"}},
+		Logger: slog.New(slog.DiscardHandler),
+		// GetEvidence would deadlock if Suspect ran under the Watcher's mutex.
+		Suspect: func(event.Term, failover.Evidence) { f.suspicions <- f.watcher.GetEvidence() },
+	})
+	var goroutines, heartbeats sync.WaitGroup
+	t.Cleanup(goroutines.Wait)
+	leaderContext, cancelLeader := context.WithCancel(t.Context())
+	heartbeatContext, cancelHeartbeats := context.WithCancel(t.Context())
+	f.stopLeader, f.stopHeartbeats = cancelLeader, func() { cancelHeartbeats(); heartbeats.Wait() }
+	goroutines.Go(func() {
+		transport.Serve(leaderContext, listener, &transport.Identity{Name: "a"}, transport.Handlers{transport.ChannelWitness: f.serveConn})
+	})
+	goroutines.Go(func() { f.watcher.Run(t.Context()) })
+	heartbeats.Go(func() {
+		for ; heartbeatContext.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			f.watcher.ObserveHeartbeat(3, service.Endpoint{Name: "a", Address: listener.Addr().String()})
+		}
+	})
+	for f.countConnections() < failover.ConnectionCount {
+		time.Sleep(time.Millisecond)
+	}
+	return f
+}
+
+func (f *fixture) serveConn(conn *transport.Conn) {
+	if f.isReplaced.Load() {
+		_ = conn.Send(kindGreeting, binary.LittleEndian.AppendUint64(nil, ownProcessID^2))
+		discardFrames(conn)
+		return
+	}
+	f.leaderConns <- conn
+	ServeConn(conn)
+}
+
+func (f *fixture) countConnections() int {
+	f.watcher.mutex.Lock()
+	defer f.watcher.mutex.Unlock()
+	if f.watcher.target == nil {
+		return 0
+	}
+	return len(f.watcher.target.conns)
+}
+
+func receiveValue[Value any](t *testing.T, values <-chan Value) (value Value) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(15 * time.Second):
+		t.Fatalf("no %T within 15 s", value)
+	}
+	return value
+}
+
+func (f *fixture) requireSuspicion(t *testing.T, reason failover.Reason, kernel failover.KernelState, minSilence time.Duration) {
+	t.Helper()
+	evidence := receiveValue(t, f.suspicions)
+	if evidence.Term != 3 || evidence.Reason != reason || evidence.Kernel != kernel || evidence.SilenceMilliseconds < minSilence.Milliseconds() {
+		t.Fatalf("evidence is %+v, expected %s in term 3 with kernel %s after at least %v", evidence, reason, kernel, minSilence)
+	}
+}
+
+func TestClosedPortMeansAnExitedProcess(t *testing.T) {
+	f := newFixture(t)
+	f.stopHeartbeats()
+	f.stopLeader()
+	f.requireSuspicion(t, failover.ReasonProcessExited, failover.KernelRefusing, 0)
+}
+
+func TestOtherProcessOnThePortMeansAnExitedProcess(t *testing.T) {
+	f := newFixture(t)
+	f.stopHeartbeats()
+	f.isReplaced.Store(true)
+	receiveValue(t, f.leaderConns).Abort()
+	f.requireSuspicion(t, failover.ReasonProcessExited, failover.KernelOtherProcess, 0)
+}
+
+func TestResetAndAcknowledgingKernelMeanAPause(t *testing.T) {
+	f := newFixture(t)
+	receiveValue(t, f.leaderConns).Abort()
+	f.watcher.ObserveAccusation("a")
+	f.stopHeartbeats()
+	f.requireSuspicion(t, failover.ReasonPauseExceeded, failover.KernelAcknowledging, failover.PauseAllowance)
+}
+
+func TestDroppedSegmentsMeanASilentHostAndCauseARedial(t *testing.T) {
+	f := newFixture(t)
+	for range failover.ConnectionCount {
+		// The kernel silently drops segments whose time to live is below this minimum.
+		if err := transport.SetSocketOption(receiveValue(t, f.leaderConns).SyscallConn(), unix.IPPROTO_IP, unix.IP_MINTTL, 255); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.stopHeartbeats()
+	f.requireSuspicion(t, failover.ReasonHostSilent, failover.KernelSilent, failover.SilentAllowance)
+	for range failover.ConnectionCount {
+		receiveValue(t, f.leaderConns)
+	}
+}
+
+func TestClearLeaderClosesTheConnections(t *testing.T) {
+	f := newFixture(t)
+	f.stopHeartbeats()
+	f.watcher.ClearLeader()
+	for range failover.ConnectionCount {
+		receiveValue(t, receiveValue(t, f.leaderConns).Context().Done())
+	}
+	if len(f.suspicions) > 0 {
+		t.Errorf("suspicion %+v, expected none", <-f.suspicions)
+	}
+}
+
+func FuzzDecodeGreeting(f *testing.F) {
+	f.Add(uint8(kindGreeting), []byte{1, 2, 3, 4, 5, 6, 7, 8})
+	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
+		if processID, err := decodeGreeting(transport.Frame{Kind: transport.Kind(kind), Payload: payload}); err == nil && (processID == 0 || len(payload) != 8) {
+			t.Errorf("payload %x was accepted with process ID %d", payload, processID)
+		}
+	})
+}
