@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"github.com/quorlog/quorlog/client"
 )
 
@@ -46,14 +44,14 @@ func (s *appendSummary) addReceipt(receipt client.Receipt) {
 }
 
 func (s *appendSummary) String() string {
-	text := english.Plural(s.Count, "event", "") + " stored"
+	text := formatCount(s.Count, "event") + " stored"
 	if s.Count == 1 {
 		text += fmt.Sprintf(" at offset %d", *s.FirstOffset)
 	} else if s.Count > 1 {
 		text += fmt.Sprintf(" at offsets %d to %d", *s.FirstOffset, *s.LastOffset)
 	}
 	if s.DuplicateCount > 0 {
-		text += fmt.Sprintf(" (%d new, %s)", s.Count-s.DuplicateCount, english.Plural(s.DuplicateCount, "duplicate", ""))
+		text += fmt.Sprintf(" (%d new, %s)", s.Count-s.DuplicateCount, formatCount(s.DuplicateCount, "duplicate"))
 	}
 	return text
 }

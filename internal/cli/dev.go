@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/localcluster"
@@ -54,7 +53,7 @@ func runDev(command *cobra.Command, config localcluster.Config, startTimeout tim
 		printWarnings(command.ErrOrStderr(), "outgoing connections can take a stopped member's port; lower --base-port below the ephemeral range")
 	}
 	fmt.Fprintf(command.OutOrStdout(), "quorlog is ready after %s: %s, %s and %s.\n", time.Since(startTime).Round(10*time.Millisecond),
-		english.Plural(config.VoterCount, "voter", ""), english.Plural(config.FollowerCount, "follower", ""), english.Plural(config.GatewayCount, "gateway", ""))
+		formatCount(config.VoterCount, "voter"), formatCount(config.FollowerCount, "follower"), formatCount(config.GatewayCount, "gateway"))
 	printExamples(command.OutOrStdout(), config, cluster)
 	for {
 		select {

@@ -63,3 +63,11 @@ func printWarnings(output io.Writer, warnings ...string) {
 		fmt.Fprintln(output, "warning:", escapeText(warning))
 	}
 }
+
+// formatCount requires a noun whose plural adds "s".
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(count, " ", noun)
+}

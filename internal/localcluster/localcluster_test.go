@@ -72,14 +72,14 @@ func TestReservationsExcludeEachOtherAndBoundPorts(t *testing.T) {
 	if distance := max(first.BasePort-second.BasePort, second.BasePort-first.BasePort); distance < memberCount*portsPerMember {
 		t.Errorf("the reservations at %d and %d overlap", first.BasePort, second.BasePort)
 	}
-	socket, err := net.ListenPacket("udp", Config{BasePort: first.BasePort}.getAddress(1).String())
+	listener, err := net.Listen("tcp", Config{BasePort: first.BasePort}.getAddress(1).String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
+	defer listener.Close()
 	first.Release()
 	if third := reservePorts(t, memberCount); third.BasePort == first.BasePort {
-		t.Errorf("the reservation at %d includes the bound address %s", third.BasePort, socket.LocalAddr())
+		t.Errorf("the reservation at %d includes the bound address %s", third.BasePort, listener.Addr())
 	}
 }
 

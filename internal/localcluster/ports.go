@@ -1,10 +1,12 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,14 +21,12 @@ const (
 // UsesEphemeralPorts reports whether outgoing connections may compete for members' ports.
 func (c Config) UsesEphemeralPorts() bool { return c.getLastPort() >= firstEphemeralPort }
 
-// checkPorts verifies that every member can bind its ports. Without it, the members that can
+// checkPorts verifies that every member can bind its TCP ports. Without it, the members that can
 // bind theirs would join whichever cluster holds the voters' ports, and look ready.
 func checkPorts(config Config) error {
-	// A concurrent fork would inherit a probe's socket, and hold the port until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	for index := range config.CountMembers() {
-		if err := probeMemberPorts(config.getAddress(index)); err != nil {
+		address := config.getAddress(index)
+		if err := cmp.Or(probePort(address), probePort(getHTTPAddress(address))); err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d: %w; free that port, or choose another --base-port",
 				config.BasePort, config.getLastPort(), err)
 		}
@@ -34,19 +34,21 @@ func checkPorts(config Config) error {
 	return nil
 }
 
-func probeMemberPorts(address netip.AddrPort) error {
-	for _, tcpAddress := range []netip.AddrPort{address, getHTTPAddress(address)} {
-		listener, err := net.Listen("tcp", tcpAddress.String())
-		if err != nil {
-			return err
-		}
-		listener.Close()
-	}
-	socket, err := net.ListenPacket("udp", address.String())
+// probePort binds without listening. A concurrent fork inherits the socket until its exec, and
+// an inherited listener would make the member's own bind fail.
+func probePort(address netip.AddrPort) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	return socket.Close()
+	defer unix.Close(descriptor)
+	if err := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	if err := unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
+		return fmt.Errorf("bind %s: %w", address, err)
+	}
+	return nil
 }
 
 // PortReservation excludes other callers of ReservePorts, in any process, from a range of ports.

@@ -1,0 +1,193 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/loadgen"
+)
+
+// testLoad records what its clients send and receive, and checks that against P1 to P5.
+type testLoad struct {
+	*loadgen.Generator
+	cluster testCluster
+}
+
+func (c testCluster) startLoad() testLoad {
+	c.t.Helper()
+	generator, err := loadgen.Start(newWaitContext(c.t), loadgen.Config{
+		Servers: c.ListMembers().ListAddresses(), Rate: 300, Producers: 8, Timeout: waitTimeout, IsMixed: true,
+	})
+	requireNoError(c.t, err)
+	load := testLoad{generator, c}
+	load.waitForProgress()
+	return load
+}
+
+// waitForProgress waits until the appends of the next half second are being acknowledged.
+func (l testLoad) waitForProgress() {
+	l.cluster.t.Helper()
+	instant := clock.Now().Add(500 * time.Millisecond)
+	waitUntil(l.cluster.t, func() error {
+		if !l.HasProgressSince(instant) {
+			return errors.New("no new append was acknowledged")
+		}
+		return nil
+	})
+}
+
+// verifyHistory ends the load. It requires that no append failed, that no promise was broken,
+// and that every running member serves the same log from offset 0.
+func (l testLoad) verifyHistory(outages ...history.Outage) loadgen.Result {
+	t := l.cluster.t
+	t.Helper()
+	l.cluster.waitUntilReady()
+	l.waitForProgress()
+	result, err := l.Finish(outages...)
+	requireNoError(t, errors.Join(err, result.Err()))
+	if !result.IsVerified || result.AcknowledgedCount == 0 {
+		t.Fatalf("result = %+v, expected verified appends", result)
+	}
+	leader, _ := l.cluster.findLeader()
+	expected := readLog(t, l.cluster.GetMember(leader))
+	for _, member := range l.cluster.ListMembers() {
+		if l.cluster.IsRunning(member.Name) && !reflect.DeepEqual(readLog(t, member), expected) {
+			t.Errorf("%s and the leader %s serve different logs", member.Name, leader)
+		}
+	}
+	return result
+}
+
+// waitForRefusal returns the request ID of an attempt that was refused for lack of a quorum.
+// No attempt may succeed before it.
+func (c testCluster) waitForRefusal(name string) (requestID string) {
+	c.t.Helper()
+	attemptCount := 0
+	waitUntil(c.t, func() error {
+		attemptCount++
+		requestID = fmt.Sprintf("outage-%s-%d", name, attemptCount)
+		reply := postEvent(c.t, c.GetMember(name), requestID)
+		if reply.StatusCode == http.StatusServiceUnavailable && reply.Code == "no_quorum" && reply.Outcome == "refused" {
+			return nil
+		}
+		requireStatusCode(c.t, reply, http.StatusGatewayTimeout)
+		return fmt.Errorf("%s answers %+v, expected no_quorum", name, reply)
+	})
+	return requestID
+}
+
+func TestKilledLeaderLosesAndDuplicatesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	const killCount = 3
+	for range killCount {
+		leader, _ := cluster.findLeader()
+		requireNoError(t, cluster.Kill(leader))
+		load.waitForProgress()
+		requireNoError(t, cluster.Restart(leader))
+		cluster.waitUntilReady()
+	}
+	if result := load.verifyHistory(); result.LeaderChangeCount < killCount {
+		t.Errorf("LeaderChangeCount = %d, expected at least %d", result.LeaderChangeCount, killCount)
+	}
+}
+
+func TestPausedLeaderIsReplacedAndRejoins(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	leader, _ := cluster.findLeader()
+	requireNoError(t, cluster.Pause(leader))
+	load.waitForProgress()
+	requireNoError(t, cluster.Resume(leader))
+	load.verifyHistory()
+}
+
+func TestThreeKilledVotersRefuseAppendsUntilOneRestarts(t *testing.T) {
+	t.Parallel()
+	for _, isLeaderKilled := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isLeaderKilled=%t", isLeaderKilled), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			load := cluster.startLoad()
+			leader, replicas := cluster.findLeader()
+			voters := append(replicas, leader)
+			if isLeaderKilled {
+				slices.Reverse(voters)
+			}
+			requireNoError(t, cluster.Kill(voters[:3]...))
+			outage := history.Outage{Start: clock.Now()}
+			refusedIDs := []string{cluster.waitForRefusal("gateway-1"), cluster.waitForRefusal(voters[4])}
+			outage.End = clock.Now()
+
+			requireNoError(t, cluster.Restart(voters[0]))
+			load.verifyHistory(outage)
+			for _, requestID := range refusedIDs {
+				// 201 rather than 200 shows that the refused attempt was not stored.
+				requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-2"), requestID), http.StatusCreated)
+			}
+		})
+	}
+}
+
+func TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs(t *testing.T) {
+	t.Parallel()
+	for name, restartMembers := range map[string]func(testCluster, ...string) error{"crash": testCluster.Restart, "reboot": testCluster.Reboot} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			load, gateway := cluster.startLoad(), cluster.GetMember("gateway-1")
+			original := postEvent(t, gateway, "before-restart")
+			requireStatusCode(t, original, http.StatusCreated)
+
+			requireNoError(t, restartMembers(cluster, cluster.ListMembers().ListNames()...))
+			cluster.waitUntilReady()
+			expected := httpReply{StatusCode: http.StatusOK, Offset: original.Offset, Duplicate: true}
+			if repeat := postEvent(t, gateway, "before-restart"); repeat != expected {
+				t.Errorf("repeat = %+v, expected %+v", repeat, expected)
+			}
+			load.verifyHistory()
+		})
+	}
+}
+
+func TestWipedVotersCatchUpAndFormAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	leader, replicas := cluster.findLeader()
+	requireNoError(t, cluster.Wipe(leader, replicas[0]))
+	cluster.waitUntilReady()
+	// Every later commit needs both wiped voters.
+	requireNoError(t, cluster.Kill(replicas[1], replicas[2]))
+	load.verifyHistory()
+}
+
+func TestWipedFollowerAndRestartedGatewayServeTheSameLog(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	requireNoError(t, cluster.Wipe("follower-1"))
+	requireNoError(t, cluster.Restart("follower-2", "gateway-1"))
+	load.verifyHistory()
+}
+
+func TestRollingRestartFailsNoAppend(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	load := cluster.startLoad()
+	for _, name := range cluster.ListMembers().ListNames() {
+		requireNoError(t, cluster.Terminate(name))
+		requireNoError(t, cluster.Restart(name))
+		cluster.waitUntilReady()
+	}
+	load.verifyHistory()
+}
