@@ -47,7 +47,7 @@ func (c *checker) checkAttempts() {
 			elapsed := summary.firstStart.Sub(outage.Start)
 			if isAcknowledged {
 				c.reportf(RuleMajority, "append %d, first sent %v into an outage, was acknowledged during it at offset %d", attempt.Append, elapsed, attempt.Offset)
-			} else if attempt.Outcome == Unknown && attempt.Start == summary.firstStart && elapsed > refusalDelay {
+			} else if outage.RequiresRefusals && attempt.Outcome == Unknown && attempt.Start == summary.firstStart && elapsed > refusalDelay {
 				c.reportf(RuleRefusedInOutage, "append %d, first sent %v into an outage, got an unknown outcome", attempt.Append, elapsed)
 			}
 		}

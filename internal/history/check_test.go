@@ -27,7 +27,7 @@ func newFixture() *fixture {
 		Record: Record{
 			Predecessors: map[AppendNumber]AppendNumber{2: 1, 5: 4},
 			Leaderships:  []Leadership{{Term: 1, Leader: "a"}, {Term: 1, Leader: "a"}, {Term: 2, Leader: "b"}},
-			Outages:      []Outage{{Start: 10 * second, End: 30 * second}},
+			Outages:      []Outage{{Start: 10 * second, End: 30 * second, RequiresRefusals: true}},
 		},
 		attempts: []Attempt{
 			0: {Append: 1, Start: 10, End: 20, Outcome: Acknowledged, Offset: 100, EventCount: 1},

@@ -107,6 +107,9 @@ type Leadership struct {
 // Outage is an interval throughout which, as the injector of faults knows, no majority can commit.
 type Outage struct {
 	Start, End clock.Instant
+	// RequiresRefusals is true if no leader reaches a majority either. With stalled disks, for
+	// example, one does, and appends rightly end as Unknown.
+	RequiresRefusals bool
 }
 
 // Record is everything that the clients of one process observed.

@@ -29,8 +29,9 @@ const (
 )
 
 const (
-	// PeakRate and PeakProducers define peak load.
-	PeakRate      = 70_000
+	// PeakRate is the appends a second of peak load.
+	PeakRate = 70_000
+	// PeakProducers is the connection count of peak load.
 	PeakProducers = 9_000
 	// NoReaders is the value of Config.Readers that starts no tailing reader.
 	NoReaders = -1

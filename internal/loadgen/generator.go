@@ -149,18 +149,23 @@ func (g *Generator) startLoad() {
 	}
 }
 
-// Finish ends the load, waits for the outstanding appends and for the tailing readers, reads
-// the log back and checks the record. outages are the intervals in which no majority existed.
+// StopLoad ends the arrivals, and waits until every append has succeeded or failed.
+func (g *Generator) StopLoad() {
+	g.endTime.Store(int64(min(g.getEndTime(), clock.Now())))
+	g.senders.Wait()
+	g.stopProgress()
+}
+
+// Finish calls StopLoad, waits for the tailing readers, reads the log back and checks the
+// record. outages are the intervals in which no majority existed.
 //
 // Violations and failed appends are in the Result, not in the error. An error means that the
 // verification is incomplete; the Result then still has all figures and the violations found.
 func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
-	g.endTime.Store(int64(min(g.getEndTime(), clock.Now())))
-	g.senders.Wait()
-	g.stopProgress()
+	g.StopLoad()
 	lastError := g.describeLastError()
 	fmt.Fprintln(g.config.Progress, "verifying")
-	err := g.WaitForReaders()
+	err := g.waitForTails()
 	g.stopClients()
 	record := g.collectRecord()
 	record.Outages = outages
@@ -177,16 +182,12 @@ func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
 	return result, err
 }
 
-// WaitForReaders returns once every tailing and replaying reader has reached the current end
-// of the log. It fails if one makes no progress for Config.Timeout.
-func (g *Generator) WaitForReaders() error {
+// waitForTails returns once every tailing reader has reached the current end of the log.
+func (g *Generator) waitForTails() error {
 	endOffset, err := g.fetchEndOffset(g.ctx)
-	g.mutex.Lock()
-	readers := g.readers
-	g.mutex.Unlock()
-	for _, current := range readers {
-		if err == nil && current.kind != readerPoll {
-			err = current.waitForOffset(endOffset, g.config.Timeout)
+	for _, current := range g.readers {
+		if err == nil && current.kind == readerTail {
+			err = current.waitForOffset(g.ctx, endOffset, g.config.Timeout)
 		}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,14 +26,14 @@ const (
 	bulkReadLimit      = 10_000
 )
 
-type readerKind uint8
+type readerKind string
 
 const (
 	// readerTail is the reader of the standard workload, whose lag is reported.
-	readerTail readerKind = iota
-	// readerReplay is a tail that starts late.
-	readerReplay
-	readerPoll
+	readerTail         readerKind = "tail"
+	readerReplay       readerKind = "replay"
+	readerLeaderPoll   readerKind = "leader reads"
+	readerFollowerPoll readerKind = "follower reads"
 )
 
 // reader records every page that it receives.
@@ -44,11 +45,11 @@ type reader struct {
 	records    []event.Record
 }
 
-func (g *Generator) addReader(kind readerKind, description string, addresses []string) *reader {
+func (g *Generator) addReader(kind readerKind, addresses []string) *reader {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	added := &reader{kind: kind, source: session{addresses: addresses, timeout: readTimeout}}
-	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), description, addresses[0])
+	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), kind, addresses[0])
 	added.nextOffset.Store(uint64(g.firstOffset))
 	g.readers = append(g.readers, added)
 	return added
@@ -60,35 +61,44 @@ func (g *Generator) startTails() {
 		count = len(g.topology[service.RoleFollower])
 	}
 	for i := range count {
-		tail := g.addReader(readerTail, "tail", slices.Concat(g.topology.listAddresses(service.RoleFollower, i), g.topology.listAddresses(service.RoleVoter, i)))
+		tail := g.addReader(readerTail, slices.Concat(g.topology.listAddresses(service.RoleFollower, i), g.topology.listAddresses(service.RoleVoter, i)))
 		g.clients.Go(func() { tail.runTail(g.ctx) })
 	}
 }
 
-// StartReplay adds a reader that tails the member at address from the offset at which the run
-// started. Finish fails unless it reaches the end of the log.
-func (g *Generator) StartReplay(address string) {
-	replay := g.addReader(readerReplay, "replay", []string{address})
-	g.clients.Go(func() { replay.runTail(g.ctx) })
+// ReplayLog reads the member at address, from the offset at which the run started to the
+// current end of the log, and adds that view to the record. It must return before Finish is called.
+func (g *Generator) ReplayLog(ctx context.Context, address string) error {
+	endOffset, err := g.fetchEndOffset(ctx)
+	if err != nil {
+		return err
+	}
+	var tail sync.WaitGroup
+	defer tail.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replay := g.addReader(readerReplay, []string{address})
+	tail.Go(func() { replay.runTail(ctx) })
+	return replay.waitForOffset(ctx, endOffset, g.config.Timeout)
 }
 
 // startPolls keeps a leader reader on each voter, so that one is on any leader that is deposed.
 func (g *Generator) startPolls() {
-	startPoll := func(description string, consistency service.Consistency, limit int, addresses ...string) {
-		poll := g.addReader(readerPoll, description, addresses)
+	startPoll := func(kind readerKind, consistency service.Consistency, limit int, addresses ...string) {
+		poll := g.addReader(kind, addresses)
 		g.clients.Go(func() { poll.runPoll(g.ctx, service.ReadRequest{Consistency: consistency, Limit: limit}) })
 	}
 	voters, followers := g.topology.listAddresses(service.RoleVoter, 0), g.topology.listAddresses(service.RoleFollower, 0)
 	for _, address := range voters {
-		startPoll("leader reads", service.ConsistencyLeader, leaderReadLimit, address)
+		startPoll(readerLeaderPoll, service.ConsistencyLeader, leaderReadLimit, address)
 	}
 	if others := slices.Concat(followers, g.topology.listAddresses(service.RoleGateway, 0)); len(others) > 0 {
-		startPoll("leader reads", service.ConsistencyLeader, leaderReadLimit, others...)
+		startPoll(readerLeaderPoll, service.ConsistencyLeader, leaderReadLimit, others...)
 	}
 	if len(followers) == 0 {
 		followers = voters
 	}
-	startPoll("follower reads", service.ConsistencyFollower, bulkReadLimit, followers...)
+	startPoll(readerFollowerPoll, service.ConsistencyFollower, bulkReadLimit, followers...)
 }
 
 func (r *reader) getNextOffset() event.Offset { return event.Offset(r.nextOffset.Load()) }
@@ -146,10 +156,12 @@ func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead
 }
 
 // waitForOffset fails if the reader makes no progress for timeout before it reaches endOffset.
-func (r *reader) waitForOffset(endOffset event.Offset, timeout time.Duration) error {
+func (r *reader) waitForOffset(ctx context.Context, endOffset event.Offset, timeout time.Duration) error {
 	offset, progressTime := r.getNextOffset(), time.Now()
 	for offset < endOffset {
-		time.Sleep(pollInterval)
+		if !sleepFor(ctx, pollInterval) {
+			return context.Cause(ctx)
+		}
 		if current := r.getNextOffset(); current != offset {
 			offset, progressTime = current, time.Now()
 		} else if time.Since(progressTime) > timeout {

@@ -1,0 +1,51 @@
+// Command quorlog-chaos runs a real quorlog cluster under load, injects faults, and checks what
+// the clients sent and received against the promises P1 to P5.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/chaos"
+	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
+)
+
+func main() {
+	if err := runProgram(); err != nil {
+		fmt.Fprintln(os.Stderr, "quorlog-chaos:", err)
+		os.Exit(1)
+	}
+}
+
+func runProgram() error {
+	if fsyncfault.IsWrapper() {
+		return fsyncfault.ExecWrappedCommand()
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	// A closed output pipe must not end the process before it has deleted the cluster's data.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	root := &cobra.Command{
+		Use:               "quorlog-chaos",
+		Long:              "quorlog-chaos runs a real cluster under load, injects faults, and checks the promises P1 to P5.",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	root.AddCommand(newRunCommand(), &cobra.Command{Use: "list", Short: "List the scenarios", Args: cobra.NoArgs, RunE: printScenarios})
+	return root.ExecuteContext(ctx)
+}
+
+func printScenarios(command *cobra.Command, _ []string) error {
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	for _, scenario := range chaos.ListScenarios() {
+		fmt.Fprintf(table, "%s\t%s\n", scenario.Name, scenario.Description)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/chaos"
+	"github.com/quorlog/quorlog/internal/chaos/sandbox"
+	"github.com/quorlog/quorlog/internal/loadgen"
+)
+
+const (
+	peakFollowerCount = 30
+	peakGatewayCount  = 600
+)
+
+type runOptions struct {
+	config          chaos.Config
+	repeatCount     int
+	isPeak          bool
+	enforcesTargets bool
+}
+
+func newRunCommand() *cobra.Command {
+	var options runOptions
+	command := &cobra.Command{
+		Use:   "run SCENARIO...",
+		Short: "Run scenarios, each on a new cluster of five voters",
+		Long: `Run scenarios, each on a new cluster of five voters in private network and mount namespaces.
+
+A run fails if a promise is violated, if the cluster does not recover after healing, or if a
+member panics or exits by itself. Each run writes SCENARIO-SEED.json and SCENARIO-SEED.svg,
+and a failed one also the members' logs.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: options.runScenarios,
+	}
+	config, flags := &options.config, command.Flags()
+	flags.StringVar(&config.Executable, "quorlog", "", "`PATH` of the quorlog binary (default: beside this program)")
+	flags.StringVar(&config.DataParent, "data-dir", os.TempDir(), "`DIR` in which each cluster's data is created, and then deleted")
+	flags.StringVar(&config.OutputDirectory, "output-dir", "chaos-results", "`DIR` for results and timelines")
+	flags.IntVar(&config.FollowerCount, "followers", 2, "number of followers")
+	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
+	flags.IntVar(&config.Rate, "rate", 2000, "appends a second")
+	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
+	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
+	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
+	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
+	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
+	for _, name := range []string{"followers", "gateways", "rate"} {
+		command.MarkFlagsMutuallyExclusive("peak", name)
+	}
+	return command
+}
+
+func (o *runOptions) completeConfig() error {
+	config := &o.config
+	switch {
+	case config.FollowerCount < 0 || config.GatewayCount < 0:
+		return fmt.Errorf("--followers is %d and --gateways is %d; use 0 or more", config.FollowerCount, config.GatewayCount)
+	case config.Rate < 1:
+		return fmt.Errorf("--rate is %d; use at least 1", config.Rate)
+	case config.Duration <= 0:
+		return fmt.Errorf("--duration is %v; use a positive duration such as 1m", config.Duration)
+	case o.repeatCount < 1:
+		return fmt.Errorf("--repeat is %d; use at least 1", o.repeatCount)
+	}
+	if o.isPeak {
+		config.FollowerCount, config.GatewayCount, config.Rate = peakFollowerCount, peakGatewayCount, loadgen.PeakRate
+	}
+	if config.Seed == 0 {
+		config.Seed = 1 + rand.Uint64N(1e9)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if config.Executable == "" {
+		config.Executable = filepath.Join(filepath.Dir(self), "quorlog")
+	}
+	if config.Executable, err = filepath.Abs(config.Executable); err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(config.Executable); err != nil {
+		return fmt.Errorf("%w; build both programs with `go build -o bin/ ./cmd/...`, or pass --quorlog", err)
+	}
+	return nil
+}
+
+func (o *runOptions) runScenarios(command *cobra.Command, names []string) (err error) {
+	scenarios := make([]chaos.Scenario, len(names))
+	for i, name := range names {
+		if scenarios[i], err = chaos.FindScenario(name); err != nil {
+			return err
+		}
+	}
+	if err := o.completeConfig(); err != nil {
+		return err
+	}
+	if !sandbox.IsInside() {
+		exitCode, err := sandbox.RunSelf(command.Context())
+		if err == nil {
+			os.Exit(exitCode)
+		}
+		return err
+	}
+	if err := sandbox.Initialize(); err != nil {
+		return err
+	}
+	failedCount := 0
+	for _, scenario := range scenarios {
+		count, err := o.repeatScenario(command.Context(), scenario)
+		if err != nil {
+			return err
+		}
+		failedCount += count
+	}
+	if failedCount > 0 {
+		return fmt.Errorf("%d of %d runs failed; see %s", failedCount, len(scenarios)*o.repeatCount, o.config.OutputDirectory)
+	}
+	fmt.Println("Results and timelines are in", o.config.OutputDirectory)
+	return nil
+}
+
+func (o *runOptions) repeatScenario(ctx context.Context, scenario chaos.Scenario) (failedCount int, err error) {
+	config := o.config
+	config.Log = os.Stderr
+	var results []chaos.Result
+	for range o.repeatCount {
+		fmt.Fprintf(config.Log, "%s, seed %d: %s\n", scenario.Name, config.Seed, scenario.Description)
+		result, err := chaos.Run(ctx, scenario, config)
+		if err != nil {
+			return 0, err
+		}
+		verdict := "PASS"
+		if !result.IsPassed || o.enforcesTargets && !result.AreTargetsMet() {
+			verdict = "FAIL"
+			failedCount++
+		}
+		fmt.Printf("%s %s, seed %d\n", verdict, scenario.Name, config.Seed)
+		for _, failure := range result.Failures {
+			fmt.Println(" ", failure)
+		}
+		results = append(results, chaos.Result{Figures: result.Figures})
+		config.Seed++
+	}
+	return failedCount, chaos.PrintFigures(os.Stdout, scenario, results)
+}

@@ -1,0 +1,132 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/voterstore"
+)
+
+// crashPattern matches the first lines of the Go runtime's reports, and of net/http's report of a recovered panic.
+var crashPattern = regexp.MustCompile(`(?m)(^panic: |^fatal error: |^WARNING: DATA RACE|panic serving)(.*\n){0,12}`)
+
+func startCluster(r *run) (err error) {
+	if r.directory, err = os.MkdirTemp(r.config.DataParent, "quorlog-chaos-"); err != nil {
+		return err
+	}
+	r.addCleanup(func() error { return os.RemoveAll(r.directory) })
+	r.addCleanup(r.saveLogsAfterFailure)
+	r.addCleanup(r.findCrashReports)
+	r.addCleanup(func() error { return r.network.SetConditions(netfault.Conditions{}) })
+
+	ctx, cancel := context.WithTimeout(r.ctx, 2*progressTimeout)
+	defer cancel()
+	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Executable: r.config.Executable, Directory: r.directory,
+		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount,
+		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true,
+		WrapCommand: func(member localcluster.Member) []string {
+			if member.Role == service.RoleGateway {
+				return member.Command
+			}
+			if err := r.prepareDisk(member); err != nil {
+				r.abort(err)
+				return member.Command
+			}
+			return r.disks[member.Name].injector.WrapCommand(member.Command)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	r.addCleanup(func() error { return errors.Join(r.cluster.Kill(selectAllMembers(r)...), r.cluster.Stop()) })
+	go r.watchExits()
+	return nil
+}
+
+func (r *run) prepareDisk(member localcluster.Member) error {
+	injector, err := fsyncfault.NewInjector()
+	if err != nil {
+		return err
+	}
+	r.addCleanup(injector.Close)
+	r.disks[member.Name] = &disk{injector: injector}
+	if !r.scenario.hasMemoryDisks {
+		return nil
+	}
+	if err := errors.Join(os.MkdirAll(member.DataDirectory, 0o700), mountMemoryDisk(member.DataDirectory, 0, memoryDiskSizeOption)); err != nil {
+		return err
+	}
+	r.addCleanup(func() error { return unix.Unmount(member.DataDirectory, unix.MNT_DETACH) })
+	return nil
+}
+
+func (r *run) watchExits() {
+	for {
+		select {
+		case exit := <-r.cluster.UnexpectedExits():
+			if _, isPermitted := r.permittedExitPIDs.Load(exit.Member.PID); !isPermitted {
+				r.abort(exit)
+			}
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *run) listVoterAddresses() []string {
+	return r.cluster.ListMembers().FilterByRole(service.RoleVoter).ListAddresses()
+}
+
+func (r *run) getLogDirectory() string { return filepath.Join(r.directory, "logs") }
+
+// getOutputPrefix returns the path that the names of the run's output files start with.
+func (r *run) getOutputPrefix() string {
+	return filepath.Join(r.config.OutputDirectory, fmt.Sprintf("%s-%d", r.scenario.Name, r.config.Seed))
+}
+
+// findCrashReports also finds the panics of processes whose exit was requested or permitted.
+func (r *run) findCrashReports() error {
+	logs := os.DirFS(r.getLogDirectory())
+	names, err := fs.Glob(logs, "*.log")
+	for _, name := range names {
+		content, readErr := fs.ReadFile(logs, name)
+		if report := crashPattern.Find(content); report != nil {
+			readErr = fmt.Errorf("%s has a crash report:\n%s", name, report)
+		}
+		err = errors.Join(err, readErr)
+	}
+	return err
+}
+
+func (r *run) saveLogsAfterFailure() error {
+	directory := r.getOutputPrefix() + "-logs"
+	if err := os.RemoveAll(directory); err != nil || len(r.result.Failures) == 0 {
+		return err
+	}
+	return os.CopyFS(directory, os.DirFS(r.getLogDirectory()))
+}
+
+// verifyVoterDisks checks the stopped voters' own files, because a read could have been served
+// from another member.
+func (r *run) verifyVoterDisks() error {
+	return expectEach(selectRemainingVoters, func(_ *run, voter localcluster.Member) error {
+		report, err := voterstore.Verify(vfs.OS, voter.DataDirectory)
+		if err == nil && len(report.Damage) > 0 {
+			return fmt.Errorf("the disk of %s is damaged after the run: %+v", voter.Name, report.Damage)
+		}
+		return err
+	})(r)
+}

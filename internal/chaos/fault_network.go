@@ -1,0 +1,72 @@
+package chaos
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/quorlog/quorlog/internal/chaos/netfault"
+)
+
+// direction selects packets from the viewpoint of the members that have a fault.
+type direction uint8
+
+const (
+	outgoing direction = 1 << iota
+	incoming
+	bothWays = outgoing | incoming
+)
+
+// Unless clientsName is among a fault's peers, clients still reach its members. That is the
+// stricter test, because an isolated leader can then give them wrong answers.
+var (
+	// isolate cuts each member off from every other member, those with the same fault included.
+	isolate = fault{name: "isolate", isDisabling: true, getConditions: func(r *run, names []string) netfault.Conditions {
+		return r.buildDrops(names, selectAllMembers(r), bothWays, 100)
+	}}
+	// partition cuts the members, as a group, off from all other members.
+	partition = dropPackets("partition", selectAllMembers, bothWays, 100)
+)
+
+// dropPackets silently drops percent of the packets between the members and those of peers
+// that are not among them.
+func dropPackets(name string, peers selector, directions direction, percent int) fault {
+	return fault{name: name, getConditions: func(r *run, names []string) netfault.Conditions {
+		return r.buildDrops(names, subtractNames(peers(r), names), directions, percent)
+	}}
+}
+
+// capBandwidth limits each member's link, in each direction, to a multiple of the load's event bytes.
+func capBandwidth(loadMultiple float64) fault {
+	const meanEventBytes = 522
+	name := fmt.Sprintf("cap link at %.1fx load", loadMultiple)
+	return fault{name: name, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+		for _, address := range r.listIPs(names) {
+			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(loadMultiple * meanEventBytes * float64(r.config.Rate))})
+		}
+		return conditions
+	}}
+}
+
+func (r *run) buildDrops(names, peerNames []string, directions direction, percent int) (conditions netfault.Conditions) {
+	members, peers := r.listIPs(names), r.listIPs(peerNames)
+	if directions&outgoing != 0 {
+		conditions.Drops = append(conditions.Drops, netfault.Drop{Sources: members, Destinations: peers, Percent: percent})
+	}
+	if directions&incoming != 0 {
+		conditions.Drops = append(conditions.Drops, netfault.Drop{Sources: peers, Destinations: members, Percent: percent})
+	}
+	return conditions
+}
+
+func (r *run) listIPs(names []string) []netip.Addr {
+	addresses := make([]netip.Addr, len(names))
+	for i, name := range names {
+		if name == clientsName {
+			// The kernel gives this source address to every loopback socket that binds none.
+			addresses[i] = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		} else {
+			addresses[i] = netip.MustParseAddrPort(r.cluster.GetMember(name).Address).Addr()
+		}
+	}
+	return addresses
+}

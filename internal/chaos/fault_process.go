@@ -1,0 +1,71 @@
+package chaos
+
+import (
+	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/localcluster"
+)
+
+// Healing restarts a member that one of these faults has stopped.
+var (
+	kill      = fault{name: "kill", start: callCluster((*localcluster.Cluster).Kill), stop: startStoppedMembers, isDisabling: true}
+	terminate = fault{name: "SIGTERM", start: callCluster((*localcluster.Cluster).Terminate), stop: startStoppedMembers, isDisabling: true}
+	pause     = fault{name: "pause", start: callCluster((*localcluster.Cluster).Pause), stop: callCluster((*localcluster.Cluster).Resume), isDisabling: true}
+	reboot    = newCrashFault("reboot", func(_ *run, member localcluster.Member) error { return emptyDirectory(member.RuntimeDirectory) })
+
+	stallFsync = fault{name: "stall fsync", start: setFsyncMode(fsyncfault.Stall), stop: setFsyncMode(fsyncfault.Pass), isDisabling: true}
+	// failFsync permits the member to exit. Healing restarts it in any case, as an operator would.
+	failFsync = fault{
+		name:        "fail fsync",
+		start:       chainActions(permitExits, setFsyncMode(fsyncfault.Fail)),
+		stop:        chainActions(kill.start, setFsyncMode(fsyncfault.Pass), startStoppedMembers),
+		isDisabling: true,
+	}
+)
+
+// newCrashFault returns a fault that kills members, and then calls damage on each.
+func newCrashFault(name string, damage func(*run, localcluster.Member) error) fault {
+	return fault{name: name, start: chainActions(kill.start, applyToEach(damage)), stop: startStoppedMembers, isDisabling: true}
+}
+
+func callCluster(method func(*localcluster.Cluster, ...string) error) memberAction {
+	return func(r *run, names []string) error { return method(r.cluster, names...) }
+}
+
+func chainActions(actions ...memberAction) memberAction {
+	return func(r *run, names []string) error {
+		for _, action := range actions {
+			if err := action(r, names); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func applyToEach(action func(*run, localcluster.Member) error) memberAction {
+	return func(r *run, names []string) error {
+		for _, name := range names {
+			if err := action(r, r.cluster.GetMember(name)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func startStoppedMembers(r *run, names []string) error {
+	return r.cluster.Restart(filterNames(names, func(name string) bool { return !r.cluster.IsRunning(name) })...)
+}
+
+// permitExits lets the members' current processes exit without failing the run. A panic still fails it.
+var permitExits = applyToEach(func(r *run, member localcluster.Member) error {
+	r.permittedExitPIDs.Store(member.PID, true)
+	return nil
+})
+
+func setFsyncMode(mode fsyncfault.Mode) memberAction {
+	return applyToEach(func(r *run, member localcluster.Member) error {
+		r.disks[member.Name].injector.SetMode(mode)
+		return nil
+	})
+}

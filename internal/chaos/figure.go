@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+// The figures of every run. They cover the time from the first step to the end of the last.
+// A step can add its own to Result.Figures.
+const (
+	// figureElections is the rise of the leader's term.
+	figureElections = "election_count"
+	// figureGap is the longest time without an acknowledgement.
+	figureGap = "max_ack_gap_ms"
+	// figureP99Ratio compares the p99 latency with that of the warm-up. Both omit the appends
+	// that were first sent to a member that had a fault.
+	figureP99Ratio = "p99_ratio"
+	// figureFailed covers the whole run.
+	figureFailed = "failed_count"
+)
+
+// Figure is a measured value. It is NaN or infinite, and null in JSON, if it has no finite value.
+type Figure float64
+
+func (f Figure) String() string {
+	if math.IsNaN(float64(f)) || math.IsInf(float64(f), 0) {
+		return "null"
+	}
+	return strconv.FormatFloat(math.Round(float64(f)*100)/100, 'f', -1, 64)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (f Figure) MarshalJSON() ([]byte, error) { return []byte(f.String()), nil }
+
+// Target is the range in which a named figure should lie. An open end is infinite.
+type Target struct {
+	Name string `json:"figure"`
+	Min  Figure `json:"min"`
+	Max  Figure `json:"max"`
+}
+
+func targetAtMost(name string, limit Figure) Target {
+	return Target{Name: name, Min: Figure(math.Inf(-1)), Max: limit}
+}
+
+func targetExactly(name string, value Figure) Target {
+	return Target{Name: name, Min: value, Max: value}
+}
+
+func (t Target) String() string {
+	switch {
+	case t.Min == t.Max:
+		return fmt.Sprintf("= %v", t.Max)
+	case math.IsInf(float64(t.Min), -1):
+		return fmt.Sprintf("<= %v", t.Max)
+	case math.IsInf(float64(t.Max), 1):
+		return fmt.Sprintf(">= %v", t.Min)
+	default:
+		return fmt.Sprintf("%v to %v", t.Min, t.Max)
+	}
+}
+
+// measureExcess returns how far value lies outside the range. It is not positive inside it.
+func (t Target) measureExcess(value Figure) Figure {
+	if excess := max(t.Min-value, value-t.Max); !math.IsNaN(float64(excess)) {
+		return excess
+	}
+	return Figure(math.Inf(1))
+}
+
+// TargetResult is a Target beside its measured figure.
+type TargetResult struct {
+	Target
+	Measured Figure `json:"measured"`
+	IsMet    bool   `json:"met"`
+}
+
+// measureFigures derives the standard figures for [start, end), and the run's timeline.
+func (r *run) measureFigures(start, end time.Duration) {
+	const minIntervalLength, maxIntervalCount = 100 * time.Millisecond, 1000
+	result, timeline := &r.result, r.result.Load.Timeline
+	result.Intervals = timeline.ListIntervals(max(minIntervalLength, timeline.Duration/maxIntervalCount))
+
+	var startTerm, endTerm Figure
+	for _, leadership := range r.load.ListLeaderships() {
+		elapsed := max(0, r.getElapsed(leadership.Time))
+		result.Leaders = append(result.Leaders, LeaderChange{StartSeconds: elapsed.Seconds(), Leader: leadership.Leader, Term: leadership.Term})
+		if elapsed <= start {
+			startTerm = Figure(leadership.Term)
+		}
+		if elapsed <= end {
+			endTerm = Figure(leadership.Term)
+		}
+	}
+	var faultyNames []string
+	for _, interval := range result.Faults {
+		faultyNames = append(faultyNames, subtractNames(interval.Members, faultyNames)...)
+	}
+	result.Figures[figureElections] = endTerm - startTerm
+	result.Figures[figureGap] = Figure(timeline.FindLongestGap(start, end).Length) / Figure(time.Millisecond)
+	result.Figures[figureFailed] = Figure(result.Load.FailedCount)
+	result.Figures[figureP99Ratio] = Figure(timeline.MeasureLatency(start, end, faultyNames...).P99 / timeline.MeasureLatency(baselineStart, start, faultyNames...).P99)
+}

@@ -1,0 +1,114 @@
+package chaos
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Result is the JSON output of one run.
+type Result struct {
+	Scenario    string `json:"scenario"`
+	Seed        uint64 `json:"seed"`
+	MemberCount int    `json:"member_count"`
+	// IsPassed is true if there are no Failures. Missed targets do not affect it.
+	IsPassed bool `json:"passed"`
+	// Failures are violated promises, unmet expectations, and exits or panics of members.
+	Failures []string `json:"failures,omitempty"`
+	// VoterStatuses are those at the first unmet expectation.
+	VoterStatuses []service.Status  `json:"voter_statuses,omitempty"`
+	Figures       map[string]Figure `json:"figures"`
+	Targets       []TargetResult    `json:"targets,omitempty"`
+	// Load is nil if the load never started.
+	Load      *loadgen.Result    `json:"load"`
+	Faults    []FaultInterval    `json:"faults"`
+	Leaders   []LeaderChange     `json:"leaders"`
+	Intervals []loadgen.Interval `json:"intervals"`
+}
+
+// LeaderChange records when a voter first reported a term's leader.
+type LeaderChange struct {
+	StartSeconds float64    `json:"start_seconds"`
+	Leader       string     `json:"leader"`
+	Term         event.Term `json:"term"`
+}
+
+// AreTargetsMet reports whether every figure is within its target.
+func (r *Result) AreTargetsMet() bool {
+	return !slices.ContainsFunc(r.Targets, func(target TargetResult) bool { return !target.IsMet })
+}
+
+// getFigure returns +Inf for a figure that the run did not measure, so that it sorts as the worst.
+func (r *Result) getFigure(name string) Figure {
+	if value, isMeasured := r.Figures[name]; isMeasured && !math.IsNaN(float64(value)) {
+		return value
+	}
+	return Figure(math.Inf(1))
+}
+
+func (r *Result) evaluateTargets(targets []Target) {
+	for _, target := range targets {
+		measured := r.getFigure(target.Name)
+		r.Targets = append(r.Targets, TargetResult{Target: target, Measured: measured, IsMet: target.measureExcess(measured) <= 0})
+	}
+}
+
+func (r *Result) writeFiles(pathPrefix string) error {
+	if err := os.MkdirAll(filepath.Dir(pathPrefix), 0o755); err != nil {
+		return err
+	}
+	slices.SortStableFunc(r.Faults, func(a, b FaultInterval) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
+	encoded, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(pathPrefix+".json", append(encoded, '\n'), 0o644); err != nil || r.Load == nil {
+		return err
+	}
+	return os.WriteFile(pathPrefix+".svg", drawTimeline(r), 0o644)
+}
+
+// PrintFigures prints the median and the worst of each figure beside its target. results are
+// one or more runs of scenario. The median of an even count is the higher middle value.
+func PrintFigures(output io.Writer, scenario Scenario, results []Result) error {
+	targets := map[string]*Target{}
+	for _, result := range results {
+		for name := range result.Figures {
+			targets[name] = nil
+		}
+	}
+	for _, target := range scenario.Targets {
+		targets[target.Name] = &target
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  FIGURE\tMEDIAN\tWORST\tTARGET")
+	for _, name := range slices.Sorted(maps.Keys(targets)) {
+		values := make([]Figure, len(results))
+		for i := range results {
+			values[i] = results[i].getFigure(name)
+		}
+		slices.Sort(values)
+		worst, verdict := values[len(values)-1], "-"
+		if target := targets[name]; target != nil {
+			if target.measureExcess(values[0]) > target.measureExcess(worst) {
+				worst = values[0]
+			}
+			if verdict = target.String(); target.measureExcess(worst) > 0 {
+				verdict += " MISSED"
+			}
+		}
+		fmt.Fprintf(table, "  %s\t%v\t%v\t%s\n", name, values[len(values)/2], worst, verdict)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,220 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	voterCount = 5
+	// The load runs for warmUpDuration before the first step. Its part after baselineStart is
+	// the reference for latency ratios.
+	warmUpDuration = 3 * time.Second
+	baselineStart  = time.Second
+	// lostLogTimeout replaces the load's timeout when every later append is expected to fail.
+	lostLogTimeout = 6 * time.Second
+	// replayedFollowerCount bounds the followers whose whole log is read at the end.
+	replayedFollowerCount = 3
+)
+
+// Config describes one run of a scenario.
+type Config struct {
+	// Executable is the absolute path of the quorlog binary.
+	Executable string
+	// DataParent is where the cluster's temporary directory is created.
+	DataParent string
+	// OutputDirectory receives the result, the timeline and, after a failure, the members' logs.
+	OutputDirectory             string
+	FollowerCount, GatewayCount int
+	Rate                        int
+	Payload                     loadgen.Payload
+	// Seed determines the workload and the random choices of faults, but not the timing of processes.
+	Seed uint64
+	// Duration is the length of the scenarios that have no fixed length.
+	Duration time.Duration
+	// Log receives a line for each fault and each expectation.
+	Log io.Writer
+}
+
+// run is the state of one execution of a scenario. Only the goroutine of the steps changes it.
+type run struct {
+	config   Config
+	scenario Scenario
+	random   *rand.Rand
+	// ctx ends on an interruption or on a member's unexpected exit, which abort reports.
+	ctx      context.Context
+	abort    context.CancelCauseFunc
+	cleanups []func() error
+	result   Result
+
+	directory string
+	cluster   *localcluster.Cluster
+	load      *loadgen.Generator
+	network   netfault.Network
+	disks     map[string]*disk
+	// voterNames starts with the voter that led when the first step ran.
+	voterNames []string
+
+	activeFaults      []*activeFault
+	outages           []history.Outage
+	permittedExitPIDs sync.Map
+	// removedNames are the members that are never restarted.
+	removedNames []string
+	// replacedName is the voter whose name a new machine has taken, if any.
+	replacedName string
+}
+
+// Run executes a scenario on a new cluster, deletes the cluster's data and writes the output
+// files. What went wrong in the cluster is in the Result. An error means that the scenario was
+// interrupted, or that its output could not be written.
+func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) {
+	r := &run{config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}}
+	r.result = Result{
+		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
+		Figures: map[string]Figure{},
+	}
+	r.ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	err := chainSteps(startCluster, startLoad)(r)
+	r.addFailure(err)
+	if err == nil {
+		r.executeScenario(ctx)
+	}
+	r.addFailure(context.Cause(r.ctx))
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		r.addFailure(cleanup())
+	}
+	if ctx.Err() != nil {
+		return r.result, context.Cause(ctx)
+	}
+	r.result.evaluateTargets(scenario.Targets)
+	r.result.IsPassed = len(r.result.Failures) == 0
+	return r.result, r.result.writeFiles(r.getOutputPrefix())
+}
+
+func startLoad(r *run) (err error) {
+	config := loadgen.Config{
+		Servers: r.listVoterAddresses(), Rate: r.config.Rate, Payload: r.config.Payload, Seed: r.config.Seed,
+		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
+	}
+	if r.scenario.losesLog {
+		config.Timeout = lostLogTimeout
+	}
+	r.load, err = loadgen.Start(r.ctx, config)
+	return err
+}
+
+// executeScenario checks the record also after a failed step, but not after an interruption.
+func (r *run) executeScenario(interruption context.Context) {
+	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters)(r)
+	stepsStart := clock.Now()
+	if err == nil {
+		err = chainSteps(r.scenario.steps...)(r)
+	}
+	stepsEnd := clock.Now()
+	r.addStepFailure(err)
+	if interruption.Err() != nil {
+		return
+	}
+	r.addFailure(healMembers(selectRemainingMembers)(r))
+	if err == nil && !r.scenario.losesLog {
+		r.addStepFailure(expectRecovery(r))
+	}
+	for _, permanent := range r.activeFaults {
+		r.recordFault(permanent, permanent.names)
+	}
+	if interruption.Err() != nil {
+		return
+	}
+	r.checkRecord()
+	r.measureFigures(r.getElapsed(stepsStart), r.getElapsed(stepsEnd))
+	r.addFailure(r.cluster.Stop())
+	if len(r.result.Failures) == 0 {
+		r.addFailure(r.verifyVoterDisks())
+	}
+}
+
+func assignVoterLetters(r *run) error {
+	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)
+	defer cancel()
+	status, err := r.cluster.WaitForLeader(ctx)
+	if err == nil {
+		leader := []string{status.Name}
+		r.voterNames = slices.Concat(leader, subtractNames(r.listNames(service.RoleVoter), leader))
+	}
+	return err
+}
+
+func selectRemainingMembers(r *run) []string {
+	return subtractNames(selectAllMembers(r), r.removedNames)
+}
+
+func selectRemainingVoters(r *run) []string { return subtractNames(r.voterNames, r.removedNames) }
+
+// expectRecovery requires that the healed cluster commits under load, and that its members
+// serve the whole log.
+func expectRecovery(r *run) error {
+	if err := chainSteps(expectProgress, expectReadyCluster, expectProgress)(r); err != nil {
+		return err
+	}
+	r.load.StopLoad()
+	followers := subtractNames(selectFirst(service.RoleFollower, replayedFollowerCount)(r), r.removedNames)
+	return chainSteps(replayLog(selectRemainingVoters), replayLog(selectNames(followers...)), expectRepair(selectRemainingVoters))(r)
+}
+
+func (r *run) checkRecord() {
+	r.logf("check  the record")
+	result, err := r.load.Finish(r.outages...)
+	r.result.Load = &result
+	for _, violation := range result.Violations {
+		r.addFailure(errors.New(violation.String()))
+	}
+	if !r.scenario.losesLog {
+		r.addStepFailure(err)
+	} else if !errors.Is(err, loadgen.ErrNoLeaderRead) {
+		r.addFailure(errors.New("the cluster answered a leader read after the loss of a majority of its disks"))
+	}
+}
+
+func (r *run) addFailure(err error) {
+	if err != nil && !slices.Contains(r.result.Failures, err.Error()) {
+		r.result.Failures = append(r.result.Failures, err.Error())
+	}
+}
+
+// addStepFailure also saves the voters' statuses at the first failure, before healing changes them.
+func (r *run) addStepFailure(err error) {
+	r.addFailure(err)
+	if err == nil || r.result.VoterStatuses != nil {
+		return
+	}
+	r.logf("fail   %v", err)
+	for _, voter := range r.cluster.ListMembers().FilterByRole(service.RoleVoter) {
+		if status, err := voter.FetchStatus(context.Background()); err == nil {
+			r.result.VoterStatuses = append(r.result.VoterStatuses, status)
+		}
+	}
+}
+
+func (r *run) addCleanup(cleanup func() error) { r.cleanups = append(r.cleanups, cleanup) }
+
+// getElapsed converts instant to the time since the start of the load.
+func (r *run) getElapsed(instant clock.Instant) time.Duration { return instant.Sub(r.load.StartTime()) }
+
+// logf prints the wall time too, for comparison with the members' logs.
+func (r *run) logf(format string, arguments ...any) {
+	fmt.Fprintf(r.config.Log, "%s %7.2fs  %s\n", time.Now().Format("15:04:05.000"), r.getElapsed(clock.Now()).Seconds(), fmt.Sprintf(format, arguments...))
+}

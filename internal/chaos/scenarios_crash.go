@@ -1,0 +1,64 @@
+package chaos
+
+import "time"
+
+// outageDuration is long enough for the checker to require refusals.
+const outageDuration = 8 * time.Second
+
+var (
+	allVoters      = selectVoters("ABCDE")
+	noFailedAppend = targetExactly(figureFailed, 0)
+)
+
+var crashScenarios = []Scenario{{
+	Name:            "kill-three-restart-one",
+	Description:     "Three voters are killed, and appends are refused. One restarts, and appends resume.",
+	Targets:         []Target{noFailedAppend},
+	appendsToVoters: true,
+	steps: []step{
+		killPermanently(selectVoters("AB")), injectFault(kill, selectVoters("C")),
+		expectOutage(outageDuration),
+		healMembers(selectVoters("C")), expectProgress,
+	},
+}, {
+	Name:        "two-voters-down",
+	Description: "The leader and another voter are down for good, and the other three carry the load.",
+	Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, 150)},
+	steps:       []step{killPermanently(selectVoters("AB")), sleepFor(15 * time.Second)},
+}, {
+	Name:            "leader-in-minority",
+	Description:     "The leader and another voter are cut off from all members, while clients still reach them.",
+	Targets:         []Target{noFailedAppend, targetExactly(figureElections, 1)},
+	appendsToVoters: true,
+	steps:           []step{injectFault(partition, selectVoters("AB")), sleepFor(5 * time.Second), expectProgress},
+}, {
+	Name:            "reboot-all",
+	Description:     "All five voters reboot at once, three times, and the cluster resumes by itself.",
+	Targets:         []Target{noFailedAppend},
+	appendsToVoters: true,
+	steps:           []step{repeatSteps(3, injectFor(0, reboot, allVoters), expectProgress, sleepFor(time.Second))},
+}, {
+	Name:            "reboot-three-one-missing",
+	Description:     "Three voters reboot while a fourth is gone. The cluster waits until `quorlog recover` attests.",
+	Targets:         []Target{noFailedAppend},
+	appendsToVoters: true,
+	steps: []step{
+		killPermanently(selectVoters("D")), injectFor(0, reboot, selectVoters("ABC")),
+		expectOutage(outageDuration),
+		expectStatus(isWaiting, selectVoters("ABC")), expectStatus(needsAttestation, selectVoters("ABC")),
+		runCommand("recover", "--attest-not-restored"), expectProgress,
+	},
+}, {
+	Name:            "takeover",
+	Description:     "A new machine takes the leader's name at a new address. The old machine returns and stays retired.",
+	Targets:         []Target{noFailedAppend},
+	appendsToVoters: true,
+	steps: []step{
+		injectFault(kill, selectVoters("A")), startReplacement(selectVoters("A")), expectReadyReplacement,
+		healMembers(selectVoters("A")), sleepFor(3 * time.Second),
+		expectStatus(needsOperator, selectVoters("A")), expectReadyReplacement,
+		// Every majority now needs the new machine.
+		injectFault(kill, selectVoters("BC")), sleepFor(2 * time.Second), expectProgress,
+		killPermanently(selectVoters("A")), expectProgress,
+	},
+}}

@@ -1,0 +1,48 @@
+package chaos
+
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// clientsName stands for the load generator as a peer in network faults.
+const clientsName = "clients"
+
+// selector names members of a running cluster.
+type selector func(r *run) []string
+
+// selectVoters names voters by letter. A leads when the first step runs; B to E are the others.
+func selectVoters(letters string) selector {
+	return func(r *run) (names []string) {
+		for _, letter := range letters {
+			names = append(names, r.voterNames[letter-'A'])
+		}
+		return names
+	}
+}
+
+// selectFirst names the first count members of role, or all if there are fewer.
+func selectFirst(role service.Role, count int) selector {
+	return func(r *run) []string {
+		names := r.listNames(role)
+		return names[:min(count, len(names))]
+	}
+}
+
+func selectNames(names ...string) selector { return func(*run) []string { return names } }
+
+func selectAllMembers(r *run) []string { return r.cluster.ListMembers().ListNames() }
+
+func (r *run) listNames(role service.Role) []string {
+	return r.cluster.ListMembers().FilterByRole(role).ListNames()
+}
+
+// filterNames returns a new list of the names for which isKept is true.
+func filterNames(names []string, isKept func(name string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isKept(name) })
+}
+
+func subtractNames(names, removed []string) []string {
+	return filterNames(names, func(name string) bool { return !slices.Contains(removed, name) })
+}
