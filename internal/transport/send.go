@@ -16,7 +16,8 @@ const (
 	// copyThresholdBytes is the part length from which a reference is cheaper than a copy.
 	copyThresholdBytes = 8 << 10
 	// retainedBufferBytes bounds the copy buffer that an idle connection keeps.
-	retainedBufferBytes = 8 << 10
+	retainedBufferBytes  = 8 << 10
+	maxPooledBufferBytes = 1 << 20
 	// writeTimeout closes a connection whose peer accepts no byte for this long.
 	writeTimeout    = 30 * time.Second
 	maxWriteVectors = 64
@@ -24,6 +25,16 @@ const (
 
 // ErrQueueFull reports that a frame was not queued, because the peer reads too slowly.
 var ErrQueueFull = errors.New("send queue is full")
+
+// bufferPool holds the large copy buffers of connections whose queue has emptied, so that the
+// next burst does not grow a new one.
+var bufferPool sync.Pool
+
+func releaseBuffer(buffer []byte) {
+	if cap(buffer) > retainedBufferBytes && cap(buffer) <= maxPooledBufferBytes {
+		bufferPool.Put(new(buffer[:0]))
+	}
+}
 
 type sender struct {
 	mutex sync.Mutex
@@ -85,6 +96,11 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 		return ErrQueueFull
 	}
 	s.queuedBytes += frameHeaderBytes + payloadLength
+	if s.buffer == nil {
+		if pooled, exists := bufferPool.Get().(*[]byte); exists {
+			s.buffer = *pooled
+		}
+	}
 	s.buffer = appendFrameHeader(s.buffer, kind, payloadLength, parts)
 	for _, part := range parts {
 		if IsCopied(part) {
@@ -227,6 +243,8 @@ func (s *sender) finishWrite(writtenBytes int) (isDone bool) {
 		return false
 	}
 	if cap(s.writingBuffer)+cap(s.buffer) > 2*retainedBufferBytes {
+		releaseBuffer(s.writingBuffer)
+		releaseBuffer(s.buffer)
 		s.writingBuffer, s.buffer = nil, nil
 	}
 	s.isFlushing = false

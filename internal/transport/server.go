@@ -20,12 +20,18 @@ type Handler func(conn *Conn)
 // Handlers maps each channel that a member serves to its handler.
 type Handlers map[Channel]Handler
 
-// Serve accepts connections on a TCP listener until ctx ends. It then closes the listener and
-// all connections, and waits for their handlers.
+// Serve accepts connections on a TCP listener until ctx ends or the listener is closed. It then
+// closes the listener and all connections, and waits for their handlers.
 func Serve(ctx context.Context, listener net.Listener, identity *Identity, handlers Handlers) {
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Accept can fail before Close has released the port, so Serve waits for Close too.
+	goroutines.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -35,7 +41,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connections.Go(func() { serveSocket(ctx, socket.(*net.TCPConn), identity, handlers) })
+		goroutines.Go(func() { serveSocket(ctx, socket.(*net.TCPConn), identity, handlers) })
 	}
 }
 
