@@ -1,0 +1,57 @@
+# The uplink: routes, liveness and outcomes
+
+Each of 635 members needs a path to the leader that switches at once after an election, notices a
+partition within about 3 s, survives a 900 ms pause untouched, and costs almost nothing when idle.
+Derived figures assume 100 µs for one wake-up of a process.
+
+## Noticing a partition while idle
+
+| Option | Idle cost at the members (derived) | Sees a paused voter |
+|---|---|---|
+| Each member pings five voters every second | up to 6 wake-ups each: 0.38 cores | yes |
+| Each member pings the leader every second | 2 wake-ups each: 0.13 cores | yes |
+| **The leader repeats its announcement every second** | 1 wake-up each: 0.06 cores | yes |
+| TCP keepalive | none | no |
+
+The leader addresses a twentieth of its connections every 50 ms. A member pings only when its route is silent
+(200 ms with requests pending, 1.25 s without), and redials 1.2 s later. It pings all voters together: with only
+the leader pinged, a partitioned member would try four dead links in turn, 1.4 s each, on their old announcements.
+
+If every voter broadcast each of about three changes in an election, 4 × 3 × 635 wake-ups would take 0.76 core-seconds
+(derived) just when the voters need the CPU. So only a voter that starts or stops leading broadcasts at once; the others
+merge their changes for 100 ms. For the same reason a member waits 300 ms before it goes through another voter, and 125 to
+250 ms before it redials a voter that nobody has just announced.
+
+## What `duplicate` means after a resend
+
+When copy 1 commits and its reply is lost, the next leader answers copy 2 with `duplicate`, as it would a true repeat.
+Only an attempt ID stored in the log could tell them apart.
+
+The first version cleared the flag unless the offset lay below what the member knew to be committed at the start. That was
+wrong: an idle gateway's knowledge is up to 1 s old, so "append through one gateway, kill the leader, repeat through
+another" would report both as new. The leader's flag now passes unchanged. `false` is always exact and occurs at most once for a
+request ID; a first attempt that spans a failure can get `true`.
+
+## Writing inline or in the background
+
+`BenchmarkAppend`, bursts of 256 appends of 500 B, client and in-memory leader in one process with 4 threads. Three
+alternating runs on an overloaded machine, so only the ratios within one table mean anything.
+
+| Write policy | µs per append |
+|---|---|
+| Always on the caller's goroutine | 11.5 to 15.2 |
+| Always on a background goroutine | 7.2 to 8.6 |
+| **Inline, unless the previous request was under 100 µs ago** | 7.5 to 8.6 |
+
+One append at a time took 58 to 77 µs under all three, so this benchmark does not show the gain expected from the inline
+write in a sleeping gateway. It did show that the transport regrew its send buffer for each burst:
+
+| Send buffers over 8 KiB | Bytes allocated per append | µs per append |
+|---|---|---|
+| Dropped when the queue empties | 3,510 to 3,669 | 10.5 to 13.0 |
+| **Returned to a pool** | 1,435 to 1,602 | 5.9 to 7.0 |
+
+## The cluster ID
+
+A member adopts the ID from the first announcement that names a leader, not from the first of any kind. One voter started on
+another cluster's disk never has a leader, so it cannot bind new members to that cluster.
