@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -115,7 +117,7 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 func startCluster(tb testing.TB, voterCount int, tailBytes int64) *testCluster {
 	ctx, cancel := context.WithTimeout(tb.Context(), testTimeout)
 	tb.Cleanup(cancel)
-	c := &testCluster{tb: tb, ctx: ctx, tailBytes: tailBytes, clusterID: event.ClusterID{1}, leader: "voter-1"}
+	c := &testCluster{tb: tb, ctx: ctx, tailBytes: tailBytes, clusterID: event.ClusterID(uuid.New()), leader: "voter-1"}
 	for i := range voterCount {
 		c.replicas = append(c.replicas, c.startMember(service.RoleVoter, fmt.Sprintf("voter-%d", i+1)))
 	}
@@ -138,32 +140,42 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	}
 	m.Log = New(config)
 	ctx, cancel := context.WithCancel(c.ctx)
-	unlessSilent := func(handler transport.Handler) transport.Handler {
+	var serving sync.RWMutex
+	injectFaults := func(handler transport.Handler) transport.Handler {
 		return func(conn *transport.Conn) {
-			if m.isSilent.Load() {
+			defer context.AfterFunc(ctx, conn.Abort)()
+			if m.isSilent.Load() || ctx.Err() != nil {
 				<-conn.Context().Done()
 				return
 			}
+			serving.RLock()
+			defer serving.RUnlock()
 			handler(conn)
 		}
 	}
 	handlers := transport.Handlers{
-		transport.ChannelHistory: unlessSilent(m.ServeHistory),
-		transport.ChannelFeed: unlessSilent(func(conn *transport.Conn) {
+		transport.ChannelHistory: injectFaults(m.ServeHistory),
+		transport.ChannelFeed: injectFaults(func(conn *transport.Conn) {
 			m.childCount.Add(1)
 			defer m.childCount.Add(-1)
 			m.ServeFeed(conn)
 		}),
 	}
 	var goroutines sync.WaitGroup
-	m.stop = func() { cancel(); goroutines.Wait() }
-	c.tb.Cleanup(m.stop)
+	// A stopped member resets its connections but keeps its port, which its peers still dial
+	// and which another test could otherwise bind.
+	m.stop = func() {
+		cancel()
+		serving.Lock()
+		defer serving.Unlock()
+	}
+	c.tb.Cleanup(goroutines.Wait)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.members = append(slices.DeleteFunc(c.members, func(other *testMember) bool { return other.Name == name }), m)
 	slices.SortFunc(c.members, func(a, b *testMember) int { return strings.Compare(a.Name, b.Name) })
 	goroutines.Go(func() { m.Run(ctx) })
-	goroutines.Go(func() { transport.Serve(ctx, listener, identity, handlers) })
+	goroutines.Go(func() { transport.Serve(c.ctx, listener, identity, handlers) })
 	return m
 }
 

@@ -52,6 +52,8 @@ type Log struct {
 	store       *storeReader
 	fetcher     *fetcher
 	sendGate    *gate
+	// pageSlots bounds the pages that are being assembled from history. No slot waits for a reader.
+	pageSlots *semaphore.Weighted
 	// readAheadBudget is only ever tried, so a slow reader that holds a part of it blocks nobody.
 	readAheadBudget *semaphore.Weighted
 	prefetcher      prefetcher
@@ -83,6 +85,7 @@ func New(config Config) *Log {
 		config:          config,
 		store:           newStoreReader(config.Store, config.Logger),
 		sendGate:        newGate(budgetBytes),
+		pageSlots:       semaphore.NewWeighted(int64(budgetBytes / feedplan.ChunkBytes)),
 		readAheadBudget: semaphore.NewWeighted(int64(budgetBytes)),
 		confirmSignal:   newSignal(),
 		selectSignal:    newSignal(),

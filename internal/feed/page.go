@@ -28,18 +28,28 @@ func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip ev
 		return nil, 0, err
 	}
 	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
-	l.mutex.Lock()
-	isNextInMemory := nextOffset >= l.view.Base().EndOffset
-	l.mutex.Unlock()
 	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
-	if !isNextInMemory && limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes {
+	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.isHistory(next.from) {
 		l.prefetcher.startSpan(ctx, next)
 	}
 	return batches, nextOffset, nil
 }
 
+// isHistory reports whether offset precedes the batches in memory.
+func (l *Log) isHistory(offset event.Offset) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return offset < l.view.Base().EndOffset
+}
+
 // readSpan returns the batches that cover a committed span, or its first pageBytes.
 func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
+	if l.isHistory(span.from) {
+		if err := l.pageSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer l.pageSlots.Release(1)
+	}
 	var batches []event.Batch
 	query := feedplan.NewQuery(feedplan.AtOffset(span.from), 0)
 	query.EndOffset = span.end

@@ -86,17 +86,17 @@ func TestGatewayIsIdleWithoutWaitingReaders(t *testing.T) {
 
 func TestForeignHistoryIsNeverServed(t *testing.T) {
 	t.Parallel()
-	for name, clusterID := range map[string]event.ClusterID{"same cluster ID": {1}, "other cluster ID": {2}} {
+	for name, idMask := range map[string]byte{"same cluster ID": 0, "other cluster ID": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 1<<20)
 			c.commitBatches(1, 1, 50)
-			c.clusterID = clusterID
+			c.clusterID[0] ^= idMask
 			foreign := c.startMember(service.RoleVoter, "voter-2")
 			for range 5 {
 				requireNoError(t, foreign.installBatches([]event.Batch{buildBatch(t, foreign.Tip(), 7, 1, 50)}))
 			}
-			c.clusterID = event.ClusterID{1}
+			c.clusterID[0] ^= idMask
 			follower := c.startMember(service.RoleFollower, "follower-1")
 			c.waitForChildCounts(c.replicas, 1)
 			c.commitBatches(4, 1, 50)
