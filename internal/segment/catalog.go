@@ -126,16 +126,22 @@ func (c *catalog) loadIndex(reader *fileReader, segment descriptor, end event.Ti
 	if c.isCache() && (!fileHeader.isIntact || fileHeader.clusterID != c.cacheClusterID) {
 		return summary{header: fileHeader, index: newSparseIndex(segment)}, nil
 	}
-	if index, isValid := c.readSavedIndex(segment, reader); isValid && fileHeader.isIntact && (c.isCache() || index.end.tip == end) {
-		return summary{header: fileHeader, index: index}, nil
+	if index, isValid := c.readSavedIndex(segment, reader); isValid && fileHeader.isIntact {
+		saved := summary{header: fileHeader, index: index}
+		saved.checkEnd(segment, end)
+		return saved, nil
 	}
 	rebuilt, err := summarizeSegment(reader, segment, maxIndex, getStrideBytes(c.segmentBytes))
 	if err != nil {
 		return summary{}, err
 	}
 	rebuilt.checkEnd(segment, end)
-	if c.isCache() || len(rebuilt.gaps) == 0 {
+	if c.isCache() || rebuilt.index.end.tip == end {
 		c.saveIndex(segment, rebuilt.index)
+	} else {
+		// Nothing ties the file to its successor, so it may be an old version whose last batches
+		// were truncated later. Only those that it proves committed can be served.
+		rebuilt.addGap(Range{First: min(max(rebuilt.commitIndex, segment.previous.Index)+1, end.Index), Last: end.Index})
 	}
 	return rebuilt, nil
 }

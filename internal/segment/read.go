@@ -94,13 +94,13 @@ func querySegment(reader *fileReader, segment *view, request query) (first recor
 	if err := records.fillWindow(minRecordBytes, readEnd-start.position); err != nil {
 		return record{}, nil, Range{}, err
 	}
-	for tip := start.tip; first.batch == nil || !request.isReached(tip); tip = first.batch.Tip() {
+	for tip := start.tip; !request.isReached(tip); tip = first.batch.Tip() {
 		first, err = records.readRecord()
-		switch {
-		case errors.Is(err, io.EOF):
-			return record{}, nil, findGap(tip, segment.end), nil
-		case err != nil:
+		if err != nil && !errors.Is(err, io.EOF) {
 			return record{}, nil, Range{}, err
+		}
+		if err != nil || first.batch.Index() <= tip.Index || first.batch.Index() > segment.end.Index {
+			return record{}, nil, findGap(tip, segment.end), nil
 		}
 		if gap = findGap(tip, first.previous); request.isReached(first.previous) {
 			return record{}, nil, gap, nil

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -56,11 +57,6 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 
 // inspectSegments derives what the names of a non-empty directory leave out.
 func (l *Log) inspectSegments() error {
-	// Only sealed segments have an index file, so the successor of this one was lost.
-	if file, err := l.fileSystem.Open(l.getIndexPath(l.getLastSegment())); err == nil {
-		file.Close()
-		l.wasLastSealed = true
-	}
 	for i := len(l.segments) - 1; i >= 0 && l.writer.clusterID.IsZero(); i-- {
 		fileHeader, err := l.readSegmentHeader(l.segments[i])
 		if err != nil {
@@ -144,7 +140,8 @@ func (l *Log) summarizeDurable(segment descriptor, mode readMode, endIndex event
 			return summary{}, err
 		}
 	}
-	return summarizeSegment(reader, segment, endIndex, getStrideBytes(l.segmentBytes))
+	result, err := summarizeSegment(reader, segment, endIndex, getStrideBytes(l.segmentBytes))
+	return result, errors.Join(err, reader.dropCache())
 }
 
 // findMissingSegments loads the index of the first segment and of each one before a skipped

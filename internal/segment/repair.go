@@ -133,10 +133,11 @@ func (l *Log) installSpool(damaged Range, complete spool) error {
 // in it. Records keep their positions, so sparse indexes stay valid.
 func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	firstIndex := source.batch.Index()
-	owner, err := l.findView(newIndexTarget(firstIndex))
+	owner, reader, err := l.openView(newIndexTarget(firstIndex))
 	if err != nil {
 		return err
 	}
+	reader.close()
 	next, err := l.findRepairStart(&owner, source.batch)
 	if err != nil {
 		return err
@@ -145,10 +146,10 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	segment, isThroughEnd := owner.descriptor, owner.isSealed && lastIndex >= owner.end.Index
 	copyBytes, maxBytes := int64(math.MaxInt64), int64(math.MaxInt64)
 	if isThroughEnd {
-		if !hasRoomFor(source.batch, next.position, l.segmentBytes) {
+		if next == owner.index.end && !hasRoomFor(source.batch, next.position, l.segmentBytes) {
 			segment, next.position = descriptor{previous: next.tip, sequence: owner.sequence + 1}, headerBytes
 		}
-		copyBytes, maxBytes = next.position, l.segmentBytes
+		copyBytes, maxBytes = next.position, max(l.segmentBytes, next.position+getRecordBytes(source.batch))
 	}
 	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
 		salt, err := l.restoreHeader(original, output)
@@ -165,7 +166,9 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	if err != nil {
 		return err
 	}
-	if !owner.isSealed {
+	if isThroughEnd {
+		err = l.rebuildIndex(segment)
+	} else if !owner.isSealed {
 		l.writer.closeFile()
 	}
 	l.mutex.Lock()
@@ -175,7 +178,17 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	}
 	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
 	l.invalidateReads()
-	return nil
+	return err
+}
+
+// rebuildIndex saves the index of a sealed segment whose end was just verified. Without it,
+// loadIndex distrusts that end for as long as the next segment is missing.
+func (l *Log) rebuildIndex(segment descriptor) error {
+	rebuilt, err := l.summarizeDurable(segment, readMode{isSealed: true}, maxIndex)
+	if err == nil {
+		l.saveIndex(segment, rebuilt.index)
+	}
+	return err
 }
 
 // findRepairStart returns the boundary in owner before a batch that is known to be on the chain.

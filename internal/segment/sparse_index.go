@@ -122,7 +122,7 @@ func (d directory) readSavedIndex(segment descriptor, reader *fileReader) (index
 	if err != nil {
 		return sparseIndex{}, false
 	}
-	if index, err = decodeSparseIndex(payload); err != nil {
+	if index, err = decodeSparseIndex(payload); err != nil || index.entries[0].tip != segment.previous {
 		return sparseIndex{}, false
 	}
 	records := scanner{reader: reader, position: index.entries[len(index.entries)-1].position, limit: index.end.position}

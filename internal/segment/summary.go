@@ -37,6 +37,9 @@ func summarizeSegment(reader *fileReader, segment descriptor, endIndex event.Ind
 		if err != nil || current.batch.Index() >= endIndex {
 			return result, nil
 		}
+		if current.batch.Index() <= result.index.end.tip.Index {
+			continue
+		}
 		result.addGap(findGap(result.index.end.tip, current.previous))
 		result.index.addRecord(&current, strideBytes)
 		result.salt = current.salt

@@ -111,17 +111,22 @@ func (l *Log) trimFiles() error {
 
 func (l *Log) trimLastSegment() error {
 	segment, size := l.getLastSegment(), l.lastIndex.end.position
-	if l.wasLastSealed {
-		if err := l.rewriteSegment(segment, readMode{}, size, nil); err != nil {
-			return err
-		}
-		return vfs.RemoveIfExists(l.fileSystem, l.getIndexPath(segment))
-	}
 	file, err := l.fileSystem.OpenReadWrite(l.getSegmentPath(segment))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	linkCount, err := file.CountLinks()
+	if err != nil {
+		return err
+	}
+	// A second link means that the file is a sealed segment of another replica.
+	if l.wasLastSealed || linkCount > 1 {
+		if err := vfs.RemoveIfExists(l.fileSystem, l.getIndexPath(segment)); err != nil {
+			return err
+		}
+		return l.rewriteSegment(segment, readMode{}, size, nil)
+	}
 	if err := file.Truncate(size); err != nil {
 		return vfs.WrapWriteFailure(err)
 	}

@@ -85,6 +85,9 @@ func (f *memoryFile) Size() (size int64, err error) {
 	return size, err
 }
 
+// CountLinks returns 1, because Memory has no hard links.
+func (f *memoryFile) CountLinks() (int, error) { return 1, nil }
+
 func (f *memoryFile) Truncate(size int64) error {
 	return f.runOperation(OperationTruncate, func() error { return f.applyChange(fileChange{isResize: true, offset: size}) })
 }

@@ -126,6 +126,12 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) CountLinks() (int, error) {
+	var status unix.Stat_t
+	err := f.runSystemCall("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return int(status.Nlink), err
+}
+
 func (f osFile) Allocate(size int64) error {
 	return f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 }

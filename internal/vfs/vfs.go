@@ -40,6 +40,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	// CountLinks returns the number of hard links to the file.
+	CountLinks() (int, error)
 	Truncate(size int64) error
 	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
 	Allocate(size int64) error
