@@ -84,8 +84,3 @@ func (s *session) finishPingLocked() error {
 	s.watchdog.pingID = 0
 	return nil
 }
-
-// streamProgress holds the kernel's byte counters of a TCP connection.
-type streamProgress struct {
-	writtenBytes, acknowledgedBytes, receivedBytes uint64
-}

@@ -1,11 +1,12 @@
 package httpapi
 
 import (
-	"encoding/base64"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/base64"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -25,7 +26,10 @@ func appendStringField(buffer []byte, prefix, value string) []byte {
 
 func appendBytesField(buffer []byte, prefix string, value []byte) []byte {
 	buffer = append(append(buffer, prefix...), '"')
-	return append(base64.StdEncoding.AppendEncode(buffer, value), '"')
+	start, length := len(buffer), base64.StdEncoding.EncodedLen(len(value))
+	buffer = slices.Grow(buffer, length+1)[:start+length]
+	base64.StdEncoding.Encode(buffer[start:], value)
+	return append(buffer, '"')
 }
 
 func appendIntegerField[Integer int | event.Offset](buffer []byte, prefix string, value Integer) []byte {

@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// maxResultLogBytes holds at least 1.5 million receipts of one event each, at offsets below 2^49.
+// maxResultLogBytes holds at least 1.3 million receipts at offsets below 2^49.
 const maxResultLogBytes = 16 << 20
 
 // resultLog holds the results of one request in memory, compactly. Equal consecutive results form a run:

@@ -6,6 +6,11 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
+// streamProgress holds the kernel's byte counters of a TCP connection.
+type streamProgress struct {
+	writtenBytes, acknowledgedBytes, receivedBytes uint64
+}
+
 // getStreamProgress returns zeros for a closed connection.
 func getStreamProgress(conn *transport.Conn) (progress streamProgress) {
 	_ = conn.SyscallConn().Control(func(descriptor uintptr) {
