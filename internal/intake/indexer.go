@@ -28,6 +28,7 @@ type indexer struct {
 
 	maintenanceDue  signal
 	maintenanceDone signal
+	isInsertBlocked atomic.Bool
 	// progress is notified after inserts.
 	progress broadcast
 	// cancelRead interrupts followLog's wait for a batch that an emptied index no longer expects.
@@ -64,10 +65,12 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 	}
 	for _, batch := range batches {
 		for x.index.Insert(batch) != nil && ctx.Err() == nil {
+			x.isInsertBlocked.Store(true)
 			x.progress.notify()
 			x.maintenanceDue.notify()
 			waitForChannel(ctx, x.maintenanceDone)
 		}
+		x.isInsertBlocked.Store(false)
 	}
 	x.progress.notify()
 	x.requestMaintenanceIfDue()

@@ -67,6 +67,18 @@ func TestDamageFoundByLeaderIsRebuiltWithoutStoringTwice(t *testing.T) {
 	})
 }
 
+func TestOneUnindexedBatchOfManyEventsIsCurrent(t *testing.T) {
+	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
+	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
+	requireNoError(t, err)
+	if voter.committed = (event.Tip{Index: 1, EndOffset: 2 * maxCurrentLagEvents}); !pipeline.IsIndexCurrent() {
+		t.Fatal("an index that lacks one batch is not current")
+	}
+	if voter.committed.Index = 1000; pipeline.IsIndexCurrent() {
+		t.Fatal("an index that lacks 1000 large batches is current")
+	}
+}
+
 func TestStalledOrFailingFlushDoesNotDelayCommits(t *testing.T) {
 	for _, syncErr := range []error{nil, syscall.ENOSPC} {
 		synctest.Test(t, func(t *testing.T) {
@@ -80,8 +92,8 @@ func TestStalledOrFailingFlushDoesNotDelayCommits(t *testing.T) {
 				return syncErr
 			})
 			start := time.Now()
-			voter.requireReceipts("id-", 0, 3000, false)
-			voter.requireReceipts("id-", 0, 3000, true)
+			voter.requireReceipts("id-", 0, 6000, false)
+			voter.requireReceipts("id-", 0, 6000, true)
 			if elapsed := time.Since(start); elapsed != 0 || voter.IsIndexCurrent() {
 				t.Fatalf("appends waited %v and IsIndexCurrent = %t, expected 0s and false", elapsed, voter.IsIndexCurrent())
 			}
@@ -91,7 +103,7 @@ func TestStalledOrFailingFlushDoesNotDelayCommits(t *testing.T) {
 				t.Fatal("the index did not catch up after the disk recovered")
 			}
 			voter.becomeLeader()
-			voter.requireReceipts("id-", 0, 3000, true)
+			voter.requireReceipts("id-", 0, 6000, true)
 		})
 	}
 }

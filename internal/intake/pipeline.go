@@ -36,10 +36,13 @@ const (
 	AdmissionStorageFull = sequencer.AdmissionStorageFull
 )
 
-// An index within both distances of the log is current.
+// Distances between the log and the index, for IsIndexCurrent.
 const (
-	maxCurrentLagBatches = 1024
+	maxCurrentLagBatches = 4096
 	maxCurrentLagEvents  = 200_000
+	// maxTransientLagBatches is current whatever its event count, while inserts proceed. One
+	// commit of large appends can exceed maxCurrentLagEvents, and must not cause a transfer.
+	maxTransientLagBatches = 256
 )
 
 // Log is the committed log.
@@ -155,5 +158,8 @@ func (p *Pipeline) SetAdmission(admission Admission) {
 // index. A voter for which it is false should not campaign, and a leader should transfer.
 func (p *Pipeline) IsIndexCurrent() bool {
 	logTip, indexTip := p.config.Log.Tip(), p.index.Tip()
+	if logTip.Index <= indexTip.Index+maxTransientLagBatches && !p.indexer.isInsertBlocked.Load() {
+		return true
+	}
 	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
 }

@@ -22,6 +22,9 @@ const (
 // ordered since it began can be missed.
 type idState struct {
 	requestID string
+	// hash and nextInBucket belong to idMap.
+	hash         uint64
+	nextInBucket *idState
 	// requiredOffset is idTable.firstOffset at creation. The ID is not in the log at or after
 	// it, so the index has to prove absence only before it.
 	requiredOffset event.Offset
@@ -41,7 +44,7 @@ type idState struct {
 //
 // Invariant: states has every request ID in the log at or after firstOffset.
 type idTable struct {
-	states      map[string]*idState
+	states      idMap
 	firstOffset event.Offset
 	// committed holds the committed request IDs from firstOffset, in log order.
 	committed     []*idState
@@ -55,13 +58,13 @@ func (t *idTable) create(requestID string, absentBefore event.Offset) *idState {
 	if absentBefore >= state.requiredOffset {
 		state.status = statusAbsent
 	}
-	t.states[requestID] = state
+	t.states.add(state)
 	return state
 }
 
 func (t *idTable) release(state *idState) {
 	if state.referenceCount--; state.referenceCount == 0 {
-		delete(t.states, state.requestID)
+		t.states.remove(state)
 	}
 }
 

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"syscall"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func drawLimits(t *rapid.T) Limits {
 func (r *randomSchedule) sendAppend(t *rapid.T) {
 	callCount := len(r.delayed) + len(r.submitted)
 	number, after, data := callCount/3-rapid.IntRange(0, 3).Draw(t, "age"), "", "shared"
-	if distance := rapid.IntRange(-1, 2).Draw(t, "afterDistance"); distance != 0 {
+	if distance := rapid.SampledFrom([]int{0, 0, 0, 1, 2, -1}).Draw(t, "afterDistance"); distance != 0 {
 		after = fmt.Sprint(number - distance)
 	}
 	if rapid.Bool().Draw(t, "hasUniqueData") {
@@ -48,10 +49,16 @@ func (r *randomSchedule) sendAppend(t *rapid.T) {
 	}
 	// The data includes after, so that the log shows which predecessor the stored copy named.
 	timeout := rapid.SampledFrom([]time.Duration{testTimeout, time.Second, 0}).Draw(t, "timeout")
-	r.delayed = append(r.delayed, r.prepareCall(newAppend(fmt.Sprint(number), after, data+"/"+after), timeout))
-	for len(r.delayed) > 0 && rapid.IntRange(0, 2).Draw(t, "delayChoice") < 2 {
-		last := len(r.delayed) - 1
-		r.submitted, r.delayed = append(r.submitted, r.submitCall(r.delayed[last])), r.delayed[:last]
+	if prepared := r.prepareCall(newAppend(fmt.Sprint(number), after, data+"/"+after), timeout); rapid.Bool().Draw(t, "isDelayed") {
+		r.delayed = append(r.delayed, prepared)
+	} else {
+		r.submitted = append(r.submitted, r.submitCall(prepared))
+	}
+}
+
+func (r *randomSchedule) submitDelayedCall(*rapid.T) {
+	if len(r.delayed) > 0 {
+		r.submitted, r.delayed = append(r.submitted, r.submitCall(r.delayed[0])), r.delayed[1:]
 	}
 }
 
@@ -84,7 +91,10 @@ func (r *randomSchedule) injectFault(t *rapid.T) {
 	case 1:
 		r.changeAdmission(Admission(rapid.IntRange(0, 2).Draw(t, "admission")))
 	case 2:
-		r.indexedOffset = 0
+		r.indexedOffset = 0 // The index is emptied while the open lookups run.
+		for _, requestID := range r.openLookups {
+			r.lookupResults[requestID] = dedup.Result{}
+		}
 	default:
 		r.changeTerm(t)
 	}
@@ -156,16 +166,23 @@ func TestRandomSchedulesStoreEachRequestIDOnce(t *testing.T) {
 			r.commitThrough(rapid.SampledFrom(r.batches[r.committed.Index-1:]).Draw(t, "batch").Tip())
 		}
 		indexBatches := func(*rapid.T) { r.indexCommitted() }
-		actions := []func(*rapid.T){r.sendAppend, r.sendAppend, commitBatches, r.advanceLookup, indexBatches, r.injectFault, r.finishAllWork}
-		for range 150 {
-			rapid.SampledFrom(actions).Draw(t, "action")(t)
+		// Each schedule has its own weights, so that some leave the index behind for a long time.
+		actions := []func(*rapid.T){r.sendAppend, r.sendAppend, commitBatches, r.advanceLookup}
+		for _, action := range []func(*rapid.T){r.advanceLookup, r.submitDelayedCall, indexBatches, r.injectFault, r.finishAllWork} {
+			for range rapid.IntRange(0, 3).Draw(t, "weight") {
+				actions = append(actions, action)
+			}
+		}
+		uniform := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "actionSeed"), 0))
+		for range 200 {
+			actions[uniform.IntN(len(actions))](t)
 			r.checkInvariants(t)
 		}
 		r.advanceTime(testTimeout)
 		r.finishAllWork(t)
 		r.checkInvariants(t)
-		if len(r.ids.states) > r.limits.CachedIDs || r.pending.byteCount != 0 || r.heldBytes != 0 || r.window.byteCount != 0 {
-			t.Fatalf("an idle sequencer retains %d IDs, %d pending bytes and %d held bytes", len(r.ids.states), r.pending.byteCount, r.heldBytes)
+		if r.ids.states.count > r.limits.CachedIDs || r.pending.byteCount != 0 || r.heldBytes != 0 || r.window.byteCount != 0 {
+			t.Fatalf("an idle sequencer retains %d IDs, %d pending bytes and %d held bytes", r.ids.states.count, r.pending.byteCount, r.heldBytes)
 		}
 	})
 }

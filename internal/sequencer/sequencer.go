@@ -67,14 +67,14 @@ func New(limits Limits, tip event.Tip) *Sequencer {
 		limits:      limits,
 		tip:         tip,
 		commitIndex: tip.Index,
-		ids:         idTable{states: make(map[string]*idState), firstOffset: tip.EndOffset},
+		ids:         idTable{states: newIDMap(), firstOffset: tip.EndOffset},
 		nextExpiry:  clock.Never,
 	}
 }
 
 // Submit takes one copy of an append.
 func (s *Sequencer) Submit(now clock.Instant, request Request) {
-	state := s.ids.states[request.Append.RequestID]
+	state := s.ids.states.find(request.Append.RequestID)
 	switch {
 	case s.hasSteppedDown:
 		s.addError(request.Callback, ErrNotLeader)
@@ -101,7 +101,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.referenceCount++
 	state.attemptCount++
 	if after := request.Append.After; after != "" {
-		if admitted.predecessor = s.ids.states[after]; admitted.predecessor == nil {
+		if admitted.predecessor = s.ids.states.find(after); admitted.predecessor == nil {
 			admitted.predecessor = s.ids.create(after, 0)
 		}
 		admitted.predecessor.referenceCount++
