@@ -44,7 +44,8 @@ type Log struct {
 	// changes it, under the mutex.
 	spools map[event.Index]spool
 	// scrubbedIndex is the last batch that the current pass of ScrubNext has covered.
-	scrubbedIndex event.Index
+	// scrubEndIndex is the tip when the pass began, so that it ends however fast the log grows.
+	scrubbedIndex, scrubEndIndex event.Index
 }
 
 // OpenLog opens or creates a log. It changes no segment: whatever lies beyond the recovered tip

@@ -10,13 +10,17 @@ import (
 type ScrubProgress struct {
 	// VerifiedBytes is the total size of the intact batches that were read.
 	VerifiedBytes int
-	// IsPassComplete is true if the tip was reached. The next call starts at index 1.
+	// IsPassComplete is true if all that was stored when the pass began is covered.
+	// The next call starts at index 1.
 	IsPassComplete bool
 }
 
 // ScrubNext verifies about maxBytes of the log from where the last call stopped, and adds what
 // fails to ListDamage. It is a reader, but its calls must not overlap.
 func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
+	if l.scrubbedIndex == 0 {
+		l.scrubEndIndex = l.Tip().Index
+	}
 	from := l.scrubbedIndex + 1
 	batches, err := l.readForScrub(from, maxBytes)
 	switch {
@@ -29,7 +33,7 @@ func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 		progress.VerifiedBytes += len(batch)
 		l.scrubbedIndex++
 	}
-	if l.scrubbedIndex >= l.Tip().Index {
+	if l.scrubbedIndex >= min(l.scrubEndIndex, l.Tip().Index) {
 		l.scrubbedIndex, progress.IsPassComplete = 0, true
 	}
 	return progress, nil

@@ -158,6 +158,16 @@ func TestOneDamagedStateCopyIsRestoredFromTheOther(t *testing.T) {
 	}
 }
 
+func TestScrubRestoresStateCopies(t *testing.T) {
+	host, store := startVoter(t, nil)
+	for _, name := range stateFileNames {
+		RequireNoError(t, host.disk.FlipBit("/data/"+name, 50))
+	}
+	_, err := store.ScrubNext(1000)
+	RequireNoError(t, err)
+	host.clone().openStore(t, raft.FreshnessProven)
+}
+
 func TestLogWithoutStateIsLostAndKeepsItsCluster(t *testing.T) {
 	batches := ExtendLog(nil, 1, 10, 0)
 	original, _ := startVoter(t, batches)

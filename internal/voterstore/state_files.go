@@ -87,14 +87,33 @@ func (s *stateFiles) open(config *Config) (isUnreadable bool, err error) {
 		return false, fmt.Errorf("data directory %s belongs to the voter set %q, not to %q; the names in --voters cannot change",
 			config.DataDirectory, s.current.voterNames, config.VoterNames)
 	}
+	return false, s.restoreCopies(&copies)
+}
+
+// restoreCopies overwrites each copy that does not hold the current record.
+func (s *stateFiles) restoreCopies(copies *stateCopies) error {
 	for i := range copies {
 		if copies[i].record.stateCounter != s.current.stateCounter {
 			if err := vfs.WriteAndSync(s.files[i], vfs.EncodeChecksummed(s.current.encode()), 0); err != nil {
-				return false, err
+				return vfs.WrapWriteFailure(err)
 			}
 		}
 	}
-	return false, nil
+	return nil
+}
+
+// scrubCopies restores a copy that was damaged since open, before the other one is damaged too.
+func (s *stateFiles) scrubCopies(config *Config) error {
+	for _, file := range s.files {
+		if err := file.DropCache(0, 0); err != nil {
+			return err
+		}
+	}
+	copies, err := readStateCopies(config.FS, config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	return s.restoreCopies(&copies)
 }
 
 func (s *stateFiles) openFile(fileSystem vfs.FS, path string) error {

@@ -51,7 +51,7 @@ type Config struct {
 }
 
 // Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
-// must not overlap. Only Apply, Repair and Close wait for one another.
+// must not overlap. Reads of Log, ListDamage and HasFreeSpace never wait for a write.
 type Store struct {
 	config     Config
 	voterIndex int
@@ -169,12 +169,16 @@ func (s *Store) ListDamage() []segment.Range { return s.log.ListDamage() }
 // Repair replaces damage with committed batches from another member; see segment.Log.Repair.
 // An error that matches vfs.ErrWriteFailed is permanent, as in Apply. Others can be retried.
 func (s *Store) Repair(batches []event.Batch) error {
+	return s.runRepair(func() error { return s.log.Repair(batches) })
+}
+
+func (s *Store) runRepair(repair func() error) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.failure != nil {
 		return s.failure
 	}
-	err := s.log.Repair(batches)
+	err := repair()
 	if errors.Is(err, vfs.ErrWriteFailed) {
 		s.failure = err
 	}
@@ -182,8 +186,13 @@ func (s *Store) Repair(batches []event.Batch) error {
 }
 
 // ScrubNext verifies the next maxBytes or so of the log, and adds what fails to ListDamage.
+// The call that completes a pass also restores a damaged state file, and so waits for Apply.
 func (s *Store) ScrubNext(maxBytes int) (segment.ScrubProgress, error) {
-	return s.log.ScrubNext(maxBytes)
+	progress, err := s.log.ScrubNext(maxBytes)
+	if progress.IsPassComplete {
+		err = s.runRepair(func() error { return s.state.scrubCopies(&s.config) })
+	}
+	return progress, err
 }
 
 // HasFreeSpace reports whether the disk has more free space than a reserve of four segments.
