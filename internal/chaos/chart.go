@@ -123,17 +123,33 @@ func (c *chart) drawThroughput() {
 	})
 }
 
-// drawBar draws a bar in a row below c.bottom. Its label is a tooltip, and also text if it is
-// at most maxLabelWidth wide. It returns the x coordinate where both have ended.
-func (c *chart) drawBar(rowIndex int, left, right float64, color, label string, maxLabelWidth float64) float64 {
+// bar is a time range with a label, which is a tooltip and, unless textWidth is 0, also text.
+type bar struct {
+	left, right float64
+	label       string
+	textWidth   float64
+}
+
+// newBar omits text that exceeds the bar, unless mayOverflow is true.
+func newBar(left, right float64, label string, mayOverflow bool) bar {
+	textWidth := characterWidth * float64(len(label))
+	if textWidth > right-left && !mayOverflow {
+		textWidth = 0
+	}
+	return bar{left, right, label, textWidth}
+}
+
+// getTextLeft keeps the text within the chart.
+func (b bar) getTextLeft() float64 { return min(b.left, chartWidth-b.textWidth) }
+
+// drawBar draws into a row below c.bottom.
+func (c *chart) drawBar(drawn bar, rowIndex int, color string) {
 	top := c.bottom + rowHeight*float64(rowIndex)
 	fmt.Fprintf(&c.body, "<rect x=\"%.1f\" y=\"%.1f\" width=\"%.1f\" height=\"%.0f\" fill=\"%s\"><title>%s</title></rect>\n",
-		left, top, max(right-left-1, 1), rowHeight-2, color, html.EscapeString(label))
-	if labelWidth := characterWidth * float64(len(label)); labelWidth <= maxLabelWidth {
-		c.drawText(min(left+2, chartWidth-labelWidth), top+12, "", label)
-		return max(right, left+labelWidth)
+		drawn.left, top, max(drawn.right-drawn.left-1, 1), rowHeight-2, color, html.EscapeString(drawn.label))
+	if drawn.textWidth > 0 {
+		c.drawText(drawn.getTextLeft()+2, top+12, "", drawn.label)
 	}
-	return right
 }
 
 func (c *chart) drawLeaders() {
@@ -148,7 +164,7 @@ func (c *chart) drawLeaders() {
 			right = c.getX(c.result.Leaders[i+1].StartSeconds)
 		}
 		color := leaderColors[slices.Index(names, change.Leader)%len(leaderColors)]
-		c.drawBar(0, left, right, color, fmt.Sprintf("%s, term %d", change.Leader, change.Term), right-left)
+		c.drawBar(newBar(left, right, fmt.Sprintf("%s, term %d", change.Leader, change.Term), false), 0, color)
 	}
 	c.bottom += rowHeight
 }
@@ -158,16 +174,14 @@ func (c *chart) drawFaults() {
 	c.drawHeading("Faults")
 	var rowEnds []float64
 	for _, interval := range c.result.Faults {
-		left, right := c.getX(interval.StartSeconds), c.getX(interval.EndSeconds)
-		rowIndex := slices.IndexFunc(rowEnds, func(end float64) bool { return end <= left })
+		label := describeFault(interval.Fault, interval.Members)
+		drawn := newBar(c.getX(interval.StartSeconds), c.getX(interval.EndSeconds), label, len(c.result.Faults) <= maxLabelledFaults)
+		rowIndex := slices.IndexFunc(rowEnds, func(end float64) bool { return end <= drawn.getTextLeft() })
 		if rowIndex < 0 {
 			rowIndex, rowEnds = len(rowEnds), append(rowEnds, 0)
 		}
-		maxLabelWidth := plotWidth
-		if len(c.result.Faults) > maxLabelledFaults {
-			maxLabelWidth = right - left
-		}
-		rowEnds[rowIndex] = c.drawBar(rowIndex, left, right, "#fbb4ae", describeFault(interval.Fault, interval.Members), maxLabelWidth)
+		c.drawBar(drawn, rowIndex, "#fbb4ae")
+		rowEnds[rowIndex] = max(drawn.right, drawn.left+drawn.textWidth)
 	}
 	c.bottom += rowHeight * float64(len(rowEnds))
 }

@@ -20,6 +20,8 @@ const (
 	// progressTimeout bounds every wait for something that must happen. It is not a speed target.
 	progressTimeout = 60 * time.Second
 	pollInterval    = 50 * time.Millisecond
+	// outageDuration is long enough for the checker to require refusals.
+	outageDuration = 9 * time.Second
 )
 
 // waitUntil polls check until it returns nil.
@@ -57,16 +59,14 @@ func expectReadyCluster(r *run) error {
 	return r.waitUntil("all members ready", func() error { return r.cluster.WaitUntilReady(ctx) })
 }
 
-// expectOutage has the checker verify that, for duration, no new append is acknowledged, and
-// that appends are refused once the members have had time to notice.
-func expectOutage(duration time.Duration) step {
-	return func(r *run) error {
-		r.logf("expect an outage of %v", duration)
-		start := clock.Now()
-		err := sleepFor(duration)(r)
-		r.outages = append(r.outages, history.Outage{Start: start, End: clock.Now(), RequiresRefusals: true})
-		return err
-	}
+// expectOutage has the checker verify that, for outageDuration, no new append is acknowledged,
+// and that appends are refused once the members have had time to notice.
+func expectOutage(r *run) error {
+	r.logf("expect an outage of %v", outageDuration)
+	start := clock.Now()
+	err := sleepFor(outageDuration)(r)
+	r.outages = append(r.outages, history.Outage{Start: start, End: clock.Now(), RequiresRefusals: true})
+	return err
 }
 
 // statusCondition is a named predicate on a member's status.

@@ -26,17 +26,17 @@ var randomScenarios = []Scenario{{
 	Description:     "Overlapping faults of every kind on all roles, for --duration, with data in memory.",
 	appendsToVoters: true,
 	hasMemoryDisks:  true,
-	steps:           []step{injectRandomFaults},
+	steps:           []step{saveImages(allVoters), injectRandomFaults},
 }, {
 	Name:            "random-on-disk",
 	Description:     "The same with data on the real disk, and so without full disks.",
 	appendsToVoters: true,
-	steps:           []step{injectRandomFaults},
+	steps:           []step{saveImages(allVoters), injectRandomFaults},
 }}
 
 func injectRandomFaults(r *run) error {
-	for end := time.Now().Add(r.config.Duration); time.Now().Before(end); {
-		round := randomRound{run: r, end: time.Now().Add(min(roundDuration, time.Until(end)))}
+	for roundIndex, end := uint64(0), time.Now().Add(r.config.Duration); time.Now().Before(end); roundIndex++ {
+		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(min(roundDuration, time.Until(end)))}
 		if err := round.injectFaults(); err != nil {
 			return err
 		}
@@ -50,7 +50,10 @@ func injectRandomFaults(r *run) error {
 // randomRound injects overlapping faults until end.
 type randomRound struct {
 	*run
-	end time.Time
+	// schedule draws the time and the seed of each injection. An injection's own draws depend on
+	// the cluster's state, and with one shared generator they would change every later fault.
+	schedule *rand.Rand
+	end      time.Time
 	// healings is sorted by time.
 	healings []healing
 }
@@ -78,8 +81,9 @@ func (r *randomRound) injectFaults() (err error) {
 				err = r.healFaults(due.faults, due.faults[0].names)
 			}
 		} else if err = sleepFor(time.Until(next))(r.run); err == nil {
+			r.random = rand.New(rand.NewPCG(r.schedule.Uint64(), 0))
 			err = r.injectOneFault()
-			next = time.Now().Add(time.Duration(r.random.Int64N(int64(maxFaultSpacing))))
+			next = next.Add(time.Duration(r.schedule.Int64N(int64(maxFaultSpacing))))
 		}
 	}
 	return err
@@ -157,17 +161,22 @@ func (r *randomRound) loseDisks(role service.Role, names []string) error {
 	loss := drawElement(r.random, &wipeDisk, &corruptDisk, &rollBackDisk, &rollBackDisk)
 	if loss == &rollBackDisk {
 		imaged := filterNames(names, func(name string) bool { return r.disks[name].imageDirectory != "" })
-		if len(imaged) == 0 || r.random.IntN(4) == 0 {
+		if r.random.IntN(4) == 0 || len(imaged) == 0 {
 			// The image of a lost disk could bring back a corruption that is no longer tracked.
 			return saveImages(selectNames(subtractNames(names, lostNames)...))(r.run)
 		}
 		names = imaged
 	}
 	if role == service.RoleVoter {
-		intact := subtractNames(names, lostNames)
-		names = subtractNames(names, intact[min(len(intact), maxLostDisks-len(lostNames)):])
+		names = limitDiskLosses(names, lostNames)
 	}
 	return r.injectTemporarily(names, drawElement(r.random, []fault{*loss}, []fault{*loss, reboot})...)
+}
+
+// limitDiskLosses returns those of names that may lose their disks while those of lostNames are lost.
+func limitDiskLosses(names, lostNames []string) []string {
+	intact := subtractNames(names, lostNames)
+	return subtractNames(names, intact[min(len(intact), maxLostDisks-len(lostNames)):])
 }
 
 // updateLostDisks returns the voters that have not yet recovered from the loss of their disk.

@@ -2,9 +2,6 @@ package chaos
 
 import "time"
 
-// outageDuration is long enough for the checker to require refusals.
-const outageDuration = 8 * time.Second
-
 var (
 	allVoters      = selectVoters("ABCDE")
 	noFailedAppend = targetExactly(figureFailed, 0)
@@ -17,7 +14,7 @@ var crashScenarios = []Scenario{{
 	appendsToVoters: true,
 	steps: []step{
 		killPermanently(selectVoters("AB")), injectFault(kill, selectVoters("C")),
-		expectOutage(outageDuration),
+		expectOutage,
 		healMembers(selectVoters("C")), expectProgress,
 	},
 }, {
@@ -44,7 +41,7 @@ var crashScenarios = []Scenario{{
 	appendsToVoters: true,
 	steps: []step{
 		killPermanently(selectVoters("D")), injectFor(0, reboot, selectVoters("ABC")),
-		expectOutage(outageDuration),
+		expectOutage,
 		expectStatus(isWaiting, selectVoters("ABC")), expectStatus(needsAttestation, selectVoters("ABC")),
 		runCommand("recover", "--attest-not-restored"), expectProgress,
 	},

@@ -16,7 +16,7 @@ func loseTwoOfThreeCopies(lost, paused selector, losses ...fault) step {
 	}
 	return chainSteps(append(steps,
 		healMembers(lost), healMembers(selectVoters("DE")),
-		expectOutage(outageDuration), expectStatus(isWaiting, lost),
+		expectOutage, expectStatus(isWaiting, lost),
 		healMembers(paused), expectProgress,
 	)...)
 }
@@ -49,7 +49,7 @@ var diskScenarios = []Scenario{{
 	steps: []step{
 		injectFault(isolate, selectVoters("DE")), sleepFor(time.Second), expectProgress,
 		injectFault(wipeDisk, selectVoters("ABC")), healMembers(allVoters),
-		expectOutage(outageDuration), expectStatus(needsOperator, selectVoters("ABC")),
+		expectOutage, expectStatus(needsOperator, selectVoters("ABC")),
 	},
 }, {
 	Name:            "corrupt-two",
