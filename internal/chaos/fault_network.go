@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/loadgen"
 )
 
 // direction selects packets from the viewpoint of the members that have a fault.
@@ -37,11 +38,10 @@ func dropPackets(name string, peers selector, directions direction, percent int)
 
 // capBandwidth limits each member's link, in each direction, to a multiple of the load's event bytes.
 func capBandwidth(loadMultiple float64) fault {
-	const meanEventBytes = 522
 	name := fmt.Sprintf("cap link at %.1fx load", loadMultiple)
 	return fault{name: name, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
 		for _, address := range r.listIPs(names) {
-			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(loadMultiple * meanEventBytes * float64(r.config.Rate))})
+			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(loadMultiple * loadgen.MeanEventBytes * float64(r.config.Rate))})
 		}
 		return conditions
 	}}

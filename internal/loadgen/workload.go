@@ -111,7 +111,9 @@ func (w *workload) generateEvents(number history.AppendNumber, buffer *eventBuff
 	return buffer.events
 }
 
-// drawSize follows the standard size mix, whose mean is 522 bytes.
+// MeanEventBytes is the mean of the standard size mix.
+const MeanEventBytes = 522
+
 func drawSize(random *splitMix) int {
 	switch percentile := random.drawInt(0, 100); {
 	case percentile < 80:
