@@ -45,6 +45,18 @@ func TestHalvesMergeAfterTwoMinutes(t *testing.T) {
 	w.runUntil("views converge", 10*time.Second, w.isConverged)
 }
 
+func TestPartitionMergesWithoutSeeds(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, 30)
+	for _, p := range w.processes {
+		p.seeds = nil
+	}
+	heal := w.partitionAt(15)
+	w.runFor(2 * time.Minute)
+	heal()
+	w.runUntil("views converge", 10*time.Second, w.isConverged)
+}
+
 // A short partition heals while its verdicts are still being gossiped.
 func TestVerdictsOfOtherSideKillNobody(t *testing.T) {
 	t.Parallel()

@@ -6,11 +6,11 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Each member forwards a new record to 9 peers, which misses a fraction of e^-9 (0.01%) at any
+// Each member forwards a new record to 12 peers, which misses a fraction of e^-12 at any
 // cluster size. State exchanges reach the rest.
 const (
 	gossipFanout = 3
-	gossipRounds = 3
+	gossipRounds = 4
 	// minBacklogLength is the queue length above which records may be dropped.
 	minBacklogLength = 48
 )

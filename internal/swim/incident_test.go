@@ -95,6 +95,14 @@ func TestDelayedHeartbeatsDoNotPostponeVerdict(t *testing.T) {
 	w := newCluster(t, 60)
 	dead := w.processes[30]
 	dead.isKilled = true
+	// Random probes would detect the death too, so they are postponed for the whole test.
+	for second := range 10 {
+		w.scheduleEvent(time.Duration(second)*time.Second, func() {
+			for _, p := range w.processes {
+				p.tickCount = 0
+			}
+		})
+	}
 	for index := range 30 {
 		dead.now = w.now.Add(time.Duration(index) * time.Millisecond)
 		dead.sendHeartbeats()

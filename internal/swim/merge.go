@@ -22,7 +22,7 @@ func (n *Node) mergeGossip(r record) {
 	}
 }
 
-// mergeRecord applies r, and returns the peer whose record changed, or nil.
+// mergeRecord applies r, and returns the peer if its record has a change to gossip, or nil.
 func (n *Node) mergeRecord(r record, origin source) *member {
 	m := n.byName[r.Name]
 	switch m {
@@ -40,9 +40,12 @@ func (n *Node) mergeRecord(r record, origin source) *member {
 		if hasNewAccusation {
 			r = m.record
 		}
+		// Only accusers act on confirmations, and they get them directly. Forwarding each one
+		// would flood the cluster up to three times for one suspicion.
+		isForwarded := hasNewAccusation && (origin == sourceLocal || r.countAccusations(reasonConnectionRefused) > 0)
 		// A state exchange may deliver a verdict just before the gossip that proves it.
 		endsVerification := m.listedState != m.state && n.isProven(&r, origin)
-		if !hasNewAccusation && !endsVerification {
+		if !isForwarded && !endsVerification {
 			return nil
 		}
 	}
@@ -60,7 +63,7 @@ func (n *Node) isProven(verdict *record, origin source) bool {
 
 // hasDecisiveRefusals accepts one refusal in a cluster of two, which has only one observer.
 func (n *Node) hasDecisiveRefusals(r *record) bool {
-	return r.countRefusals() >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
+	return r.countAccusations(reasonConnectionRefused) >= min(decisiveRefusals, max(1, len(n.livePeers.members)))
 }
 
 func (r *record) mergeAccusations(accusations []accusation) (hasChanged bool) {

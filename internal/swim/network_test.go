@@ -119,7 +119,7 @@ func isRaceBuild() bool {
 	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func (w *network) addProcess() *process { return w.startProcess(getTestProfile(len(w.processes))) }
+func (w *network) addProcess() { w.startProcess(getTestProfile(len(w.processes))) }
 
 func (w *network) startProcess(profile Profile) *process {
 	if len(w.processes) == maxRaceProcesses && isRaceBuild() {

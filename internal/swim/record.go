@@ -122,10 +122,10 @@ func (r *record) addAccusation(added accusation) bool {
 	return true
 }
 
-func (r *record) countRefusals() int {
+func (r *record) countAccusations(cause reason) int {
 	count := 0
 	for _, a := range r.accusations {
-		if a.reason == reasonConnectionRefused {
+		if a.reason == cause {
 			count++
 		}
 	}

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// A suspicion lasts 1 s with maxAccusations accusers, and 8 s with one.
-	minSuspicionRounds  = 20
+	// A suspicion lasts 1.2 s with maxAccusations accusers, and 8 s with one.
+	minSuspicionRounds  = 24
 	maxSuspicionRounds  = 160
 	suspicionPingRounds = 4
+	// missedHeartbeatRounds is the least silence that a missed heartbeat proves.
+	missedHeartbeatRounds = 20
 )
 
 // suspicion is the timer of this node's own accusation. Members that only heard of a suspicion
@@ -21,19 +23,25 @@ type suspicion struct {
 	target *member
 	// accused is the suspect record. The suspicion ends when another replaces it.
 	accused       record
+	cause         reason
 	elapsedRounds int
 }
 
 func (s *suspicion) isCurrent() bool { return s.target.compare(&s.accused) == 0 }
 
-// getSuspicionRounds is Lifeguard's timeout, which falls with the logarithm of accuserCount.
-func getSuspicionRounds(accuserCount, possibleAccuserCount int) int {
-	expectedCount := min(maxAccusations, possibleAccuserCount)
-	if accuserCount >= expectedCount {
-		return minSuspicionRounds
+// getTimeoutRounds is Lifeguard's timeout, which falls with the logarithm of the accuser count.
+func (s *suspicion) getTimeoutRounds(possibleAccuserCount int) int {
+	rounds := minSuspicionRounds
+	if count, expected := len(s.target.accusations), min(maxAccusations, possibleAccuserCount); count < expected {
+		fraction := math.Log(float64(count)) / math.Log(float64(expected))
+		rounds = maxSuspicionRounds - int(fraction*(maxSuspicionRounds-minSuspicionRounds))
 	}
-	fraction := math.Log(float64(accuserCount)) / math.Log(float64(expectedCount))
-	return maxSuspicionRounds - int(fraction*(maxSuspicionRounds-minSuspicionRounds))
+	// A random probe, or one lost heartbeat, can start a probe at the first instant of a pause.
+	// Without the extension, that would kill a member a second sooner than its observers do.
+	if s.cause != reasonHeartbeatsStopped || s.target.countAccusations(reasonHeartbeatsStopped) < min(2, possibleAccuserCount) {
+		rounds += missedHeartbeatRounds
+	}
+	return rounds
 }
 
 // ReportRefusal states that an established connection to a watched member ended and that a
@@ -56,18 +64,23 @@ func (n *Node) accuseMember(target *member, cause reason) {
 	accused := target.record
 	accused.state, accused.accusations = stateSuspect, []accusation{{accuser: n.self.Name, reason: cause}}
 	if !n.isAccusing(target) {
-		n.suspicions = append(n.suspicions, &suspicion{target: target, accused: accused})
+		n.suspicions = append(n.suspicions, &suspicion{target: target, accused: accused, cause: cause})
 	}
 	if n.mergeRecord(accused, sourceLocal) == nil {
 		return
 	}
 	n.queue.push(target)
-	// The other observers are told directly, so that the evidence meets within one network
-	// delay. Random members are added in case the observers failed too.
-	witnesses, _ := n.findRingNeighbors(target)
-	witnesses = slices.DeleteFunc(witnesses, func(m *member) bool { return m == n.self })
-	witnesses = appendDistinct(witnesses, n.livePeers.sample(n.random, maxAccusations-len(target.accusations), target)...)
-	n.multicastPacket(witnesses, packet{kind: kindAccusation, target: target.Name, records: []record{target.exportRecord(n.now)}})
+	// The other observers and accusers are told directly, so that they have all evidence within
+	// one network delay. Random members are added in case the observers failed too.
+	receivers, _ := n.findRingNeighbors(target)
+	receivers = slices.DeleteFunc(receivers, func(m *member) bool { return m == n.self })
+	for _, a := range target.accusations {
+		if accuser := n.findPeer(a.accuser); accuser != nil {
+			receivers = appendDistinct(receivers, accuser)
+		}
+	}
+	receivers = appendDistinct(receivers, n.livePeers.sample(n.random, maxAccusations-len(target.accusations), target)...)
+	n.multicastPacket(receivers, packet{kind: kindAccusation, target: target.Name, records: []record{target.exportRecord(n.now)}})
 }
 
 func (n *Node) advanceSuspicions() {
@@ -77,7 +90,7 @@ func (n *Node) advanceSuspicions() {
 		if !s.isCurrent() {
 			return true
 		}
-		if s.elapsedRounds >= getSuspicionRounds(len(s.target.accusations), possibleAccuserCount) {
+		if s.elapsedRounds >= s.getTimeoutRounds(possibleAccuserCount) {
 			verdict := s.target.record
 			verdict.state = stateDead
 			n.queue.push(n.mergeRecord(verdict, sourceLocal))

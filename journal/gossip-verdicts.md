@@ -1,0 +1,61 @@
+# Gossip: who may declare a death
+
+## Problem
+
+A silent member must be listed dead within 5 s, and a slow one never. In plain SWIM every member
+runs the suspicion timer and accepts every verdict. With 635 members, one that misses a
+refutation kills the accused everywhere, and a healed partition delivers hundreds of stale verdicts.
+
+## Choice
+
+| Step | Duration |
+|---|---|
+| Phi reaches 8, from the last heartbeat | 1.96 s |
+| Direct and indirect probe | 1.05 s |
+| Suspicion with three accusers (8 s with one) | 1.2 s |
+| Gossip, and each member's own three pings | about 0.5 s |
+
+- Only accusers run a timer, and they keep pinging the accused meanwhile.
+- Timeouts count 50 ms rounds rather than time, so a pause of the accuser cannot expire them.
+- Records merge by a fixed order, but a member *lists* another's verdict only after its own pings
+  fail: for 0.35 s if it already suspected the accused, otherwise for 3.5 s. The pings carry the
+  verdict, so a live member refutes it. Gossip of two refused redials needs no verification.
+- Not built: turning a received verdict into a suspicion. After a partition it would mark half of
+  the cluster suspect, and it needs timers on every member.
+- A process that finds its name at another address pings that address, and takes the name only
+  if nothing answers. Restart at a new address therefore costs up to 0.6 s, and a live duplicate
+  adds almost no traffic (5.7 packets per member and second among 21 members).
+
+## What each protection gains
+
+Each was removed alone, and the virtual-time tests were run.
+
+| Removed | Result |
+|---|---|
+| Verification | False deaths within one side, just after a partition heals |
+| Pause guard | A resumed observer causes 14 suspect listings; 0 with it |
+| Refused redials | A killed member misses the 1 s limit; 220 ms with them |
+| Phi, leaving random probes | A silent member misses the 5 s limit |
+| Confirmations that shorten the timer | A silent member misses the 5 s limit |
+| Bound on heartbeat delay | Nothing while random probes run; without them, delayed heartbeats postpone the verdict |
+| Pings to the dead | Nothing while seeds are reachable; without seeds, views do not merge |
+| Local health | No false death appeared; it only slows an isolated member's accusations |
+
+## Failures
+
+- **A 750 ms probe.** Phi tolerated a 900 ms pause, but a random probe that began with the pause
+  did not: 9,373 suspect listings in 10 s with 30 members pausing. The probe now lasts 1.05 s: 0.
+- **One timer for all accusers.** A random probe or one lost heartbeat skips the phi step, so
+  2.05 s of silence could kill. With 5% loss and 30 members that run for 1 ms between pauses of
+  up to 2 s, the default seed passed for 20 s, but three of eight other seeds and the ten-minute
+  run gave false deaths. The timer is now 1.2 s, plus 1 s unless two observers missed heartbeats.
+  Ten seeds and the ten-minute run then gave none.
+- **Ignoring packets from unknown processes without a cluster ID** (which keeps two clusters from
+  merging through a reused port) also ignored a restarted member's refutation. It is now sent
+  to the seeds over TCP too.
+
+## Limits (derived)
+
+A pause above about 3.2 s can be listed as a death, or above 2.2 s if two observers also lost the
+heartbeat before it. The member is listed alive again once it resumes. A firewall that starts to
+reject TCP for two observers causes one false death, which is refuted.
