@@ -38,3 +38,12 @@ and rewriting them could lose acknowledged data in a crash that still counts as 
   marker therefore outranks damage beyond the marker's tip.
 - Renaming a new state file needs space. The two copies are preallocated and overwritten in turn, so that a full disk
   does not prevent a vote. That holds on ext4 and XFS, and not on copy-on-write file systems.
+
+## Planted bugs
+
+| Removed guard | Caught by |
+|---|---|
+| `truncateFrom` at open; the second identity; the synced index in records; the sync after a trim | `TestCrashAtEveryOperation` |
+| Skipping completed writes on a retry | `TestFullDiskIsRetriable` |
+| The directory sync at open | `TestFailureAtEveryOperationIsPermanent` |
+| The file sync at open; the page cache eviction at open | No random test; `TestOpenDoesNotTrustThePageCache` was written for them |

@@ -120,10 +120,12 @@ func (f *memoryFile) StartWriteback(_, _ int64) error {
 	return f.runOperation(OperationWriteback, func() error { return nil })
 }
 
-// DropCache evicts the clean pages of the whole file, whatever the range.
-func (f *memoryFile) DropCache(_, _ int64) error {
+// DropCache ignores a partial range, as Linux does when the range splits a large page.
+func (f *memoryFile) DropCache(offset, length int64) error {
 	return f.runOperation(OperationDropCache, func() error {
-		f.inode.reloadCache()
+		if offset == 0 && (length == 0 || length >= f.inode.cached.size) {
+			f.inode.reloadCache()
+		}
 		return nil
 	})
 }

@@ -170,6 +170,32 @@ func TestFailureAtEveryOperationIsPermanent(t *testing.T) {
 	}
 }
 
+func TestOpenDoesNotTrustThePageCache(t *testing.T) {
+	batches := ExtendLog(nil, 1, 2, 0)
+	// A failed fsync leaves clean pages that the disk lacks, and SIGKILL leaves dirty ones.
+	for syncErr, expectedCount := range map[error]int{syscall.EIO: 1, errors.New("killed before fsync"): 2} {
+		host := newMachine()
+		host.segmentBytes = 64 << 10
+		store, _ := host.openStore(t, raft.FreshnessUnknown)
+		applyVerified(t, store, newState(1), batches[:1])
+		host.setFaultHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				return syncErr
+			}
+			return nil
+		})
+		requireErrorText(t, store.Apply([]raft.DiskWrite{{IsVerified: true, Batches: batches[1:]}}), syncErr.Error())
+		expected := []model{{state: *newState(1), log: batches[:expectedCount]}}
+		host = host.clone()
+		store, image := host.openStore(t, raft.FreshnessProven)
+		matchModel(t, store, image, expected)
+		for seed := range uint64(20) {
+			store, image = host.cloneAfterPowerLoss(seed).openStore(t, raft.FreshnessUnknown)
+			matchModel(t, store, image, expected)
+		}
+	}
+}
+
 func TestFullDiskIsRetriable(t *testing.T) {
 	t.Parallel()
 	current := model{state: *newState(3)}
