@@ -2,7 +2,6 @@ package raft
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -21,16 +20,17 @@ type bootstrap struct {
 	founders  Vector
 	proposals [MaxVoters]event.ClusterID
 	isSynced  [MaxVoters]bool
-	// abandoned are this voter's earlier proposals. It never returns to one, because others may
-	// have overwritten that ID on the strength of its later proposal.
-	abandoned []event.ClusterID
-	written   barrier
-	resendAt  clock.Instant
+	// A peer's nonce is replaced only by a message that repeats the challenge drawn when the
+	// previous nonce arrived. A delayed message thus cannot bring back an earlier proposal, which
+	// others may have overwritten on the strength of the later one.
+	sentChallenges, receivedChallenges [MaxVoters]Nonce
+	written                            barrier
+	resendAt                           clock.Instant
 }
 
 func (r *Replica) startBootstrap() {
 	r.phase = PhaseBootstrapping
-	r.bootstrap.founders[r.config.Self] = Incarnation{Number: 1, Nonce: r.drawNonce(), Address: r.config.Address}
+	r.bootstrap.founders[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
 	r.updateProposal()
 	r.advanceBootstrap()
 }
@@ -72,11 +72,15 @@ func (r *Replica) admitCluster(message *Message) bool {
 
 func (r *Replica) handleBootstrap(message *Message) {
 	b, from := &r.bootstrap, message.From
-	b.proposals[from], b.isSynced[from] = message.ClusterID, message.Flags.Has(FlagSynced)
+	b.receivedChallenges[from] = Nonce(message.Round)
 	if b.founders[from] != message.Vector[from] {
-		b.founders[from] = message.Vector[from]
+		if b.sentChallenges[from] != 0 && message.RequesterNonce != b.sentChallenges[from] {
+			return
+		}
+		b.founders[from], b.sentChallenges[from] = message.Vector[from], r.drawNonce()
 		r.updateProposal()
 	}
+	b.proposals[from], b.isSynced[from] = message.ClusterID, message.Flags.Has(FlagSynced)
 	r.advanceBootstrap()
 }
 
@@ -84,10 +88,6 @@ func (r *Replica) updateProposal() {
 	b, self := &r.bootstrap, r.config.Self
 	// A voter that knows that it lost data is not new, so it only waits for an established peer.
 	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.founders[id].Nonce == 0 }) == 0 {
-		b.abandoned = append(b.abandoned, b.proposals[self])
-		if slices.Contains(b.abandoned, b.hashFounders()) {
-			b.founders[self].Nonce = r.drawNonce()
-		}
 		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(), false, 0
 		r.phase = PhaseBootstrapping
 		r.leaveRoles()
@@ -140,7 +140,7 @@ func (r *Replica) broadcastProposal() {
 	b.resendAt = r.now.Add(resendInterval)
 	for _, id := range r.peerIDs {
 		r.effects.Messages = append(r.effects.Messages, Message{
-			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce,
+			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce, Round: uint64(b.sentChallenges[id]), RequesterNonce: b.receivedChallenges[id],
 			ClusterID: b.proposals[self], Vector: b.founders, Flags: flagIf(b.isSynced[self], FlagSynced),
 		})
 	}

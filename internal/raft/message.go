@@ -87,7 +87,8 @@ type Message struct {
 
 	// Round numbers a request, and its reply repeats it.
 	Round uint64
-	// RequesterNonce, on KindAskReply, names the process that asked.
+	// RequesterNonce, on KindAskReply, names the process that asked. On KindBootstrap it repeats
+	// the Round that the receiver last sent.
 	RequesterNonce Nonce
 	// AcceptedIndex and DurableIndex, on replies to the leader, end the prefix of the leader's
 	// log that the sender holds in memory and on disk.

@@ -112,11 +112,11 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 // Tick advances time.
 func (r *Replica) Tick(now clock.Instant) {
 	r.advanceTime(now)
-	switch r.phase {
-	case PhaseRetired:
-		return
-	case PhaseBootstrapping:
+	if !r.state.IsEstablished {
 		r.tickBootstrap()
+	}
+	switch r.phase {
+	case PhaseRetired, PhaseBootstrapping:
 		return
 	case PhaseAsking, PhaseFencing:
 		r.tickRecovery()

@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
@@ -130,13 +131,7 @@ func (c *consensus) applySummary(current raft.Summary) {
 }
 
 func getAdmission(summary *raft.Summary) intake.Admission {
-	switch {
-	case summary.IsStorageExhausted:
-		return intake.AdmissionStorageFull
-	case summary.IsTransferring || summary.IsBacklogged:
-		return intake.AdmissionPaused
-	}
-	return intake.AdmissionOpen
+	return sequencer.SelectAdmission(summary.IsStorageExhausted, summary.IsTransferring || summary.IsBacklogged)
 }
 
 func (c *consensus) adoptClusterID() {

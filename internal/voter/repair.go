@@ -57,6 +57,9 @@ func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error 
 func (s *storage) scrubLog(ctx context.Context) error {
 	for delay := scrubStepDelay; notify.Sleep(ctx, delay); {
 		progress, err := s.store.ScrubNext(scrubStepBytes)
+		if errors.Is(err, vfs.ErrWriteFailed) {
+			return err
+		}
 		if err != nil {
 			s.consensus.logger.Warn("cannot scrub the log; retrying later", "error", err)
 		}

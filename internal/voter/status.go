@@ -59,6 +59,9 @@ func (r *statusReporter) getStatus() service.Status {
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
 	}
+	if err := c.log.CheckDivergence(); err != nil {
+		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
+	}
 	if r.storage.isFull.Load() {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
 	}

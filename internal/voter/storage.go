@@ -37,7 +37,7 @@ func (s *storage) run(ctx context.Context) {
 	for _, run := range []func(context.Context) error{s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.consensus.pipeline.Run} {
 		group.Go(func() {
 			if err := run(ctx); err != nil {
-				s.fail(fmt.Errorf("the voter's disk failed: %w; check the disk and restart the voter, which then recovers from its peers", err))
+				s.fail(fmt.Errorf("cannot use the data directory: %w; correct the cause and restart the voter, which then recovers from its peers", err))
 			}
 		})
 	}

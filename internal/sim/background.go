@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+const (
+	backgroundInterval = 20 * time.Millisecond
+	historyChunkBytes  = 4 << 10
+)
+
+// runBackgroundWork does one step of what a voter's goroutines do beside the protocol loop.
+func (v *voter) runBackgroundWork() {
+	c, d := v.cluster, &v.disk
+	v.updateIndex()
+	v.advanceSequencer()
+	if v.summary.CatchUp != raft.CatchUpNone {
+		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {
+			v.step(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
+		})
+	}
+	if d.pendingScrubCount > 0 {
+		progress, err := d.store.ScrubNext(16 * historyChunkBytes)
+		if err == nil && progress.IsPassComplete && d.hasMarker && v.isVerified() && len(d.store.ListDamage()) == 0 {
+			d.pendingScrubCount--
+		}
+	}
+	damage := d.store.ListDamage()
+	for _, damaged := range damage {
+		v.fetchHistory(damaged.First, func(batches []event.Batch) {
+			if err := d.store.Repair(batches); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, event.ErrCorruptBatch) {
+				c.checker.requireSuccess(err)
+			}
+		})
+	}
+	hasFreeSpace, err := d.store.HasFreeSpace()
+	c.checker.requireSuccess(err)
+	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace})
+}
+
+// fetchHistory asks a random other voter for committed batches.
+func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
+	source := drawElement(v.cluster.random, v.cluster.voters...)
+	if source == v {
+		return
+	}
+	v.cluster.network.call(v.host, source.host, func() func() {
+		batches := source.readCommitted(from)
+		return func() {
+			if len(batches) > 0 {
+				receive(batches)
+			}
+		}
+	})
+}
+
+// readCommitted returns batches from memory or the disk, or nil if the voter cannot supply them.
+func (v *voter) readCommitted(from event.Index) []event.Batch {
+	batches := v.view.ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes))
+	if batches == nil && from <= v.summary.StoredIndex {
+		batches, _ = v.disk.store.Log().Read(from, v.summary.StoredIndex, historyChunkBytes) // The store lists the damage.
+	}
+	v.cluster.checker.observeServedBatches(v.name, batches)
+	return batches
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+// violation is the panic value of a failed check.
+type violation struct{ error }
+
+// checker sees every process and disk, and keeps the one true history.
+type checker struct {
+	cluster *cluster
+	// log is every batch that any voter has committed.
+	log     []event.Batch
+	leaders map[event.Term]string
+	stored  map[string]event.DirectoryEntry
+	appends map[appendKey]*appendRecord
+}
+
+func newChecker(c *cluster) checker {
+	return checker{cluster: c, leaders: map[event.Term]string{}, stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{}}
+}
+
+func (k *checker) failf(format string, arguments ...any) {
+	panic(violation{fmt.Errorf(format, arguments...)})
+}
+
+func (k *checker) requireSuccess(err error) {
+	if err != nil {
+		k.failf("unexpected error: %w", err)
+	}
+}
+
+func (k *checker) getCommit() event.Tip {
+	if len(k.log) == 0 {
+		return event.Tip{}
+	}
+	return k.log[len(k.log)-1].Tip()
+}
+
+func (k *checker) getBatchAt(offset event.Offset) (event.Batch, error) {
+	index := sort.Search(len(k.log), func(i int) bool { return k.log[i].EndOffset() > offset })
+	if index == len(k.log) {
+		k.failf("P3: a request ID index names the uncommitted offset %d", offset)
+	}
+	return k.log[index], nil
+}
+
+func (k *checker) requireCommitted(name string, tip event.Tip) {
+	if tip.Index > 0 && (int(tip.Index) > len(k.log) || k.log[tip.Index-1].Tip() != tip) {
+		k.failf("P1, P2: %s treats batch %d of term %d as committed, and the committed log does not have it", name, tip.Index, tip.Term)
+	}
+}
+
+func (k *checker) observeElection(leader *voter, term event.Term) {
+	if previous, exists := k.leaders[term]; exists {
+		k.failf("P4: %s and %s were both elected in term %d", previous, leader.name, term)
+	}
+	k.leaders[term] = leader.name
+}
+
+func (k *checker) observeCommit(v *voter, batches []event.Batch) {
+	for _, batch := range batches {
+		if previous := k.getCommit(); batch.Follows(previous) {
+			if batch.Timestamp() < previous.Timestamp {
+				k.failf("the timestamp decreases at batch %d", batch.Index())
+			}
+			k.log = append(k.log, batch)
+			k.recordAppends(batch)
+			k.checkDurability()
+		}
+		k.requireCommitted(v.name, batch.Tip())
+	}
+}
+
+// checkDurability fails as soon as a majority could elect a leader without the last committed
+// batch, whether or not the run goes on to do so.
+func (k *checker) checkDurability() {
+	if len(k.log) == 0 {
+		return
+	}
+	last := k.log[len(k.log)-1]
+	lackingCount := k.cluster.countVoters(func(v *voter) bool { return !v.disk.holds(last) && (v.isVerified() || !v.hasLostDisk()) })
+	if lackingCount >= k.cluster.getMajority() {
+		k.failf("P1: %d voters that may vote lack committed batch %d on their disks", lackingCount, last.Index())
+	}
+}
+
+// observeMessage checks that a message promises nothing that its sender's disk lacks.
+func (k *checker) observeMessage(sender *voter, message *raft.Message) {
+	isVote := message.Kind == raft.KindVote || message.Kind == raft.KindVoteReply && message.Flags.Has(raft.FlagGranted)
+	if state := sender.disk.state; isVote && (state.Term != message.Term || !state.HasVoted) {
+		k.failf("P4: %s acted on its vote in term %d before that was durable", sender.name, message.Term)
+	}
+	if int(message.DurableIndex) > len(sender.disk.checksums) {
+		k.failf("P1: %s acknowledged batch %d before it was durable", sender.name, message.DurableIndex)
+	}
+}
+
+func (k *checker) observeRestart(v *voter, image raft.DiskImage) {
+	k.requireCommitted(v.name, image.Committed)
+	if !v.hasLostDisk() && (image.Freshness == raft.FreshnessLost || v.disk.hasMarker && image.Freshness != raft.FreshnessProven) {
+		k.failf("%s lost nothing, and its disk has freshness %d", v.name, image.Freshness)
+	}
+	v.disk.hasMarker = image.Freshness == raft.FreshnessProven
+}
+
+func (k *checker) observeServedBatches(name string, batches []event.Batch) {
+	for _, batch := range batches {
+		k.requireCommitted(name, batch.Tip())
+		if string(batch) != string(k.log[batch.Index()-1]) {
+			k.failf("P1: %s served different bytes for batch %d", name, batch.Index())
+		}
+	}
+}
+
+// observeLeaderRead takes the commit position at the start of a read, and the read's result.
+func (k *checker) observeLeaderRead(expected, actual event.Tip) {
+	k.requireCommitted("a leader read", actual)
+	if actual.Index < expected.Index {
+		k.failf("P5: a leader read returned index %d, and index %d had committed before it began", actual.Index, expected.Index)
+	}
+}

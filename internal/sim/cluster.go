@@ -1,0 +1,110 @@
+// Package sim runs quorlog's production protocol and storage code on a virtual clock, network and
+// disk. One seed chooses the cluster, its limits, the workload and the faults.
+//
+// It composes raft, voterstore, segment, dedup, sequencer, forward and feedplan as the roles do,
+// without their goroutines. Safety is checked at each step, and progress after healing.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/sequencer"
+)
+
+// settings are the sizes and limits of one simulated cluster.
+type settings struct {
+	voterCount, gatewayCount, followerCount int
+	raftLimits                              raft.Limits
+	sequencerLimits                         sequencer.Limits
+	segmentBytes, tailBytes                 int64
+	indexTableEntries                       int
+	// indexHashMask below all ones makes request IDs collide in the index.
+	indexHashMask uint64
+	maxDiskDelay  time.Duration
+}
+
+type cluster struct {
+	scheduler
+	settings
+	random  *rand.Rand
+	network network
+	checker checker
+	trace   io.Writer
+
+	hosts     []*host
+	voters    []*voter
+	followers []*follower
+	gateways  []*uplink
+	// uplinks are those of the gateways and of the followers.
+	uplinks []*uplink
+	// interceptMessage, unless nil, may take a Raft message out of the network by returning true.
+	interceptMessage func(*raft.Message) bool
+}
+
+func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
+	c := &cluster{settings: chosen, random: random, trace: trace}
+	c.network = network{cluster: c, networkConditions: healthyNetwork}
+	c.checker = newChecker(c)
+	for id := range raft.VoterID(chosen.voterCount) {
+		c.voters = append(c.voters, newVoter(c.addHost(string(rune('A'+id))), id))
+	}
+	for number := range chosen.gatewayCount {
+		gateway := c.addUplink(c.addHost(fmt.Sprint("gateway-", number)))
+		gateway.boot = gateway.startUplink
+		c.gateways = append(c.gateways, gateway)
+	}
+	for number := range chosen.followerCount {
+		c.followers = append(c.followers, newFollower(c.addUplink(c.addHost(fmt.Sprint("follower-", number)))))
+	}
+	return c
+}
+
+func (c *cluster) addHost(name string) *host {
+	added := &host{cluster: c, index: len(c.hosts), name: name}
+	c.hosts = append(c.hosts, added)
+	return added
+}
+
+func (c *cluster) addUplink(owner *host) *uplink {
+	added := &uplink{host: owner}
+	c.uplinks = append(c.uplinks, added)
+	return added
+}
+
+func (c *cluster) startAll() {
+	for _, current := range c.hosts {
+		current.start()
+	}
+}
+
+func (c *cluster) getMajority() int { return c.voterCount/2 + 1 }
+
+func (c *cluster) countVoters(predicate func(*voter) bool) int {
+	count := 0
+	for _, current := range c.voters {
+		if predicate(current) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *cluster) tracef(format string, arguments ...any) {
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%9.4f %s\n", time.Duration(c.now).Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *cluster) drawChance(probability float64) bool { return c.random.Float64() < probability }
+
+func (c *cluster) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.random.Int64N(int64(high-low)+1))
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}

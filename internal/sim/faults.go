@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+// faultInjector draws faults. It never lets more than a minority of disks be lost at once.
+type faultInjector struct {
+	*cluster
+	isStopped bool
+}
+
+// startFaults enables a random subset of the fault kinds, because some bugs need one kind to
+// repeat without the others.
+func (c *cluster) startFaults() *faultInjector {
+	f := &faultInjector{cluster: c}
+	var enabled []func()
+	for _, inject := range []func(){
+		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
+		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
+	} {
+		for range drawElement(c.random, 0, 0, 1, 1, 4) {
+			enabled = append(enabled, inject)
+		}
+	}
+	enabled = append(enabled, f.killVoter)
+	meanInterval := drawElement(c.random, 50*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond, time.Second)
+	var injectNext func()
+	injectNext = func() {
+		f.drawVoter().saveDiskImage()
+		drawElement(c.random, enabled...)()
+		f.scheduleUnlessStopped(c.drawDuration(0, 2*meanInterval), injectNext)
+	}
+	f.scheduleUnlessStopped(c.drawDuration(0, drawElement(c.random, 20*time.Millisecond, time.Second)), injectNext)
+	return f
+}
+
+func (f *faultInjector) scheduleUnlessStopped(delay time.Duration, run func()) {
+	f.schedule(delay, func() {
+		if !f.isStopped {
+			run()
+		}
+	})
+}
+
+func (f *faultInjector) scheduleUndo(undo func()) {
+	f.scheduleUnlessStopped(f.drawDuration(0, drawElement(f.random, 5*time.Millisecond, 200*time.Millisecond, 3*time.Second)), undo)
+}
+
+// drawVoter prefers leaders and recovering voters.
+func (f *faultInjector) drawVoter() *voter {
+	drawn := drawElement(f.random, f.voters...)
+	if drawn.summary.Leader != drawn.id && drawn.summary.Phase == raft.PhaseVerified {
+		return drawElement(f.random, f.voters...)
+	}
+	return drawn
+}
+
+func (f *faultInjector) drawHost() *host {
+	return drawElement(f.random, f.drawVoter().host, drawElement(f.random, f.hosts...))
+}
+
+func (f *faultInjector) killVoter() {
+	target := f.drawVoter()
+	if target.kill(); target.summary.Leader == target.id {
+		f.accuseLeader()
+	}
+	f.scheduleUndo(target.start)
+}
+
+func (f *faultInjector) killMember() {
+	target := drawElement(f.random, f.uplinks...)
+	target.stop()
+	f.scheduleUndo(target.start)
+}
+
+func (f *faultInjector) rebootVoter() {
+	target := f.drawVoter()
+	target.cutPower()
+	f.scheduleUndo(target.start)
+}
+
+func (f *faultInjector) rebootAllVoters() {
+	for _, target := range f.voters {
+		target.cutPower()
+		f.scheduleUnlessStopped(f.drawDuration(0, 100*time.Millisecond), target.start)
+	}
+}
+
+func (f *faultInjector) pauseHost() {
+	target := f.drawHost()
+	f.tracef("%s is paused", target.name)
+	target.pause()
+	f.scheduleUndo(target.resume)
+}
+
+func (f *faultInjector) partitionHosts() {
+	side := []*host{f.drawVoter().host, f.drawHost(), drawElement(f.random, f.uplinks...).host}
+	side = side[:1+f.random.IntN(len(side))]
+	f.tracef("%s and %d more hosts are isolated", side[0].name, len(side)-1)
+	f.network.isolate(side...)
+	f.scheduleUndo(f.network.healCuts)
+}
+
+func (f *faultInjector) cutLinks() {
+	for range 1 + f.random.IntN(6) {
+		from, to := f.drawHost(), f.drawHost()
+		f.tracef("the link from %s to %s is cut", from.name, to.name)
+		f.network.isCut[from.index][to.index] = true
+		f.scheduleUndo(func() { f.network.isCut[from.index][to.index] = false })
+	}
+}
+
+func (f *faultInjector) degradeNetwork() { f.network.networkConditions = f.drawNetworkConditions() }
+
+func (c *cluster) drawNetworkConditions() networkConditions {
+	return networkConditions{
+		maxDelay:       drawElement(c.random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond),
+		lossRatio:      drawElement(c.random, 0, 0, 0.02, 0.2),
+		duplicateRatio: drawElement(c.random, 0, 0.1),
+		longDelayRatio: drawElement(c.random, 0, 0.01, 0.1),
+	}
+}
+
+func (f *faultInjector) jumpClock() {
+	target := f.drawHost()
+	target.clockJump += f.drawDuration(0, drawElement(f.random, 90*time.Millisecond, time.Minute))
+	target.wallClockError = f.drawDuration(-time.Minute, time.Minute)
+}
+
+func (f *faultInjector) stallDisk() {
+	target := f.drawVoter()
+	f.tracef("the disk of %s stalls", target.name)
+	target.disk.isStalled = true
+	f.scheduleUndo(func() { target.disk.isStalled = false })
+}
+
+func (f *faultInjector) fillDisk() {
+	target := f.drawVoter()
+	if data := target.disk.data; target.disk.hasMarker {
+		f.tracef("the disk of %s is full", target.name)
+		data.SetCapacity(0)
+		f.scheduleUndo(func() { data.SetCapacity(-1) })
+	}
+}
+
+func (f *faultInjector) mayLoseDisk(target *voter) bool {
+	return f.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() }) < f.getMajority()
+}
+
+func (f *faultInjector) loseDisk() {
+	target := f.drawVoter()
+	if !f.mayLoseDisk(target) {
+		return
+	}
+	// A voter whose marker proves a loss never founds a cluster, so before the first commit the
+	// marker goes with the disk.
+	if f.drawChance(0.5) || len(f.checker.log) == 0 {
+		target.cutPower()
+	}
+	if len(target.disk.images) > 0 && f.drawChance(0.6) {
+		target.rollBackDisk()
+	} else {
+		target.wipeDisk()
+	}
+	f.scheduleUndo(target.start)
+}
+
+func (f *faultInjector) corruptDisk() {
+	if target := f.drawVoter(); f.mayLoseDisk(target) && len(f.checker.log) > 0 {
+		drawElement(f.random, target.kill, target.cutPower, func() {})()
+		target.corruptDisk()
+		f.scheduleUndo(target.start)
+	}
+}
+
+// accuseLeader is failure detection, right or wrong.
+func (f *faultInjector) accuseLeader() {
+	for _, observer := range f.voters {
+		observer.schedule(f.drawDuration(0, 3*time.Millisecond), observer.suspectLeader)
+	}
+}
+
+func (v *voter) suspectLeader() {
+	v.step(func(now clock.Instant) { v.replica.SuspectLeader(now, v.summary.Term) })
+}
+
+func (f *faultInjector) transferLeadership() {
+	for _, target := range f.voters {
+		target.execute(func() { target.step(func(now clock.Instant) { target.replica.StartTransfer(now) }) })
+	}
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const feedInterval = 25 * time.Millisecond
+
+// follower drives the decisions of package feedplan. Its disk is only a cache, so every start
+// is that of a wiped follower.
+type follower struct {
+	*uplink
+	view     *feedplan.View
+	selector feedplan.ParentSelector
+	// shownEndOffset is the highest end offset that any process of this follower has served.
+	shownEndOffset event.Offset
+}
+
+func newFollower(member *uplink) *follower {
+	f := &follower{uplink: member}
+	member.boot = f.startFollower
+	return f
+}
+
+func (f *follower) startFollower() {
+	f.startUplink()
+	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.ParentSelector{}
+	f.repeat(feedplan.ConfirmInterval, func() { f.confirmCommit(func(tip event.Tip) { f.view.Confirm(f.getTime(), tip) }) })
+	f.repeat(feedInterval, f.pollParents)
+}
+
+func (f *follower) pollParents() {
+	c := f.cluster
+	topology := feedplan.Topology{Name: f.name, Role: service.RoleFollower, Leader: f.forwarder.GetLeadership().Leader}
+	for _, source := range c.voters {
+		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name})
+	}
+	for _, source := range c.followers {
+		topology.Followers = append(topology.Followers, service.Endpoint{Name: source.name})
+	}
+	selection := f.selector.Select(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.Confirmed().Index)
+	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate} {
+		for _, source := range c.voters {
+			f.pollSource(subscription, source.host, &source.view)
+		}
+		for _, source := range c.followers {
+			f.pollSource(subscription, source.host, &source.view)
+		}
+	}
+}
+
+func (f *follower) pollSource(subscription feedplan.Subscription, source *host, view **feedplan.View) {
+	if subscription.ID == 0 || subscription.Source.Name != source.name {
+		return
+	}
+	from := f.view.Tip().Index + 1
+	f.cluster.network.call(f.host, source, func() func() {
+		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes)), (*view).Tip()
+		return func() {
+			f.cluster.checker.requireSuccess(f.view.Append(f.getTime(), batches))
+			if batches == nil && sourceTip.Index >= from {
+				f.view.SkipToConfirmed(f.getTime())
+			}
+			f.selector.ObserveFrame(f.getTime(), subscription.ID, sourceTip.Index, batches != nil)
+		}
+	})
+}
+
+// serveRead calls answer with the tip that the follower shows, unless the read times out.
+func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer func(event.Tip)) {
+	switch f.view.DecideRead(read) {
+	case feedplan.StepServe, feedplan.StepAnswerEmpty:
+		f.cluster.checker.observeServedBatches(f.name, f.view.ReadMemory(feedplan.NewQuery(read.Start, historyChunkBytes)))
+		answer(f.view.Tip())
+	case feedplan.StepConfirm:
+		f.confirmCommit(func(tip event.Tip) {
+			f.view.Confirm(f.getTime(), tip)
+			read.Confirmed = &tip
+			f.serveRead(read, remainingPollCount, answer)
+		})
+	case feedplan.StepAwaitTip, feedplan.StepAwaitEvent:
+		if remainingPollCount > 0 {
+			f.schedule(feedInterval, func() { f.serveRead(read, remainingPollCount-1, answer) })
+		}
+	case feedplan.StepFail:
+		f.cluster.checker.requireSuccess(f.view.Divergence())
+	}
+}

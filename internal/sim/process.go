@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+// host is a machine that runs one member's processes, one after another.
+type host struct {
+	cluster *cluster
+	// index is the host's position in cluster.hosts.
+	index int
+	name  string
+	// processID rises with each start. It is the running process's ID while isRunning.
+	processID int
+	isRunning bool
+	isPaused  bool
+	// deferred are the actions that became due during a pause.
+	deferred []func()
+	// clockJump is how far this host's monotonic clock has jumped ahead.
+	clockJump time.Duration
+	// wallClockError may have either sign.
+	wallClockError time.Duration
+	// boot starts the member's components in a new process.
+	boot func()
+}
+
+func (h *host) getTime() clock.Instant { return h.cluster.now.Add(h.clockJump) }
+
+func (h *host) start() {
+	if !h.isRunning {
+		h.cluster.tracef("%s starts", h.name)
+		h.processID, h.isRunning = h.processID+1, true
+		h.boot()
+	}
+}
+
+func (h *host) stop() { h.isRunning, h.isPaused, h.deferred = false, false, nil }
+
+func (h *host) pause() { h.isPaused = h.isRunning }
+
+func (h *host) resume() {
+	deferred := h.deferred
+	h.isPaused, h.deferred = false, nil
+	for _, run := range deferred {
+		h.schedule(h.cluster.drawDuration(0, time.Millisecond), run)
+	}
+}
+
+// execute runs an action in whichever process is running.
+func (h *host) execute(run func()) {
+	if h.isPaused {
+		h.deferred = append(h.deferred, run)
+	} else if h.isRunning {
+		run()
+	}
+}
+
+// bind restricts an action to the current process.
+func (h *host) bind(run func()) func() {
+	processID := h.processID
+	return func() {
+		if h.processID == processID {
+			h.execute(run)
+		}
+	}
+}
+
+func (h *host) schedule(delay time.Duration, run func()) { h.cluster.schedule(delay, h.bind(run)) }
+
+// repeat runs an action periodically for the life of the current process.
+func (h *host) repeat(interval time.Duration, run func()) {
+	var runAndRepeat func()
+	runAndRepeat = h.bind(func() {
+		h.cluster.schedule(interval, runAndRepeat)
+		run()
+	})
+	h.cluster.schedule(h.cluster.drawDuration(0, interval), runAndRepeat)
+}

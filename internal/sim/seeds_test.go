@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs; 1 also prints a trace")
+)
+
+const maxReportedFailures = 10
+
+func TestSeeds(t *testing.T) {
+	if *seedCount == 1 {
+		if _, err := RunSeed(*firstSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var startedCount, failureCount, eventCount, electionCount, stepCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxReportedFailures; number = startedCount.Add(1) {
+				seed := *firstSeed + number - 1
+				result, err := RunSeed(seed, nil)
+				if err != nil && failureCount.Add(1) <= maxReportedFailures {
+					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
+				}
+				eventCount.Add(uint64(result.Commit.EndOffset))
+				electionCount.Add(uint64(result.ElectionCount))
+				stepCount.Add(result.StepCount)
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds: %d steps, %d elections, %d committed events", *seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load())
+	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount) {
+		t.Error("the runs commit too few events or hold too few elections to test anything")
+	}
+}
+
+func TestEqualSeedsGiveEqualRuns(t *testing.T) {
+	for seed := range uint64(10) {
+		first, firstError := RunSeed(seed, nil)
+		second, secondError := RunSeed(seed, nil)
+		if first != second || firstError != nil || secondError != nil {
+			t.Errorf("seed %d gave %+v (%v) and then %+v (%v)", seed, first, firstError, second, secondError)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+const redialInterval = 50 * time.Millisecond
+
+type outcomeCallback func(forward.Outcome)
+
+// uplink drives a forward.Forwarder. On its own it is a gateway.
+type uplink struct {
+	*host
+	forwarder *forward.Forwarder[outcomeCallback]
+	// connectedProcessIDs names the process at the other end of each connection, or 0.
+	connectedProcessIDs [raft.MaxVoters]int
+}
+
+func (u *uplink) startUplink() {
+	c := u.cluster
+	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64()}, u.getTime())
+	u.connectedProcessIDs = [raft.MaxVoters]int{}
+	u.repeat(redialInterval, u.maintainConnections)
+	u.repeat(forward.AnnouncementInterval, func() {
+		for _, source := range c.voters {
+			if source.summary.IsServing {
+				source.execute(func() { u.receiveAnnouncement(source) })
+			}
+		}
+	})
+}
+
+func (u *uplink) maintainConnections() {
+	for _, target := range u.cluster.voters {
+		if !u.cluster.network.isConnected(u.host, target.host) {
+			continue
+		}
+		switch connected := &u.connectedProcessIDs[target.id]; {
+		case *connected != 0 && (*connected != target.processID || !target.isRunning):
+			*connected = 0
+			u.step(func(now clock.Instant) { u.forwarder.Disconnect(now, target.name) })
+		case *connected == 0 && target.isRunning && !target.isPaused:
+			*connected = target.processID
+			u.step(func(now clock.Instant) { u.forwarder.Connect(now, target.name) })
+			u.receiveAnnouncement(target)
+		}
+	}
+	u.step(u.forwarder.Tick)
+}
+
+// receiveAnnouncement transmits source's current view to this member.
+func (u *uplink) receiveAnnouncement(source *voter) {
+	leadership := source.getLeadership()
+	u.cluster.network.send(source.host, u.host, u.bind(func() {
+		u.step(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, leadership) })
+	}))
+}
+
+func (u *uplink) submit(operation forward.Operation, timeout time.Duration, callback outcomeCallback) {
+	u.step(func(now clock.Instant) { u.forwarder.Submit(now, operation, now.Add(timeout), callback) })
+}
+
+// confirmCommit calls receive only on success.
+func (u *uplink) confirmCommit(receive func(event.Tip)) {
+	checker := &u.cluster.checker
+	expected := checker.getCommit()
+	u.submit(forward.Operation{Kind: forward.KindConfirmCommit}, 2*time.Second, func(outcome forward.Outcome) {
+		if outcome.Problem == nil {
+			checker.observeLeaderRead(expected, outcome.Commit)
+			receive(outcome.Commit)
+		}
+	})
+}
+
+func (u *uplink) step(input func(now clock.Instant)) {
+	c := u.cluster
+	getVoter := func(name string) *voter { return c.voters[name[0]-'A'] }
+	input(u.getTime())
+	effects := u.forwarder.TakeEffects()
+	for _, name := range effects.Redials {
+		u.connectedProcessIDs[getVoter(name).id] = 0
+	}
+	for _, name := range effects.Pings {
+		c.network.sendOnce(u.host, getVoter(name).host, func() { u.receiveAnnouncement(getVoter(name)) })
+	}
+	for _, send := range effects.Sends {
+		u.sendRequest(getVoter(send.Voter), send.Request)
+	}
+	for _, result := range slices.Clone(effects.Results) {
+		result.Token(result.Outcome)
+	}
+}
+
+// sendRequest models an indirect request as one more hop each way.
+func (u *uplink) sendRequest(target *voter, request forward.Request) {
+	network, processID := &u.cluster.network, u.processID
+	reply := func(outcome forward.Outcome) {
+		network.send(target.host, u.host, func() {
+			if u.processID == processID {
+				u.step(func(now clock.Instant) {
+					u.forwarder.ReceiveReply(now, target.name, forward.Reply{ID: request.ID, Outcome: outcome})
+				})
+			}
+		})
+	}
+	network.sendOnce(u.host, target.host, target.bind(func() {
+		if !request.IsIndirect || target.summary.Leader == raft.NoVoter {
+			target.serveRequest(request, reply)
+			return
+		}
+		leader := u.cluster.voters[target.summary.Leader]
+		network.sendOnce(target.host, leader.host, func() {
+			leader.serveRequest(request, func(outcome forward.Outcome) {
+				network.sendOnce(leader.host, target.host, func() { reply(outcome) })
+			})
+		})
+	}))
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// voter drives a raft.Replica as package voter does.
+type voter struct {
+	*host
+	id      raft.VoterID
+	address string
+	disk    disk
+
+	// The fields below belong to the running process.
+	replica *raft.Replica
+	summary raft.Summary
+	view    *feedplan.View
+	intake  intake
+}
+
+func newVoter(machine *host, id raft.VoterID) *voter {
+	v := &voter{host: machine, id: id, address: machine.name + ":7400", disk: disk{data: vfs.NewMemory(), runtime: vfs.NewMemory()}}
+	machine.boot = v.startVoter
+	return v
+}
+
+func (v *voter) startVoter() {
+	c := v.cluster
+	image := v.openStore()
+	v.replica = raft.NewReplica(raft.Config{
+		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits,
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+	}, v.getTime(), image)
+	v.summary = raft.Summary{Leader: raft.NoVoter, Commit: image.Committed}
+	v.view = feedplan.NewView(image.Committed, c.tailBytes)
+	v.openIndex()
+	v.step(func(clock.Instant) {})
+	v.repeat(raft.TickInterval, func() { v.step(v.replica.Tick) })
+	v.repeat(backgroundInterval, v.runBackgroundWork)
+}
+
+// step gives the replica an input and performs its effects.
+func (v *voter) step(input func(now clock.Instant)) { v.stepForPeer(nil, input) }
+
+func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
+	c := v.cluster
+	input(v.getTime())
+	effects := v.replica.TakeEffects()
+	for _, message := range effects.Messages {
+		v.sendMessage(c.voters[message.To], &message)
+	}
+	for _, message := range effects.Replies {
+		v.sendMessage(sender, &message)
+	}
+	for _, notice := range effects.Notices {
+		c.tracef("%s %s, term %d, peer %d", v.name, notice.Kind, notice.Term, notice.Peer)
+		if notice.Kind == raft.NoticeElected {
+			c.checker.observeElection(v, notice.Term)
+		}
+	}
+	v.queueWrites(effects.Writes)
+	c.checker.observeCommit(v, effects.Committed)
+	c.checker.requireSuccess(v.view.Append(v.getTime(), effects.Committed))
+
+	previous := v.summary
+	v.summary = v.replica.GetSummary()
+	if v.summary == previous {
+		return
+	}
+	if v.summary.Phase != previous.Phase {
+		c.tracef("%s is %s in term %d", v.name, v.summary.Phase, v.summary.Term)
+		c.checker.checkDurability()
+	}
+	if v.summary.Term != previous.Term || v.summary.Leader != previous.Leader || v.summary.IsServing != previous.IsServing {
+		for _, member := range c.uplinks {
+			member.receiveAnnouncement(v)
+		}
+	}
+	v.updateIntake()
+}
+
+// codecRatio is the share of messages that pass through the wire format, which is slow.
+const codecRatio = 0.05
+
+func (v *voter) sendMessage(to *voter, message *raft.Message) {
+	c := v.cluster
+	c.checker.observeMessage(v, message)
+	if c.interceptMessage != nil && c.interceptMessage(message) {
+		return
+	}
+	if c.drawChance(codecRatio) {
+		var encoder wire.Encoder
+		message.Encode(&encoder)
+		decoded, err := raft.DecodeMessage(append(encoder.Buffer, slices.Concat(message.Batches...)...))
+		c.checker.requireSuccess(err)
+		message = &decoded
+	}
+	c.network.send(v.host, to.host, func() { to.receiveMessage(v, message) })
+}
+
+func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
+	v.stepForPeer(sender, func(now clock.Instant) { v.replica.Step(now, message) })
+}
+
+func (v *voter) isVerified() bool { return v.isRunning && v.summary.Phase == raft.PhaseVerified }
+
+func (v *voter) getLeadership() service.Leadership {
+	leadership := service.Leadership{Term: v.summary.Term, Commit: v.summary.Commit}
+	if leader := v.summary.Leader; v.summary.IsServing || leader != raft.NoVoter && leader != v.id {
+		leadership.Leader, leadership.HasQuorum = v.cluster.voters[leader].name, true
+	}
+	return leadership
+}
