@@ -83,11 +83,11 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 
 	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), template: template, summary: appendSummary{RequestID: o.requestID}}
 	if hasRequestID && len(arguments) == 0 {
-		if current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID); err != nil {
-			return fmt.Errorf("%w\nThis run stored nothing", err)
-		}
+		current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID)
 	}
-	err = current.run(command.Context(), func(emit emitFunc) error { return readInput(input, emit) })
+	if err == nil {
+		err = current.run(command.Context(), func(emit emitFunc) error { return readInput(input, emit) })
+	}
 	return o.reportResult(command.OutOrStdout(), &current.summary, err)
 }
 
@@ -133,13 +133,15 @@ func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, f
 	if failure == nil {
 		return err
 	}
-	progress := summary.String()
-	if errors.Is(failure, client.ErrOutcomeUnknown) {
-		progress += " for certain; the events in flight may be stored too"
+	resume := "To resume without storing anything twice, append the whole input again with --request-id " + quoteForShell(o.requestID)
+	switch {
+	case errors.Is(failure, client.ErrRequestIDConflict):
+		return fmt.Errorf("%w\n%s.\nAn earlier run used this --request-id with other data, key or headers; "+
+			"repeat that input, or use a new ID for the events that are not stored", failure, summary)
+	case errors.Is(failure, client.ErrOutcomeUnknown):
+		return fmt.Errorf("%w\n%s; the events in flight may be stored too.\n%s", failure, summary, resume)
+	case summary.Count > 0:
+		return fmt.Errorf("%w\n%s.\n%s", failure, summary, resume)
 	}
-	remedy := "To resume without storing anything twice, append the whole input again with --request-id " + quoteForShell(o.requestID)
-	if errors.Is(failure, client.ErrRequestIDConflict) {
-		remedy = "An earlier run used this --request-id with other data, key or headers; repeat that input, or use a new ID for the events that are not stored"
-	}
-	return fmt.Errorf("%w\n%s.\n%s", failure, progress, remedy)
+	return fmt.Errorf("%w; this run stored nothing", failure)
 }

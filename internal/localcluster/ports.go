@@ -14,7 +14,8 @@ const (
 	// can take a port in that range while its member is down.
 	firstEphemeralPort = 32768
 
-	firstReservablePort = 12000
+	// firstReservablePort avoids the round numbers that other programs use without a reservation.
+	firstReservablePort = 26432
 	portsPerBlock       = 32
 )
 
