@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 // DefaultMaxPendingBytes is the default of ProducerConfig.MaxPendingBytes.
@@ -40,7 +41,7 @@ type Producer struct {
 	maxPendingBytes int64
 	capacity        *semaphore.Weighted
 	// wake tells the sending goroutine that the queue changed.
-	wake chan struct{}
+	wake notify.Signal
 
 	mutex         sync.Mutex
 	lastRequestID string
@@ -70,7 +71,7 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 		client:          c,
 		maxPendingBytes: int64(config.MaxPendingBytes),
 		capacity:        semaphore.NewWeighted(int64(config.MaxPendingBytes)),
-		wake:            make(chan struct{}, 1),
+		wake:            notify.NewSignal(),
 		lastRequestID:   config.After,
 	}
 	producer.ctx, producer.cancel = context.WithCancel(c.ctx)
@@ -114,7 +115,7 @@ func (p *Producer) enqueueAppend(pending *pendingAppend) error {
 	}
 	p.queue, p.newest = append(p.queue, pending), pending
 	if p.isRunning {
-		p.wakeSender()
+		p.wake.Notify()
 	} else {
 		p.isRunning = true
 		go p.runSender()

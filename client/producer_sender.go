@@ -39,13 +39,6 @@ func (a *pendingAppend) finishWithError(cause error) {
 	a.state, a.err = stateFinished, newAppendError(a.request.RequestID, a.hasUnknownAttempt, cause)
 }
 
-func (p *Producer) wakeSender() {
-	select {
-	case p.wake <- struct{}{}:
-	default:
-	}
-}
-
 // runSender sends appends and runs callbacks until the queue is empty.
 func (p *Producer) runSender() {
 	for {
@@ -124,7 +117,7 @@ func (p *Producer) recordAttempt(pending *pendingAppend, receipt Receipt, err er
 	if pending.state != stateSent {
 		return // The producer was closed first.
 	}
-	defer p.wakeSender()
+	defer p.wake.Notify()
 	pending.receipt, pending.err = receipt, err
 	pending.hasUnknownAttempt = pending.hasUnknownAttempt || isUnknown
 	switch {

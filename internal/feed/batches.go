@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 const (
@@ -73,7 +74,7 @@ func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeou
 		if err == nil || time.Since(startTime) >= retryTimeout {
 			return batches, err
 		}
-		if sleepFor(ctx, delay); ctx.Err() != nil {
+		if notify.Sleep(ctx, delay); ctx.Err() != nil {
 			return nil, fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), err)
 		}
 	}

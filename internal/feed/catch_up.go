@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -42,7 +43,7 @@ func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool
 		switch {
 		case errors.Is(err, errSourcesFailed):
 			l.config.Logger.Debug("catch-up is waiting", "error", err)
-			sleepFor(ctx, feedplan.HedgeDelay)
+			notify.Sleep(ctx, feedplan.HedgeDelay)
 		case isDone || err != nil:
 			l.logChainMismatch(err)
 			return err

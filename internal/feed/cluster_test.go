@@ -19,6 +19,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -264,7 +265,7 @@ func (m *testMember) installBatches(batches []event.Batch) error {
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.tb.Helper()
 	for !condition() {
-		if sleepFor(c.ctx, 2*time.Millisecond); c.ctx.Err() != nil {
+		if notify.Sleep(c.ctx, 2*time.Millisecond); c.ctx.Err() != nil {
 			c.tb.Fatalf("timeout while waiting until %s", description)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -58,9 +59,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 		// A reply has a whole batch, however small MaxBytes is.
 		reservation := f.gate.requestPermit(max(request.MaxBytes, feedplan.MinWindowBytes))
 		defer reservation.release()
-		select {
-		case <-reservation.granted:
-		case <-ctx.Done():
+		if !notify.Wait(ctx, reservation.granted) {
 			return exchange{}, ctx.Err()
 		}
 	}

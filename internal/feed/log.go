@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -60,7 +61,7 @@ type Log struct {
 	catchUpProgress atomic.Pointer[service.CatchUpProgress]
 
 	// confirmSignal wakes Run, and selectSignal wakes followParents.
-	confirmSignal, selectSignal signal
+	confirmSignal, selectSignal notify.Signal
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex   sync.Mutex
@@ -87,8 +88,8 @@ func New(config Config) *Log {
 		sendGate:        newGate(budgetBytes),
 		pageSlots:       semaphore.NewWeighted(int64(budgetBytes / feedplan.ChunkBytes)),
 		readAheadBudget: semaphore.NewWeighted(int64(budgetBytes)),
-		confirmSignal:   newSignal(),
-		selectSignal:    newSignal(),
+		confirmSignal:   notify.NewSignal(),
+		selectSignal:    notify.NewSignal(),
 		view:            feedplan.NewView(config.Committed, config.TailBytes),
 	}
 	l.fetcher = &fetcher{
@@ -207,9 +208,7 @@ func (l *Log) awaitMemory(ctx context.Context, query feedplan.Query) (memoryResu
 		if result.changed == nil {
 			return result, err
 		}
-		select {
-		case <-result.changed:
-		case <-ctx.Done():
+		if !notify.Wait(ctx, result.changed) {
 			return result, ctx.Err()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 const (
@@ -60,9 +61,7 @@ func (p *prefetcher) takeSpan(ctx context.Context, span offsetSpan) ([]event.Bat
 	page := p.pages[span]
 	p.mutex.Unlock()
 	if page != nil {
-		select {
-		case <-page.done:
-		case <-ctx.Done():
+		if !notify.Wait(ctx, page.done) {
 			return nil, ctx.Err()
 		}
 		if page.discard(); page.batches != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -173,10 +174,6 @@ func (l *Log) awaitChange(ctx context.Context, changed <-chan struct{}, startTim
 	}
 	l.addWaiter()
 	defer l.removeWaiter()
-	select {
-	case <-changed:
-	case <-time.After(min(timeout, remaining)):
-	case <-ctx.Done():
-	}
+	notify.WaitWithTimeout(ctx, changed, min(timeout, remaining))
 	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -27,10 +28,7 @@ func (l *Log) Run(ctx context.Context) {
 			l.followLog(ctx)
 			continue
 		}
-		select {
-		case <-l.confirmSignal:
-		case <-ctx.Done():
-		}
+		notify.Wait(ctx, l.confirmSignal)
 	}
 }
 
@@ -48,9 +46,9 @@ func (l *Log) followLog(ctx context.Context) {
 			mustSubscribe = false
 			subscriber.Go(func() { l.followParents(ctx) })
 		}
-		sleepFor(ctx, minConfirmInterval)
+		notify.Sleep(ctx, minConfirmInterval)
 		if err == nil {
-			l.confirmSignal.waitFor(ctx, feedplan.ConfirmInterval-minConfirmInterval)
+			notify.WaitWithTimeout(ctx, l.confirmSignal, feedplan.ConfirmInterval-minConfirmInterval)
 		}
 	}
 }
@@ -69,7 +67,7 @@ func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Ti
 			l.view.SkipToConfirmed(now)
 		}
 	})
-	l.selectSignal.notify()
+	l.selectSignal.Notify()
 	return tip, nil
 }
 
@@ -87,7 +85,7 @@ func (l *Log) addWaiter() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.waiterCount++; l.waiterCount == 1 && l.config.Role != service.RoleFollower {
-		l.confirmSignal.notify()
+		l.confirmSignal.Notify()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -47,7 +48,7 @@ func (l *Log) followParents(ctx context.Context) {
 			cancelByID[candidate.ID] = cancel
 			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate) })
 		}
-		l.selectSignal.waitFor(ctx, selection.Deadline.Sub(clock.Now()))
+		notify.WaitWithTimeout(ctx, l.selectSignal, selection.Deadline.Sub(clock.Now()))
 	}
 }
 
@@ -71,7 +72,7 @@ func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.
 	s.mutex.Lock()
 	s.selector.ObserveFailure(subscription.ID)
 	s.mutex.Unlock()
-	s.log.selectSignal.notify()
+	s.log.selectSignal.Notify()
 }
 
 // receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
@@ -101,7 +102,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 			err = l.appendBatches(batches)
 		case kindPosition:
 			// Only the leader can tell an idle log from a parent that is cut off.
-			l.confirmSignal.notify()
+			l.confirmSignal.Notify()
 			err = l.checkTip(tip)
 		case kindEvicted:
 			return l.skipEvicted(ctx, tip.Index)
@@ -115,7 +116,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		mustSelect := s.selector.ObserveFrame(clock.Now(), subscription.ID, tip.Index, batches != nil)
 		s.mutex.Unlock()
 		if mustSelect {
-			l.selectSignal.notify()
+			l.selectSignal.Notify()
 		}
 	}
 }

@@ -26,7 +26,7 @@ type driver struct {
 }
 
 func (d *driver) run() {
-	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.notify)
+	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
 	for {
 		// Requests that were accepted before the stop still get their replies.
@@ -144,7 +144,7 @@ func (d *driver) waitForInput() {
 	}
 	if d.current == nil || !d.current.IsWaitingForIndex() {
 		<-d.inbox.wakeup
-	} else if progress := d.indexer.progress.subscribe(); d.index.GetIndexedOffset() == d.indexedOffset {
+	} else if progress := d.indexer.progress.Subscribe(); d.index.GetIndexedOffset() == d.indexedOffset {
 		select {
 		case <-d.inbox.wakeup:
 		case <-progress:

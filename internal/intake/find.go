@@ -32,7 +32,7 @@ func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Rec
 
 func (p *Pipeline) waitUntilIndexed(ctx context.Context, endOffset event.Offset) error {
 	for {
-		progress := p.indexer.progress.subscribe()
+		progress := p.indexer.progress.Subscribe()
 		if p.index.GetIndexedOffset() >= endOffset {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
@@ -22,7 +23,7 @@ type fakeVoter struct {
 	disk vfs.FS
 	*Pipeline
 	stopPipeline func()
-	commits      broadcast
+	commits      notify.Broadcast
 
 	mutex     sync.Mutex
 	batches   []event.Batch
@@ -81,12 +82,12 @@ func (v *fakeVoter) Tip() (tip event.Tip) {
 
 func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (batches []event.Batch, err error) {
 	for ctx.Err() == nil {
-		nextCommit := v.commits.subscribe()
+		nextCommit := v.commits.Subscribe()
 		if v.Tip().Index >= from {
 			v.runLocked(func() { batches = v.batches[from-1 : v.committed.Index] })
 			return batches, nil
 		}
-		waitForChannel(ctx, nextCommit)
+		notify.Wait(ctx, nextCommit)
 	}
 	return nil, ctx.Err()
 }
@@ -106,7 +107,7 @@ func (v *fakeVoter) ReadBatchAt(ctx context.Context, offset event.Offset) (batch
 // commitLocked replaces any uncommitted batches.
 func (v *fakeVoter) commitLocked(batch event.Batch) {
 	v.batches, v.committed = append(v.batches[:v.committed.Index], batch), batch.Tip()
-	v.commits.notify()
+	v.commits.Notify()
 }
 
 func (v *fakeVoter) proposeBatch(batch event.Batch) bool {

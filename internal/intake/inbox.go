@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
@@ -50,7 +51,7 @@ func (i *inputs) reset() {
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to swap
 // slices, so that neither connection goroutines nor the Raft mutex wait for sequencing.
 type inbox struct {
-	wakeup          signal
+	wakeup          notify.Signal
 	maxRequestBytes int
 
 	mutex        sync.Mutex
@@ -61,7 +62,7 @@ type inbox struct {
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: newSignal(), maxRequestBytes: maxRequestBytes}
+	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes}
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) (err error) {
@@ -79,14 +80,14 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 	}
 	b.mutex.Unlock()
 	if isFirst {
-		b.wakeup.notify()
+		b.wakeup.Notify()
 	}
 	return err
 }
 
 // addControl lets a control supersede a directly preceding one of the same kind.
 func (b *inbox) addControl(added control) {
-	defer b.wakeup.notify()
+	defer b.wakeup.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isStopped {
@@ -105,7 +106,7 @@ func (b *inbox) addLookup(added completedLookup) {
 	b.mutex.Lock()
 	b.queued.lookups = append(b.queued.lookups, added)
 	b.mutex.Unlock()
-	b.wakeup.notify()
+	b.wakeup.Notify()
 }
 
 // swapInputs exchanges the queued inputs with the empty ones in target.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 const (
@@ -26,22 +27,22 @@ type indexer struct {
 	log    Log
 	logger *slog.Logger
 
-	maintenanceDue  signal
-	maintenanceDone signal
+	maintenanceDue  notify.Signal
+	maintenanceDone notify.Signal
 	isInsertBlocked atomic.Bool
 	// progress is notified after inserts.
-	progress broadcast
+	progress notify.Broadcast
 	// cancelRead interrupts followLog's wait for a batch that an emptied index no longer expects.
 	cancelRead atomic.Pointer[context.CancelFunc]
 }
 
 func newIndexer(index *dedup.Index, log Log, logger *slog.Logger) *indexer {
-	return &indexer{index: index, log: log, logger: logger, maintenanceDue: newSignal(), maintenanceDone: newSignal()}
+	return &indexer{index: index, log: log, logger: logger, maintenanceDue: notify.NewSignal(), maintenanceDone: notify.NewSignal()}
 }
 
 func (x *indexer) requestMaintenanceIfDue() {
 	if x.index.IsMaintenanceDue() {
-		x.maintenanceDue.notify()
+		x.maintenanceDue.Notify()
 	}
 }
 
@@ -61,25 +62,25 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 	batches, err := x.log.ReadBatches(ctx, from, readBytes)
 	if err != nil && ctx.Err() == nil {
 		x.logger.Warn("cannot read the log for the request ID index; retrying", "batch_index", from, "error", err)
-		waitForDuration(ctx, readRetryDelay)
+		notify.Sleep(ctx, readRetryDelay)
 	}
 	for _, batch := range batches {
 		for x.index.Insert(batch) != nil && ctx.Err() == nil {
 			x.isInsertBlocked.Store(true)
-			x.progress.notify()
-			x.maintenanceDue.notify()
-			waitForChannel(ctx, x.maintenanceDone)
+			x.progress.Notify()
+			x.maintenanceDue.Notify()
+			notify.Wait(ctx, x.maintenanceDone)
 		}
 		x.isInsertBlocked.Store(false)
 	}
-	x.progress.notify()
+	x.progress.Notify()
 	x.requestMaintenanceIfDue()
 }
 
 func (x *indexer) maintainIndex(ctx context.Context) {
 	for ctx.Err() == nil {
 		backlog, err := x.index.Maintain()
-		x.maintenanceDone.notify()
+		x.maintenanceDone.Notify()
 		switch {
 		case errors.Is(err, dedup.ErrDamaged):
 			x.logger.Warn("rebuilding the request ID index from the log", "error", err)
@@ -88,11 +89,11 @@ func (x *indexer) maintainIndex(ctx context.Context) {
 			}
 		case err != nil:
 			x.logger.Warn("cannot write the request ID index; retrying", "error", err)
-			waitForDuration(ctx, maintenanceRetryDelay)
+			notify.Sleep(ctx, maintenanceRetryDelay)
 		case backlog > 0:
-			waitForDuration(ctx, maxStepDelay>>(backlog-1))
+			notify.Sleep(ctx, maxStepDelay>>(backlog-1))
 		default:
-			waitForChannel(ctx, x.maintenanceDue)
+			notify.Wait(ctx, x.maintenanceDue)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -35,10 +36,8 @@ func (s *Service) watchMember(ctx context.Context, endpoint service.Endpoint) {
 			wasConnected = false
 			s.updateNode(func(now clock.Instant) { s.node.ReportRefusal(now, endpoint) })
 		}
-		select {
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

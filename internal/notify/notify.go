@@ -32,3 +32,12 @@ func Wait[T any](ctx context.Context, channel <-chan T) bool {
 
 // Sleep waits for duration. It returns false if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) bool { return Wait(ctx, time.After(duration)) }
+
+// WaitWithTimeout returns after it has received from channel, after timeout, or when ctx ends.
+func WaitWithTimeout[T any](ctx context.Context, channel <-chan T, timeout time.Duration) {
+	select {
+	case <-channel:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+}
