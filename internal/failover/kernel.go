@@ -1,9 +1,8 @@
 package failover
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/raft"
 )
 
 const (
@@ -13,7 +12,7 @@ const (
 	// retransmission timeout.
 	minSilentConnections = 2
 	// ProbeInterval is the time between probes while phi is high.
-	ProbeInterval = 25 * time.Millisecond
+	ProbeInterval = raft.HeartbeatInterval
 	// minSilentProbes is how many consecutive probes must be unacknowledged. It is a count and not
 	// a duration, so that time in which the observer did not run is no evidence.
 	minSilentProbes = 6

@@ -17,19 +17,20 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/phi"
+	"github.com/quorlog/quorlog/internal/raft"
 )
 
 const (
 	// SilentAllowance is how long both the leader's process and its kernel may be silent.
 	SilentAllowance = 300 * time.Millisecond
 	// PauseAllowance is how long the leader's process may be silent.
-	PauseAllowance = 1100 * time.Millisecond
+	PauseAllowance = raft.PauseAllowance
 	// A Tick that is late by ownPauseThreshold shows that the observer did not run.
 	ownPauseThreshold = 50 * time.Millisecond
 )
 
 // phiConfig starts the probes 81 ms after the last of a regular series of heartbeats.
-var phiConfig = phi.Config{Interval: 25 * time.Millisecond, MinStandardDeviation: 10 * time.Millisecond, Threshold: 8}
+var phiConfig = phi.Config{Interval: raft.HeartbeatInterval, MinStandardDeviation: 10 * time.Millisecond, Threshold: 8}
 
 // Action is what a Tick asks of the driver.
 type Action uint8
