@@ -48,15 +48,15 @@ func (s *session) checkLiveness() {
 		return
 	}
 	isNewPing := w.pingID == 0 && s.queueLocked(&native.Request{Kind: native.KindPing}) == nil
-	progress := getStreamProgress(s.conn)
+	progress := s.conn.GetStreamProgress()
 	if w.pingID == 0 {
-		w.pingEndPosition = progress.writtenBytes + uint64(s.conn.QueuedBytes())
+		w.pingEndPosition = progress.WrittenBytes + uint64(s.conn.QueuedBytes())
 	}
 	if isNewPing {
 		w.pingID = s.lastID
 		s.conn.FlushAsync()
 	}
-	transferredBytes := progress.receivedBytes + min(progress.acknowledgedBytes, w.pingEndPosition)
+	transferredBytes := progress.ReceivedBytes + min(progress.AcknowledgedBytes, w.pingEndPosition)
 	if transferredBytes != w.transferredBytes || w.isInHandler.Load() {
 		w.transferredBytes, w.silentCheckCount = transferredBytes, 0
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Conn is a framed connection. Any goroutine may send or close; one at a time may receive.
-// An idle Conn holds no receive buffer and runs no goroutine.
+// An idle Conn runs no goroutine, and on Linux holds no receive buffer.
 type Conn struct {
 	socket *net.TCPConn
 	raw    syscall.RawConn
@@ -17,6 +17,7 @@ type Conn struct {
 
 	receiver receiver
 	sender   sender
+	platform platformState
 }
 
 func newConn(socket *net.TCPConn) (*Conn, error) {
@@ -28,8 +29,8 @@ func newConn(socket *net.TCPConn) (*Conn, error) {
 	conn := &Conn{socket: socket, raw: raw}
 	conn.ctx, conn.cancel = context.WithCancel(context.Background())
 	conn.receiver.payloadLimit = maxHelloBytes
-	conn.receiver.readCallback = conn.receiver.readSocket
 	conn.sender.queueLimit = defaultQueueLimitBytes
+	conn.initializePlatform()
 	return conn, nil
 }
 
@@ -52,4 +53,9 @@ func (c *Conn) Close() {
 func (c *Conn) Abort() {
 	_ = c.socket.SetLinger(0) // Fails only on a closed socket.
 	c.Close()
+}
+
+// StreamProgress holds the byte counters of a connection.
+type StreamProgress struct {
+	WrittenBytes, AcknowledgedBytes, ReceivedBytes uint64
 }

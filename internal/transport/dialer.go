@@ -4,10 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // Dialer opens connections.
@@ -24,11 +20,7 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 	var dialer net.Dialer
 	if d.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
-		// A plain bind reserves a port for all destinations, and thousands of connections from
-		// one address would exhaust the ephemeral range. This defers the choice to connect.
-		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
-			return SetSocketOption(raw, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-		}
+		dialer.Control = deferPortSelection
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -50,13 +42,4 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
-}
-
-// SetSocketOption sets an integer socket option.
-func SetSocketOption(raw syscall.RawConn, level, option, value int) error {
-	var optionError error
-	if err := raw.Control(func(descriptor uintptr) { optionError = unix.SetsockoptInt(int(descriptor), level, option, value) }); err != nil {
-		return err
-	}
-	return os.NewSyscallError("setsockopt", optionError)
 }

@@ -1,13 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 )
 
 const (
@@ -26,8 +24,6 @@ type receiver struct {
 	pending      []byte
 	payloadLimit int
 	deadline     time.Time
-	readCallback func(descriptor uintptr) bool
-	readError    error
 }
 
 // SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
@@ -69,20 +65,14 @@ func (c *Conn) Receive() (Frame, error) {
 				_ = c.socket.SetReadDeadline(deadline) // A closed socket fails the read below.
 			}
 		}
-		if err := c.raw.Read(r.readCallback); err != nil {
+		if err := c.readSocket(); err != nil {
 			return Frame{}, err
-		}
-		if r.readError != nil {
-			return Frame{}, r.readError
 		}
 	}
 }
 
-// readSocket extends pending with one read. It returns false if the socket has no data.
-//
-// The socket is non-blocking, so RawSyscall is safe. It avoids waking the runtime's monitor
-// thread, which dominates the CPU time of a process that handles one packet at a time.
-func (r *receiver) readSocket(descriptor uintptr) bool {
+// extendPending calls read once. read returns a positive count or an error.
+func (r *receiver) extendPending(read func([]byte) (int, error)) error {
 	target := r.pending[len(r.pending):cap(r.pending)]
 	usesScratch := len(target) == 0
 	if usesScratch {
@@ -90,17 +80,11 @@ func (r *receiver) readSocket(descriptor uintptr) bool {
 		defer scratchPool.Put(scratch)
 		target = scratch[:]
 	}
-	result, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
-	count := int(result)
-	switch {
-	case errno == syscall.EAGAIN:
-		return false
-	case errno != 0:
-		r.readError = os.NewSyscallError("read", errno)
-	case count == 0 && len(r.pending) > 0:
-		r.readError = io.ErrUnexpectedEOF
-	case count == 0:
-		r.readError = io.EOF
+	switch count, err := read(target); {
+	case len(r.pending) > 0 && errors.Is(err, io.EOF):
+		return io.ErrUnexpectedEOF
+	case err != nil:
+		return err
 	case usesScratch:
 		length := len(r.pending) + count
 		capacity := max(length, min(getFrameLength(r.pending), growthFactor*length))
@@ -108,5 +92,5 @@ func (r *receiver) readSocket(descriptor uintptr) bool {
 	default:
 		r.pending = r.pending[:len(r.pending)+count]
 	}
-	return true
+	return nil
 }

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 )
 
 const (
@@ -19,8 +17,7 @@ const (
 	retainedBufferBytes  = 8 << 10
 	maxPooledBufferBytes = 1 << 20
 	// writeTimeout closes a connection whose peer accepts no byte for this long.
-	writeTimeout    = 30 * time.Second
-	maxWriteVectors = 64
+	writeTimeout = 30 * time.Second
 )
 
 // ErrQueueFull reports that a frame was not queued, because the peer reads too slowly.
@@ -188,23 +185,8 @@ func (c *Conn) writeOnce(mayBlock bool) (isDone bool) {
 	if s.writingIndex == len(s.writing) {
 		s.takeQueue()
 	}
-	var count int
-	var errno syscall.Errno
-	hasDeadline := false
-	err := c.raw.Write(func(descriptor uintptr) bool {
-		count, errno = writeVectors(descriptor, s.writing[s.writingIndex:])
-		if errno != syscall.EAGAIN || !mayBlock {
-			return true
-		}
-		if !hasDeadline {
-			hasDeadline = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) == nil
-		}
-		return false
-	})
-	if err == nil && hasDeadline {
-		err = c.socket.SetWriteDeadline(time.Time{})
-	}
-	if err != nil || errno != 0 && errno != syscall.EAGAIN {
+	count, err := c.writeSocket(s.writing[s.writingIndex:], mayBlock)
+	if err != nil {
 		c.Close()
 		return true
 	}
@@ -249,19 +231,4 @@ func (s *sender) finishWrite(writtenBytes int) (isDone bool) {
 	}
 	s.isFlushing = false
 	return true
-}
-
-// writeVectors is a non-blocking writev; see readSocket for why it uses RawSyscall.
-func writeVectors(descriptor uintptr, chunks [][]byte) (int, syscall.Errno) {
-	var vectors [maxWriteVectors]syscall.Iovec
-	vectorCount := min(len(chunks), len(vectors))
-	for i, chunk := range chunks[:vectorCount] {
-		vectors[i].Base = &chunk[0]
-		vectors[i].SetLen(len(chunk))
-	}
-	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(vectorCount))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), 0
 }

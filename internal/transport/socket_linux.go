@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxWriteVectors = 64
+
+// platformState lets readSocket run without an allocation.
+type platformState struct {
+	readCallback func(descriptor uintptr) bool
+	readError    error
+}
+
+func (c *Conn) initializePlatform() { c.platform.readCallback = c.readDescriptor }
+
+// readSocket waits for data, and extends the pending bytes with one read.
+func (c *Conn) readSocket() error {
+	if err := c.raw.Read(c.platform.readCallback); err != nil {
+		return err
+	}
+	return c.platform.readError
+}
+
+// readDescriptor returns false if the socket has no data.
+//
+// The socket is non-blocking, so RawSyscall is safe. It avoids waking the runtime's monitor
+// thread, which dominates the CPU time of a process that handles one packet at a time.
+func (c *Conn) readDescriptor(descriptor uintptr) (isDone bool) {
+	c.platform.readError = c.receiver.extendPending(func(target []byte) (int, error) {
+		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
+		switch isDone = errno != syscall.EAGAIN; {
+		case !isDone:
+			return 0, syscall.EAGAIN
+		case errno != 0:
+			return 0, os.NewSyscallError("read", errno)
+		case count == 0:
+			return 0, io.EOF
+		}
+		return int(count), nil
+	})
+	return isDone
+}
+
+// writeSocket writes a prefix of chunks. Unless mayBlock is true, that prefix may be empty.
+func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
+	var count int
+	var errno syscall.Errno
+	hasDeadline := false
+	err := c.raw.Write(func(descriptor uintptr) bool {
+		count, errno = writeVectors(descriptor, chunks)
+		if errno != syscall.EAGAIN || !mayBlock {
+			return true
+		}
+		if !hasDeadline {
+			hasDeadline = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) == nil
+		}
+		return false
+	})
+	if err == nil && hasDeadline {
+		err = c.socket.SetWriteDeadline(time.Time{})
+	}
+	if errno != 0 && errno != syscall.EAGAIN {
+		return 0, os.NewSyscallError("writev", errno)
+	}
+	return count, err
+}
+
+// writeVectors is a non-blocking writev; see readDescriptor for why it uses RawSyscall.
+func writeVectors(descriptor uintptr, chunks [][]byte) (int, syscall.Errno) {
+	var vectors [maxWriteVectors]syscall.Iovec
+	vectorCount := min(len(chunks), len(vectors))
+	for i, chunk := range chunks[:vectorCount] {
+		vectors[i].Base = &chunk[0]
+		vectors[i].SetLen(len(chunk))
+	}
+	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(vectorCount))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), 0
+}
+
+// GetStreamProgress returns the kernel's counters, or zeros for a closed connection.
+func (c *Conn) GetStreamProgress() (progress StreamProgress) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		unacknowledgedBytes, queueError := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		info, infoError := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if queueError == nil && infoError == nil {
+			progress = StreamProgress{
+				WrittenBytes:      info.Bytes_acked + uint64(unacknowledgedBytes),
+				AcknowledgedBytes: info.Bytes_acked,
+				ReceivedBytes:     info.Bytes_received,
+			}
+		}
+	})
+	return progress
+}
+
+// deferPortSelection lets connect choose the local port. A plain bind reserves a port for all
+// destinations, and thousands of connections from one address would exhaust the ephemeral range.
+func deferPortSelection(_, _ string, raw syscall.RawConn) error {
+	return SetSocketOption(raw, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+// SetSocketOption sets an integer socket option.
+func SetSocketOption(raw syscall.RawConn, level, option, value int) error {
+	var optionError error
+	if err := raw.Control(func(descriptor uintptr) { optionError = unix.SetsockoptInt(int(descriptor), level, option, value) }); err != nil {
+		return err
+	}
+	return os.NewSyscallError("setsockopt", optionError)
+}
