@@ -48,7 +48,7 @@ append failed.`,
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}
-		config.Progress = command.ErrOrStderr()
+		config.Timeout, config.Progress = connection.timeout, command.ErrOrStderr()
 		result, err := loadgen.Run(command.Context(), config)
 		switch {
 		case result.Timeline == nil:
