@@ -108,6 +108,7 @@ func (l *Log) extendLastSegment(batches []event.Batch) error {
 	if err := l.writer.file.Sync(); err != nil {
 		return err
 	}
+	l.uncommitted.addBatches(l.lastIndex.end.position, batches)
 	l.publishRecords(l.getLastSegment(), index)
 	return nil
 }
@@ -131,6 +132,7 @@ func (l *Log) startSegment(planned plannedSegment) error {
 	if err := vfs.RenameDurably(l.fileSystem, planned.temporaryPath, l.getSegmentPath(planned.descriptor)); err != nil {
 		return err
 	}
+	l.uncommitted.addBatches(headerBytes, planned.batches)
 	l.publishRecords(planned.descriptor, index)
 	return nil
 }

@@ -25,13 +25,14 @@ type LogConfig struct {
 
 // Log is a voter's durable sequence of batches, from index 1.
 //
-// Append, Truncate, Repair, SetClusterID and Close must not overlap. An error from them that
+// Append, FindTip, Truncate, Repair, SetClusterID and Close must not overlap. An error from them that
 // matches syscall.ENOSPC can be retried. After one that matches vfs.ErrWriteFailed, the caller
 // must write no more.
 type Log struct {
 	catalog
 	writer         recordWriter
 	newSegmentSalt uint64
+	uncommitted    uncommittedBoundaries
 
 	// needsTrim is true while the files may hold bytes beyond the tip.
 	needsTrim bool

@@ -41,14 +41,18 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 	}
 	tip := l.Tip()
 	recovery.HasLostBatches = tip.Index < durableIndex
-	if recovery.Committed, err = l.FindTip(min(commitIndex, tip.Index)); err != nil {
+	committed, err := l.findBoundary(min(commitIndex, tip.Index))
+	if err != nil {
 		return Recovery{}, err
 	}
+	recovery.Committed = committed.tip
+	l.uncommitted.setEnd(committed)
 	for from := recovery.Committed.Index + 1; from <= tip.Index; {
-		batches, err := l.Read(from, tip.Index, maxReadBytes)
+		first, batches, err := l.runQuery(query{isReached: newIndexTarget(from), through: tip.Index, maxBytes: maxReadBytes})
 		if err != nil {
 			return Recovery{}, err
 		}
+		l.uncommitted.addBatches(first.position, batches)
 		recovery.Tail, from = append(recovery.Tail, batches...), from+event.Index(len(batches))
 	}
 	recovery.HasMissingSegment, err = l.findMissingSegments()

@@ -210,11 +210,20 @@ func (l *Log) findRepairStart(owner *view, batch event.Batch) (boundary, error) 
 
 // restoreHeader writes a header with the salt of the original's surviving records.
 func (l *Log) restoreHeader(original *fileReader, output vfs.File) (salt uint64, err error) {
-	surviving, err := newFileScanner(original).readRecord()
-	if errors.Is(err, io.EOF) {
-		surviving.salt = l.writer.salt
-	} else if err != nil {
+	if salt, err = l.selectSalt(original); err != nil {
 		return 0, err
 	}
-	return surviving.salt, writeTemporary(output, appendHeader(nil, l.writer.clusterID, surviving.salt), 0)
+	return salt, writeTemporary(output, appendHeader(nil, l.writer.clusterID, salt), 0)
+}
+
+// selectSalt returns the salt for records that are added to a segment, which may be damaged.
+func (l *Log) selectSalt(reader *fileReader) (uint64, error) {
+	if surviving, err := newFileScanner(reader).readRecord(); !errors.Is(err, io.EOF) {
+		return surviving.salt, err
+	}
+	fileHeader, err := reader.readHeader()
+	if !fileHeader.isIntact {
+		return l.writer.salt, err
+	}
+	return fileHeader.salt, nil
 }

@@ -7,29 +7,36 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// FindTip describes the log through index. It needs either that batch or the next to be intact.
+// FindTip describes the log through index. If a stored batch reports index+1 as committed, it
+// needs batch index or the next to be intact.
 func (l *Log) FindTip(index event.Index) (event.Tip, error) {
-	if tip := l.Tip(); index == tip.Index {
-		return tip, nil
-	}
-	end, _, err := l.findBoundary(index)
+	end, err := l.findBoundary(index)
 	return end.tip, err
 }
 
-// findBoundary returns the boundary after batch index. Its position is in the segment that
-// holds batch anchorIndex.
-func (l *Log) findBoundary(index event.Index) (end boundary, anchorIndex event.Index, err error) {
+// findBoundary returns the boundary after batch index. Its position is in the segment of that
+// batch, or is the start of the next segment.
+func (l *Log) findBoundary(index event.Index) (boundary, error) {
+	if index == l.lastIndex.end.tip.Index {
+		return l.lastIndex.end, nil
+	}
 	if index == 0 {
-		return boundary{}, 0, nil
+		return boundary{}, nil
 	}
 	found, err := l.readRecordAt(index)
 	if err == nil {
-		return boundary{tip: found.batch.Tip(), position: found.getEndPosition()}, index, nil
+		return boundary{tip: found.batch.Tip(), position: found.getEndPosition()}, nil
 	}
-	if next, nextErr := l.readRecordAt(index + 1); nextErr == nil && errors.Is(err, ErrDamaged) {
-		return boundary{tip: next.previous, position: next.position}, index + 1, nil
+	if !errors.Is(err, ErrDamaged) {
+		return boundary{}, err
 	}
-	return boundary{}, 0, err
+	if next, err := l.readRecordAt(index + 1); err == nil {
+		return boundary{tip: next.previous, position: next.position}, nil
+	}
+	if i, exists := l.uncommitted.searchIndex(index); exists {
+		return l.uncommitted[i], nil
+	}
+	return boundary{}, err
 }
 
 // Truncate durably removes the batches from index from, which is at least 1.
@@ -48,22 +55,27 @@ func (l *Log) Truncate(from event.Index) error {
 // hideBatches truncates the catalog. That precedes any change to the files, so that no reader
 // mistakes the change for damage.
 func (l *Log) hideBatches(from event.Index) error {
-	end, anchorIndex, err := l.findBoundary(from - 1)
+	end, err := l.findBoundary(from - 1)
 	if err != nil {
 		return err
 	}
+	// The segment that is responsible for anchorIndex becomes the last.
+	anchorIndex := from - 1
+	if end.position == headerBytes {
+		anchorIndex = from
+	}
 	var index sparseIndex
 	if anchorIndex > 0 {
-		anchor, err := l.readRecordAt(anchorIndex)
-		if err != nil {
-			return err
-		}
 		segment, reader, err := l.openView(newIndexTarget(anchorIndex))
 		if err != nil {
 			return err
 		}
+		salt, err := l.selectSalt(reader)
 		reader.close()
-		index, l.writer.salt = segment.index.cloneThrough(end), anchor.salt
+		if err != nil {
+			return err
+		}
+		index, l.writer.salt = segment.index.cloneThrough(end), salt
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -187,3 +187,32 @@ func TestLogWithoutStateIsLostAndKeepsItsCluster(t *testing.T) {
 		RequireNoError(t, store.Apply([]raft.DiskWrite{{State: newState(5)}}))
 	}
 }
+
+func TestTruncationBetweenDamagedBatches(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		for keptCount := 1; keptCount < 15; keptCount++ {
+			for commitLag := event.Index(1); commitLag < 4; commitLag++ {
+				old := ExtendLog(nil, 1, keptCount+2, commitLag)
+				batches := ExtendLog(old[:keptCount], 2, 3, 0)
+				host, store := startVoter(t, old)
+				if isRestarted {
+					host = host.clone()
+					store, _ = host.openStore(t, raft.FreshnessProven)
+				}
+				DamageBatch(t, host.disk, testLogDirectory, old[keptCount-1])
+				DamageBatch(t, host.disk, testLogDirectory, old[keptCount])
+				applyVerified(t, store, nil, batches[keptCount:])
+				unrepaired := host.clone()
+				reopened, _ := unrepaired.openStore(t, raft.FreshnessProven)
+				for host, store := range map[machine]*Store{host: store, unrepaired: reopened} {
+					if _, err := store.Log().Read(event.Index(keptCount), event.Index(keptCount), 0); err == nil {
+						t.Fatalf("damaged batch %d is readable", keptCount)
+					}
+					RequireNoError(t, store.Repair(batches))
+					store, image := host.clone().openStore(t, raft.FreshnessProven)
+					matchModel(t, store, image, []model{{state: *newState(3), log: batches}})
+				}
+			}
+		}
+	}
+}
