@@ -11,9 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/history"
 )
 
-// signalDelay is the time that SIGSTOP gets to stop every thread before an outage is assumed.
-const signalDelay = 200 * time.Millisecond
-
 // memberAction changes the named members.
 type memberAction func(r *run, names []string) error
 
@@ -26,6 +23,8 @@ type fault struct {
 	getConditions func(r *run, names []string) netfault.Conditions
 	// isDisabling means that an affected voter cannot help to commit a new append.
 	isDisabling bool
+	// onsetDelay is how long after its injection the fault may take to have its full effect.
+	onsetDelay time.Duration
 }
 
 // activeFault is a fault with the members that still have it.
@@ -122,7 +121,11 @@ func (r *run) updateOutage() {
 	})
 	openIndex := slices.IndexFunc(r.outages, func(outage history.Outage) bool { return outage.End == clock.Never })
 	if isOutage := len(disabled) > voterCount/2; isOutage && openIndex < 0 {
-		r.outages = append(r.outages, history.Outage{Start: clock.Now().Add(signalDelay), End: clock.Never})
+		start := clock.Now()
+		for _, active := range r.activeFaults {
+			start = max(start, active.startTime.Add(active.onsetDelay))
+		}
+		r.outages = append(r.outages, history.Outage{Start: start, End: clock.Never})
 	} else if !isOutage && openIndex >= 0 {
 		r.outages[openIndex].End = clock.Now()
 	}

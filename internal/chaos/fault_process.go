@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"time"
+
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/localcluster"
 )
@@ -9,9 +11,16 @@ import (
 var (
 	kill      = fault{name: "kill", start: callCluster((*localcluster.Cluster).Kill), stop: startStoppedMembers, isDisabling: true}
 	terminate = fault{name: "SIGTERM", start: callCluster((*localcluster.Cluster).Terminate), stop: startStoppedMembers, isDisabling: true}
-	pause     = fault{name: "pause", start: callCluster((*localcluster.Cluster).Pause), stop: callCluster((*localcluster.Cluster).Resume), isDisabling: true}
 	reboot    = newCrashFault("reboot", func(_ *run, member localcluster.Member) error { return emptyDirectory(member.RuntimeDirectory) })
 
+	pause = fault{
+		name:        "pause",
+		start:       callCluster((*localcluster.Cluster).Pause),
+		stop:        callCluster((*localcluster.Cluster).Resume),
+		isDisabling: true,
+		// The other threads run on until the one that receives SIGSTOP is scheduled.
+		onsetDelay: 200 * time.Millisecond,
+	}
 	stallFsync = fault{name: "stall fsync", start: setFsyncMode(fsyncfault.Stall), stop: setFsyncMode(fsyncfault.Pass), isDisabling: true}
 	// failFsync permits the member to exit. Healing restarts it in any case, as an operator would.
 	failFsync = fault{

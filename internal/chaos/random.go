@@ -26,12 +26,12 @@ var randomScenarios = []Scenario{{
 	Description:     "Overlapping faults of every kind on all roles, for --duration, with data in memory.",
 	appendsToVoters: true,
 	hasMemoryDisks:  true,
-	steps:           []step{saveImages(allVoters), injectRandomFaults},
+	steps:           []step{saveImages(allVoters), appendSegment, injectRandomFaults},
 }, {
 	Name:            "random-on-disk",
 	Description:     "The same with data on the real disk, and so without full disks.",
 	appendsToVoters: true,
-	steps:           []step{saveImages(allVoters), injectRandomFaults},
+	steps:           []step{saveImages(allVoters), appendSegment, injectRandomFaults},
 }}
 
 func injectRandomFaults(r *run) error {

@@ -69,9 +69,9 @@ var diskScenarios = []Scenario{{
 	appendsToVoters: true,
 	hasMemoryDisks:  true,
 	steps: []step{
-		injectFault(fillDisk, selectVoters("DE")), injectFault(fillDisk, firstFollower), sleepFor(3 * time.Second), expectProgress,
+		injectFault(fillDisk, selectVoters("DE")), injectFault(fillDisk, firstFollower), appendSegment, expectProgress,
 		injectFault(fillDisk, selectVoters("ABC")), expectRefusal(client.ErrStorageFull), replayLog(allVoters),
-		injectFor(0, kill, selectVoters("A")), expectRefusal(client.ErrStorageFull), sleepFor(2 * time.Second),
+		injectFor(0, kill, selectVoters("AD")), expectRefusal(client.ErrStorageFull), sleepFor(2 * time.Second),
 		healMembers(allVoters), expectProgress,
 	},
 }, {
@@ -90,8 +90,12 @@ var diskScenarios = []Scenario{{
 	Targets:         []Target{noFailedAppend},
 	appendsToVoters: true,
 	steps: []step{
-		injectFor(2*time.Second, stallFsync, selectVoters("ABC")), expectProgress,
-		injectFor(2*time.Second, stallFsync, selectVoters("CDE")), expectProgress, expectFsyncFaults(allVoters),
+		// A voter that acknowledges just before its fsync is wrong only about the first write of a stall.
+		repeatSteps(10,
+			injectFor(100*time.Millisecond, stallFsync, selectVoters("ABC")), expectProgress, sleepFor(100*time.Millisecond),
+			injectFor(100*time.Millisecond, stallFsync, selectVoters("CDE")), expectProgress, sleepFor(100*time.Millisecond),
+		),
+		injectFor(2*time.Second, stallFsync, selectVoters("ABC")), expectProgress, expectFsyncFaults(allVoters),
 	},
 }, {
 	Name:        "wipe-follower",

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,7 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/segment"
 )
 
 // step is one part of a scenario. An error fails the run and skips the remaining steps.
@@ -98,6 +101,25 @@ func replayLog(members selector) step {
 		}
 		return replays.Wait()
 	}
+}
+
+// appendSegment appends a segment's worth of the largest events, so that the voters have to seal
+// a segment and allocate another even at a low rate.
+func appendSegment(r *run) error {
+	r.logf("append %d bytes", segment.DefaultSegmentBytes)
+	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Timeout: progressTimeout})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	data := make([]byte, client.MaxEventBytes)
+	for range segment.DefaultSegmentBytes / len(data) {
+		_, _ = rand.Read(data) // It never fails.
+		if _, err := connection.Append(r.ctx, rand.Text(), client.Event{Data: data}); err != nil {
+			return fmt.Errorf("append an event of %d bytes: %w", len(data), err)
+		}
+	}
+	return nil
 }
 
 // runCommand runs a client command of the quorlog binary, which must succeed.
