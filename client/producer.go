@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 )
@@ -28,7 +29,7 @@ type ProducerConfig struct {
 }
 
 // Producer pipelines appends, and stores them in the order of its Append calls through all
-// retries and failovers: each names its predecessor's request ID. It is safe for concurrent use.
+// retries and failovers, also if some are duplicates. It is safe for concurrent use.
 //
 // The first append that fails permanently, or that sees no progress for Config.Timeout, stops
 // the producer. Later appends that were already sent still report their true result; the others
@@ -45,6 +46,8 @@ type Producer struct {
 
 	mutex         sync.Mutex
 	lastRequestID string
+	// nextLink is the position of the next append, with the SettledCount that receipts have proven.
+	nextLink chain.Link
 	// queue holds the appends that have not been passed to their callback, in order.
 	queue []*pendingAppend
 	// sendIndex is at most the index in queue of the first append in stateWaiting.
@@ -73,6 +76,7 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 		capacity:        semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		wake:            notify.NewSignal(),
 		lastRequestID:   config.After,
+		nextLink:        chain.Link{ChainID: chain.NewID()},
 	}
 	producer.ctx, producer.cancel = context.WithCancel(c.ctx)
 	return producer
@@ -110,6 +114,8 @@ func (p *Producer) enqueueAppend(pending *pendingAppend) error {
 		return fmt.Errorf("%w: the request ID repeats that of the preceding append; use a new ID for each append", ErrInvalidRequest)
 	}
 	pending.request.After, p.lastRequestID = p.lastRequestID, pending.request.RequestID
+	pending.link = p.nextLink
+	p.nextLink.Sequence++
 	if len(p.queue) == 0 {
 		p.deadline = time.Now().Add(p.client.timeout)
 	}

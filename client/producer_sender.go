@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 )
@@ -23,6 +24,8 @@ type pendingAppend struct {
 	request  event.Append
 	callback func(Receipt, error)
 	cost     int64
+	// link is changed only by the sending goroutine.
+	link chain.Link
 
 	state             appendState
 	hasUnknownAttempt bool
@@ -75,7 +78,7 @@ func (p *Producer) sendWaitingAppends() {
 	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline)}
 	for _, pending := range waiting {
 		if err == nil {
-			request.Append = pending.request
+			request.Append, request.Link = pending.request, pending.link
 			err = current.startCall(&request, func(reply native.Reply, err error) {
 				p.client.sessions.reportError(current, err)
 				p.recordAttempt(pending, reply.Receipt, err, err != nil && !isRefusal(err))
@@ -105,6 +108,7 @@ func (p *Producer) takeWaitingAppends() (waiting []*pendingAppend, deadline time
 	for ; p.sendIndex < len(p.queue); p.sendIndex++ {
 		if pending := p.queue[p.sendIndex]; pending.state == stateWaiting {
 			pending.state, pending.hadPendingPredecessor = stateSent, p.sendIndex > 0
+			pending.link.RaiseSettledCount(p.nextLink.SettledCount)
 			waiting = append(waiting, pending)
 		}
 	}
@@ -123,6 +127,7 @@ func (p *Producer) recordAttempt(pending *pendingAppend, receipt Receipt, err er
 	switch {
 	case err == nil:
 		pending.state = stateFinished
+		p.nextLink.RaiseSettledCount(pending.link.Sequence + 1)
 	case isRetryable(err) || pending.hadPendingPredecessor && errors.Is(err, ErrPredecessorMissing):
 		pending.state, p.sendIndex = stateWaiting, 0
 		if p.retryTime.IsZero() {

@@ -10,12 +10,10 @@ The lines of one `POST /v1/appends` must enter the log in order, and be pipeline
 | One line at a time | Derived: 500 lines/s at a 2 ms commit. |
 | Each line names the preceding one in flight as `after` | Chosen. Measured once on a loaded `dev` cluster: 400,000 lines with random IDs in 4.2 s, all in order. |
 
-The chain has costs. The successors of a refused line are held until their deadline and then sent again (measured: 4.6 s).
 A line with another `after`, or with an ID that is still in flight, drains the window first.
 
-One hole remains, here and in the client's `Producer`. In "A new, B stored long ago, C new", C's predecessor is already in the
-log, so C can overtake A. The sender cannot know that B is a duplicate before its reply. Closing the hole needs the leader to
-keep arrival order, or a list of predecessors.
+`after` alone held the successors of a refused line until their deadline (measured: 4.6 s), and let lines overtake across a
+duplicate. Lines therefore also carry a sequence number; see [append-chains.md](append-chains.md).
 
 ## When to answer
 

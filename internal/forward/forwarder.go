@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -45,6 +46,9 @@ type Forwarder[Token any] struct {
 	effects Effects[Token]
 	router  router
 	pending attemptTable[Token]
+	// settledCounts holds how far each chain is acknowledged. Without it, a new leader would hold
+	// a resent append for predecessors that nobody sends again.
+	settledCounts chain.Table[uint64]
 	// route is where the latest copy of every pending attempt went.
 	route route
 	// routeStart is when route was selected.

@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
@@ -22,6 +23,8 @@ type Operation struct {
 	Kind Kind
 	// Append is complete for KindAppend. KindFindRequest uses only its RequestID.
 	Append event.Append
+	// Link is used only by KindAppend.
+	Link chain.Link
 }
 
 // Outcome is the answer to an Operation.

@@ -33,6 +33,9 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 	if !f.route.exists() || a.isForPeer && f.route.isIndirect || now >= a.deadline {
 		return
 	}
+	if link := &a.operation.Link; !link.IsZero() {
+		link.RaiseSettledCount(f.settledCounts.Get(link.ChainID))
+	}
 	remaining := a.deadline.Sub(now)
 	f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: Request{
 		ID:         a.addCopy(),
@@ -110,6 +113,11 @@ func (f *Forwarder[Token]) abandon(a *attempt[Token], refusal *problem.Error) {
 }
 
 func (f *Forwarder[Token]) finish(a *attempt[Token], outcome Outcome) {
+	link := a.operation.Link
+	isSettled := outcome.Problem == nil || link.SkipsConflict && outcome.Problem.Code == problem.RequestIDConflict
+	if isSettled && !link.IsZero() {
+		f.settledCounts.Set(link.ChainID, max(f.settledCounts.Get(link.ChainID), link.Sequence+1))
+	}
 	f.pending.remove(a)
 	f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
 }

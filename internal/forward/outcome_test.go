@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -124,4 +125,23 @@ func TestCloseRefusesOnlyUnsentAppends(t *testing.T) {
 	h.requireResult("sent", problem.OutcomeUnknown)
 	h.requireResult("held", problem.NoQuorum)
 	h.requireResult("late", problem.NoQuorum)
+}
+
+func TestResendTellsTheNewLeaderHowFarItsChainIsSettled(t *testing.T) {
+	for _, skipsConflict := range []bool{false, true} {
+		for code, isSettled := range map[problem.Code]bool{"": true, problem.RequestIDConflict: skipsConflict, problem.Overloaded: false} {
+			h := newConnectedHarness(t)
+			for sequence, requestID := range []string{"x", "y"} {
+				operation := makeAppend(requestID)
+				operation.Link = chain.Link{ChainID: 1, Sequence: uint64(sequence), SkipsConflict: skipsConflict}
+				h.Submit(h.now, operation, h.now.Add(time.Minute), requestID)
+			}
+			h.collectEffects()
+			h.answerCopy(h.requireSends("a", "x", "y")[0], code)
+			h.announceView("b", makeView(2, "b"))
+			if link := h.requireSends("b", "y")[0].Request.Link; (link.SettledCount == 1) != isSettled {
+				t.Errorf("after code %q for x, y has link %+v", code, link)
+			}
+		}
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -23,17 +25,19 @@ type appendResult struct {
 // pendingAppend is a result that may not have arrived yet.
 type pendingAppend struct {
 	done   sync.WaitGroup
+	isDone atomic.Bool
 	result appendResult
 }
 
-func startAppend(appender service.Appender, request event.Append) *pendingAppend {
+func startAppend(appender service.Appender, request event.Append, link chain.Link) *pendingAppend {
 	pending := new(pendingAppend)
 	pending.done.Add(1)
-	appender.Append(request, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+	chain.Append(appender, request, link, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 		pending.result.receipt = receipt
 		if err != nil {
 			pending.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
 		}
+		pending.isDone.Store(true)
 		pending.done.Done()
 	})
 	return pending
@@ -61,7 +65,7 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	result := startAppend(h.backend.Appender, encoded).waitForResult()
+	result := startAppend(h.backend.Appender, encoded, chain.Link{}).waitForResult()
 	if result.failure != nil {
 		return result.failure
 	}

@@ -23,7 +23,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	}
 	body := newPacedBody(response, request)
 	lines := lineReader{reader: bufio.NewReaderSize(body, minReadProgressBytes)}
-	pipeline := newLinePipeline(h.backend.Appender)
+	pipeline := newLinePipeline(h.backend)
 	for line := lines.readLine(); line != nil; line = lines.readLine() {
 		body.resetTimeout()
 		if pipeline.results.isFull() {

@@ -115,7 +115,7 @@ func TestLinesKeepOrderWhenTheLeaderReordersThem(t *testing.T) {
 	log := servicetest.NewLog()
 	var answered sync.Map
 	// As on a leader, appends are delayed independently, and one waits for a pending predecessor.
-	backend := service.Backend{Appender: servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	backend := service.Backend{RequestFinder: log, Appender: servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
 		done := make(chan struct{})
 		answered.Store(request.RequestID, done)
 		predecessorDone, hasPredecessor := answered.Load(request.After)

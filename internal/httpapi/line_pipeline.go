@@ -2,7 +2,11 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -16,56 +20,95 @@ const (
 
 type pendingLine struct {
 	*pendingAppend
-	// request is as the client wrote it, and zero for a line that was refused here.
+	// request is as the client wrote it, or zero for a line that was not decoded.
 	request event.Append
+	// isSuccessor is true if the line was sent behind another line of its chain.
+	isSuccessor bool
 }
 
-// needsResend waits for the result, and reports whether the line was refused for a predecessor
-// that the pipeline added, or for resentID, which is being sent again.
-func (l pendingLine) needsResend(resentID string) bool {
+// needsResend waits for the result, and reports whether the line was refused because of an earlier line.
+func (l pendingLine) needsResend() bool {
 	failure := l.waitForResult().failure
-	return failure != nil && failure.Code == problem.PredecessorMissing && (l.request.After == "" || l.request.After == resentID)
+	return l.isSuccessor && failure != nil && failure.Code == problem.PredecessorMissing
 }
 
-// linePipeline keeps a bounded window of lines in flight, and stores them in order.
-//
-// Submitting in order is not enough: at the leader, an append whose request ID needs a disk
-// lookup is overtaken by later ones. So each line names the preceding one in flight as its `after`.
+// linePipeline keeps a bounded window of lines in flight, and stores them in order. The lines in
+// flight form one chain, in which each also names the preceding one as its `after`.
 type linePipeline struct {
-	appender service.Appender
-	results  resultLog
+	backend service.Backend
+	results resultLog
+	// hasRefusedLine is true once a line was refused with its request ID left absent from the log.
+	hasRefusedLine bool
+	lastAbsentID   string
 
 	window      []pendingLine
 	windowBytes int
 	// windowIDs holds the request IDs in window, which are distinct.
 	windowIDs map[string]struct{}
-	// lastID is the request ID of the newest line that may still be in flight, or empty.
-	lastID string
+	// last is the newest line of the chain, or zero if the next line starts a chain.
+	last pendingLine
+	// link is the position of last.
+	link chain.Link
 }
 
-func newLinePipeline(appender service.Appender) *linePipeline {
-	return &linePipeline{appender: appender, windowIDs: make(map[string]struct{})}
+func newLinePipeline(backend service.Backend) *linePipeline {
+	return &linePipeline{backend: backend, windowIDs: make(map[string]struct{})}
 }
 
 // addAppend blocks until the window has room for another line.
 func (p *linePipeline) addAppend(request event.Append) {
-	// A line with an `after` of its own cannot also name the preceding line, and a repeated
-	// request ID would lead its successor back to the earlier line. Both wait for all before them.
-	if _, isRepeat := p.windowIDs[request.RequestID]; isRepeat || request.After != "" && request.After != p.lastID {
+	// A repeated request ID could become its own `after`. A finished line starts no successor,
+	// because the leader may not know that it was refused, or may have forgotten its chain.
+	_, isRepeat := p.windowIDs[request.RequestID]
+	if isRepeat || !p.canExtendChain(request) || p.last.pendingAppend != nil && p.last.isDone.Load() {
 		p.collectResults(0)
 	}
 	p.windowIDs[request.RequestID] = struct{}{}
 	p.addLine(p.startLine(request))
 }
 
+// canExtendChain is false for a line with an `after` of its own, which cannot also name the preceding line.
+func (p *linePipeline) canExtendChain(request event.Append) bool {
+	return request.After == "" || request.After == p.last.request.RequestID
+}
+
 func (p *linePipeline) addRefusal(failure *problem.Error) {
-	p.addLine(pendingLine{pendingAppend: &pendingAppend{result: appendResult{failure: failure}}})
+	p.addLine(newRefusedLine(event.Append{}, failure))
+}
+
+func newRefusedLine(request event.Append, failure *problem.Error) pendingLine {
+	return pendingLine{pendingAppend: &pendingAppend{result: appendResult{failure: failure}}, request: request}
 }
 
 func (p *linePipeline) startLine(request event.Append) pendingLine {
-	chained := request
-	chained.After, p.lastID = cmp.Or(request.After, p.lastID), request.RequestID
-	return pendingLine{startAppend(p.appender, chained), request}
+	chained, isSuccessor := request, p.last.pendingAppend != nil
+	switch {
+	case isSuccessor:
+		chained.After = cmp.Or(request.After, p.last.request.RequestID)
+		p.link.Sequence++
+	case p.hasRefusedLine && request.After != "" && p.isAbsent(request.After) && p.isAbsent(request.RequestID):
+		// The leader would wait until the deadline for what is probably a refused line.
+		detail := fmt.Sprintf("after names request ID %q, which is not in the log; append that request first", request.After)
+		return newRefusedLine(request, &problem.Error{Code: problem.PredecessorMissing, Detail: detail})
+	default:
+		p.link = chain.Link{ChainID: chain.NewID(), SkipsConflict: true}
+	}
+	p.lastAbsentID = ""
+	p.last = pendingLine{startAppend(p.backend.Appender, chained, p.link), request, isSuccessor}
+	return p.last
+}
+
+// isAbsent needs one lookup for each of a series of lines that name the preceding one.
+func (p *linePipeline) isAbsent(requestID string) bool {
+	if requestID == p.lastAbsentID {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultTimeout)
+	defer cancel()
+	if _, err := p.backend.FindRequest(ctx, requestID); errors.Is(err, problem.NotFound) {
+		p.lastAbsentID = requestID
+	}
+	return requestID == p.lastAbsentID
 }
 
 func (p *linePipeline) addLine(line pendingLine) {
@@ -77,17 +120,23 @@ func (p *linePipeline) addLine(line pendingLine) {
 // collectResults waits until the window holds at most lineCount lines and maxPipelinedBytes.
 func (p *linePipeline) collectResults(lineCount int) {
 	for len(p.window) > lineCount || p.windowBytes > maxPipelinedBytes {
-		if p.window[0].needsResend("") {
+		if p.window[0].needsResend() {
+			// resendLines may leave lines for a later call, and no new line may overtake those.
+			lineCount = 0
 			p.resendLines()
 		}
 		oldest := p.window[0]
 		p.window[0], p.window = pendingLine{}, p.window[1:]
 		p.windowBytes -= oldest.request.Size()
 		delete(p.windowIDs, oldest.request.RequestID)
-		if oldest.request.RequestID == p.lastID {
-			p.lastID = ""
+		if oldest.pendingAppend == p.last.pendingAppend {
+			p.last = pendingLine{}
 		}
-		p.results.addResult(oldest.waitForResult())
+		result := oldest.waitForResult()
+		if failure := result.failure; failure != nil && failure.Code != problem.OutcomeUnknown && failure.Code != problem.RequestIDConflict {
+			p.hasRefusedLine = true
+		}
+		p.results.addResult(result)
 	}
 }
 
@@ -97,10 +146,14 @@ func (p *linePipeline) resendLines() {
 	for _, line := range p.window {
 		line.waitForResult()
 	}
-	p.lastID = ""
+	p.last = pendingLine{}
 	for i, line := range p.window {
-		if line.needsResend(p.lastID) {
-			p.window[i] = p.startLine(line.request)
+		if !line.needsResend() {
+			continue
 		}
+		if p.last.pendingAppend != nil && !p.canExtendChain(line.request) {
+			return
+		}
+		p.window[i] = p.startLine(line.request)
 	}
 }

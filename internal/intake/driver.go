@@ -70,6 +70,9 @@ func (d *driver) applyInputs(includesRequests bool) {
 	for i := range arrived.requests {
 		d.current.Submit(now, arrived.requests[i])
 	}
+	for _, link := range arrived.refusedLinks {
+		d.current.RefuseSuccessors(link)
+	}
 }
 
 func (d *driver) applyControl(received control) {

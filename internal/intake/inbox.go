@@ -3,11 +3,15 @@ package intake
 import (
 	"sync"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
+
+// maxRefusedLinks bounds inputs.refusedLinks. Beyond it, successors are refused at their deadlines.
+const maxRefusedLinks = 16 << 10
 
 type controlKind uint8
 
@@ -39,6 +43,8 @@ type inputs struct {
 	controls []control
 	lookups  []completedLookup
 	requests []sequencer.Request
+	// refusedLinks belong to the appends for which the inbox had no room.
+	refusedLinks []chain.Link
 }
 
 // reset keeps the slices' capacity.
@@ -46,6 +52,7 @@ func (i *inputs) reset() {
 	clear(i.lookups)
 	clear(i.requests)
 	i.controls, i.lookups, i.requests = i.controls[:0], i.lookups[:0], i.requests[:0]
+	i.refusedLinks = nil
 }
 
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to swap
@@ -73,6 +80,9 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 		err = sequencer.ErrNotLeader
 	case b.requestBytes >= b.maxRequestBytes:
 		err = sequencer.ErrQueueFull
+		if !request.Link.IsZero() && len(b.queued.refusedLinks) < maxRefusedLinks {
+			b.queued.refusedLinks = append(b.queued.refusedLinks, request.Link)
+		}
 	default:
 		isFirst = len(b.queued.requests) == 0
 		b.queued.requests = append(b.queued.requests, *request)
@@ -117,6 +127,7 @@ func (b *inbox) swapInputs(target *inputs, includesRequests bool) {
 	target.lookups, b.queued.lookups = b.queued.lookups, target.lookups
 	if includesRequests {
 		target.requests, b.queued.requests, b.requestBytes = b.queued.requests, target.requests, 0
+		target.refusedLinks, b.queued.refusedLinks = b.queued.refusedLinks, nil
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
@@ -126,8 +127,14 @@ func (p *Pipeline) Run(ctx context.Context) error {
 // Append implements service.Appender. It fails with problem.NotLeader when the voter does not
 // lead and has not ordered this copy.
 func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	p.AppendLinked(request, chain.Link{}, deadline, callback)
+}
+
+// AppendLinked implements chain.Appender.
+func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
 	err := p.inbox.addRequest(&sequencer.Request{
 		Append:       request,
+		Link:         link,
 		Deadline:     clock.FromTime(deadline),
 		AbsentBefore: p.index.Probe(request.RequestID),
 		Callback:     callback,

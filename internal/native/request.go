@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -11,11 +12,11 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Request is a message from a client. Kind selects which of the last four fields is used.
+// Request is a message from a client. Kind selects which of the last five fields are used.
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
-//	KindAppend  event.Append
+//	KindAppend  event.Append | [chain.Link]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint
 //	KindTail    from uvarint
@@ -30,6 +31,7 @@ type Request struct {
 	Timeout time.Duration
 
 	Append event.Append
+	Link   chain.Link
 	// Read must be normalized for KindRead. KindTail uses only Read.From.
 	Read service.ReadRequest
 	// RequestID is the subject of KindFind.
@@ -45,6 +47,7 @@ func (r *Request) Encode(buffer []byte) []byte {
 	switch r.Kind {
 	case KindAppend:
 		r.Append.Encode(&encoder)
+		r.Link.Encode(&encoder)
 	case KindRead:
 		encodeRead(&encoder, r.Read)
 	case KindTail:
@@ -69,6 +72,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	switch frame.Kind {
 	case KindAppend:
 		request.Append, err = event.DecodeAppend(decoder)
+		request.Link = chain.DecodeLink(decoder)
 	case KindRead:
 		request.Read, err = decodeRead(decoder).Normalize()
 	case KindTail:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -63,7 +64,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	backend := &c.server.backend
 	switch request.Kind {
 	case native.KindAppend:
-		c.startAppend(request.ID, request.Append, request.Timeout)
+		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
 	case native.KindRead, native.KindTail, native.KindFind:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)
@@ -86,7 +87,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	}
 }
 
-func (c *connection) startAppend(id native.CorrelationID, request event.Append, timeout time.Duration) {
+func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Link, timeout time.Duration) {
 	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
 	c.mutex.Lock()
 	if c.server.isDraining.Load() {
@@ -97,7 +98,7 @@ func (c *connection) startAppend(id native.CorrelationID, request event.Append, 
 	c.hasAppended = true
 	c.pendingAppendCount++
 	c.mutex.Unlock()
-	c.server.backend.Append(request, time.Now().Add(timeout), func(receipt event.Receipt, err error) {
+	chain.Append(c.server.backend.Appender, request, link, time.Now().Add(timeout), func(receipt event.Receipt, err error) {
 		c.finishAppend(id, receipt, err)
 	})
 }

@@ -18,6 +18,7 @@ func (b *Broadcast) Subscribe() <-chan struct{} {
 	return b.channel
 }
 
+// Notify never blocks.
 func (b *Broadcast) Notify() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -25,6 +26,14 @@ type attempt struct {
 	byteCount     int
 	// isOriginal is true once this copy is in a batch.
 	isOriginal bool
+
+	// isHeldInChain is true while the attempt is at heapIndex in chain.held.
+	isHeldInChain bool
+	heapIndex     int
+	// chain is the state of Link's chain until the attempt is settled, and otherwise nil.
+	chain *chainState
+	// requiredCommitIndex is valid in Sequencer.awaitingCommit.
+	requiredCommitIndex event.Index
 
 	arrivalNumber  uint64
 	setIndex       int
@@ -109,10 +118,13 @@ func (s *attemptSet) selectAttempts(matches func(*attempt) bool) []*attempt {
 	return selected
 }
 
-// unlinkAttempt removes an attempt from its list, if any, and returns it.
+// unlinkAttempt removes an attempt from its list or heap, if any, and returns it.
 func (s *Sequencer) unlinkAttempt(current *attempt) *attempt {
-	if current.isHeld() {
+	if current.isHeld() || current.isHeldInChain {
 		s.heldBytes -= current.byteCount
+	}
+	if current.isHeldInChain {
+		heap.Remove(&current.chain.held, current.heapIndex)
 	}
 	if current.list != nil {
 		current.list.remove(current)

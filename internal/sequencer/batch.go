@@ -10,6 +10,7 @@ import (
 // does not take the batch, the driver must call RejectBatch before any other method.
 func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) event.Batch {
 	s.expireAttempts(now)
+	s.routeReleasedAttempts()
 	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
 		return nil
 	}
@@ -43,6 +44,8 @@ func (s *Sequencer) orderReadyAttempts() []*idState {
 		switch current := s.unlinkAttempt(s.ready.first); {
 		case current.state.status != statusAbsent:
 			s.routeAttempt(current)
+		case current.isAheadOfChain():
+			s.holdInChain(current)
 		case current.predecessor != nil && current.predecessor.status < statusOrdered:
 			s.holdAttempt(current)
 		default:
@@ -50,6 +53,7 @@ func (s *Sequencer) orderReadyAttempts() []*idState {
 			states = append(states, current.state)
 			batchBytes += size
 		}
+		s.routeReleasedAttempts()
 	}
 	return states
 }
@@ -65,6 +69,9 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 		s.ready.pushFront(s.unlinkAttempt(state.waiters.last))
 	}
 	state.waiters.pushBack(current)
+	if current.chain != nil {
+		s.settleAttempt(current)
+	}
 }
 
 // holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a

@@ -46,7 +46,9 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 		return expiry <= cutoff
 	})
 	for _, current := range expired {
-		if current.isHeld() && current.predecessor.status == statusAbsent {
+		if current.isHeldInChain || current.list == &s.released {
+			s.refuseAttempt(current, errChainIncomplete)
+		} else if current.isHeld() && current.predecessor.status == statusAbsent {
 			s.refuseAttempt(current, newPredecessorMissingError(current))
 		} else {
 			s.refuseAttempt(current, errExpiredUnordered)

@@ -45,9 +45,13 @@ func (s *Sequencer) addReceipt(callback service.AppendCallback, original dedup.O
 	s.replies = append(s.replies, reply{callback: callback, receipt: receipt})
 }
 
+func hasSameContent(request *event.Append, original dedup.Original) bool {
+	return request.EventCount == original.EventCount && request.HashContent() == original.ContentHash
+}
+
 // addDuplicateReply answers a request whose ID another copy has committed.
 func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
-	if request.Append.EventCount == original.EventCount && request.Append.HashContent() == original.ContentHash {
+	if hasSameContent(&request.Append, original) {
 		s.addReceipt(request.Callback, original, true)
 		return
 	}
@@ -64,25 +68,27 @@ func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 	s.removeAttempt(current)
 }
 
-// refuseAttempt answers with refusal, unless another copy has committed or still can.
+// refuseAttempt answers with refusal, unless another copy has committed or still can. A duplicate
+// in a chain is refused too, because its acknowledgement would vouch for the earlier appends.
 func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
-	if current.state.status == statusCommitted {
+	if current.state.status == statusCommitted && current.Link.IsZero() {
 		s.acknowledgeAttempt(current)
 		return
 	}
-	callback, state := current.Callback, current.state
 	s.removeAttempt(current)
-	s.addError(callback, guardRefusal(state, refusal))
+	s.refuseRequest(&current.Request, current.state, refusal)
 }
 
-// guardRefusal replaces refusal by an unknown outcome while another copy with the same request
+// refuseRequest replaces refusal by an unknown outcome while another copy with the same request
 // ID is here. The two may be one attempt that a gateway sent along two paths, and the producer
 // would be told "never stored" about an append that then commits. state may be nil.
-func guardRefusal(state *idState, refusal error) error {
+func (s *Sequencer) refuseRequest(request *Request, state *idState, refusal error) {
 	if state != nil && (state.status == statusOrdered || state.attemptCount > 0) {
-		return errMayStillCommit
+		s.addError(request.Callback, errMayStillCommit)
+		return
 	}
-	return refusal
+	s.addError(request.Callback, refusal)
+	s.RefuseSuccessors(request.Link)
 }
 
 func newPredecessorMissingError(current *attempt) error {

@@ -7,6 +7,7 @@
 package sequencer
 
 import (
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
@@ -28,6 +29,7 @@ const (
 // Request is one copy of an append that has reached the leader.
 type Request struct {
 	Append   event.Append
+	Link     chain.Link
 	Deadline clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
@@ -45,13 +47,18 @@ type Sequencer struct {
 	commitIndex event.Index
 
 	ids     idTable
+	chains  chain.Table[*chainState]
 	lookups lookupQueue
 	window  window
 
-	// pending holds every unanswered attempt. Each is also in ready or in one idState's waiters.
+	// pending holds every unanswered attempt. Each is also in one list or one chain's heap.
 	pending attemptSet
 	// ready holds attempts whose request ID was absent when they were queued.
 	ready attemptList
+	// released holds attempts whose chain has changed, until NextBatch routes them.
+	released attemptList
+	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.
+	awaitingCommit attemptList
 	// heldBytes is the size of the attempts that wait for a predecessor.
 	heldBytes int
 	// nextExpiry is not later than any pending attempt's expiry.
@@ -78,13 +85,13 @@ func (s *Sequencer) Submit(now clock.Instant, request Request) {
 	switch {
 	case s.hasSteppedDown:
 		s.addError(request.Callback, ErrNotLeader)
-	case state != nil && state.status == statusCommitted:
+	case state != nil && state.status == statusCommitted && request.Link.IsZero():
 		s.addDuplicateReply(&request, state.original)
 	case request.Deadline <= now:
-		s.addError(request.Callback, guardRefusal(state, errExpiredUnordered))
+		s.refuseRequest(&request, state, errExpiredUnordered)
 	case s.pending.byteCount+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
-		s.addError(request.Callback, guardRefusal(state, ErrQueueFull))
+		s.refuseRequest(&request, state, ErrQueueFull)
 	default:
 		if state == nil {
 			state = s.ids.create(request.Append.RequestID, request.AbsentBefore)
@@ -107,11 +114,17 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 		admitted.predecessor.referenceCount++
 		s.lookups.addIfUnresolved(admitted.predecessor)
 	}
+	if !request.Link.IsZero() {
+		s.joinChain(admitted)
+	}
 	return admitted
 }
 
 // routeAttempt answers or queues an attempt that is in no list, by its own request ID's status.
 func (s *Sequencer) routeAttempt(current *attempt) {
+	if current.chain != nil && current.state.status >= statusOrdered && s.settleDuplicate(current) {
+		return
+	}
 	switch state := current.state; {
 	case state.status == statusCommitted:
 		s.acknowledgeAttempt(current)
@@ -158,6 +171,9 @@ func (s *Sequencer) Commit(tip event.Tip) {
 			s.ids.markCommitted(state)
 			s.routeAttempts(&state.waiters)
 		}
+	}
+	for s.awaitingCommit.first != nil && s.awaitingCommit.first.requiredCommitIndex <= s.commitIndex {
+		s.routeAttempt(s.unlinkAttempt(s.awaitingCommit.first))
 	}
 }
 

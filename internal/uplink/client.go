@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
@@ -95,7 +96,12 @@ func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 // Append implements service.Appender. An append that was resent after a failure can get
 // Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.
 func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	c.submit(forward.Operation{Kind: forward.KindAppend, Append: request}, deadline, appendCompletion(callback))
+	c.AppendLinked(request, chain.Link{}, deadline, callback)
+}
+
+// AppendLinked implements chain.Appender.
+func (c *Client) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+	c.submit(forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}, deadline, appendCompletion(callback))
 }
 
 // GetLeadership returns what the voters have announced. It names a leader only while this member

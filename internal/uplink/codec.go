@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -21,8 +22,8 @@ import (
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip
 //	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip or problem
 //
-// The argument is an append for forward.KindAppend, request ID bytes for forward.KindFindRequest,
-// and empty for forward.KindConfirmCommit.
+// The argument is an append and an optional chain.Link for forward.KindAppend, request ID bytes for
+// forward.KindFindRequest, and empty for forward.KindConfirmCommit.
 const (
 	kindPing transport.Kind = iota + 1
 	kindRequest
@@ -81,6 +82,7 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	switch request.Kind {
 	case forward.KindAppend:
 		request.Append.Encode(encoder)
+		request.Link.Encode(encoder)
 	case forward.KindFindRequest:
 		encoder.PutString(request.Append.RequestID)
 	}
@@ -96,6 +98,7 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 		if request.Append, err = event.DecodeAppend(decoder); err != nil {
 			return request, err
 		}
+		request.Link = chain.DecodeLink(decoder)
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
 	case forward.KindConfirmCommit:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -45,6 +46,7 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, encodeRequest, decodeRequest,
 		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
+		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Link: chain.Link{ChainID: 1, Sequence: 2}}},
 		forward.Request{IsIndirect: true, Operation: forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: "x"}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}})
 }

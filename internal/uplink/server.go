@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
@@ -100,7 +101,7 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	case request.IsIndirect:
 		s.forwardRequest(conn, request)
 	case request.Kind == forward.KindAppend:
-		s.config.Leader.Append(request.Append, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
+		chain.Append(s.config.Leader, request.Append, request.Link, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
 			sendReply(conn, id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 		})
 	default:

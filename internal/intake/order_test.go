@@ -1,0 +1,113 @@
+package intake
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/chain"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/httpapi"
+	"github.com/quorlog/quorlog/internal/nativeapi"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// unreliablePath delays append "a" and refuses append "refused" in the sequencer.
+type unreliablePath struct{ *Pipeline }
+
+func (p unreliablePath) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+	var delay time.Duration
+	switch request.RequestID {
+	case "a":
+		delay = 50 * time.Millisecond
+	case "refused":
+		delay, deadline = 50*time.Millisecond, time.Now()
+	default:
+		// An append that is held until its deadline fails the test.
+		deadline = deadline.Add(time.Hour)
+	}
+	time.AfterFunc(delay, func() { p.Pipeline.AppendLinked(request, link, deadline, callback) })
+}
+
+func openListener(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	return listener
+}
+
+// startAPIs serves both APIs from a leader that has request ID "old" at offset 0.
+func startAPIs(t *testing.T) (cluster *client.Client, httpAddress string) {
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	pipeline, logger := newLeader(t, vfs.NewMemory()).Pipeline, slog.New(slog.DiscardHandler)
+	backend := servicetest.NewLog().NewBackend()
+	backend.Appender, backend.RequestFinder = unreliablePath{pipeline}, pipeline
+	nativeListener, httpListener, identity := openListener(t), openListener(t), new(transport.Identity)
+	requireNoError(t, identity.AdoptClusterID(event.ClusterID{1}))
+	servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, logger) })
+	servers.Go(func() {
+		transport.Serve(t.Context(), nativeListener, identity, transport.Handlers{transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn})
+	})
+	cluster, err := client.New(client.Config{Servers: []string{nativeListener.Addr().String()}})
+	requireNoError(t, err)
+	t.Cleanup(func() { cluster.Close() })
+	_, err = cluster.Append(t.Context(), "old", client.Event{})
+	requireNoError(t, err)
+	return cluster, httpListener.Addr().String()
+}
+
+func TestProducerKeepsOrderAroundDuplicate(t *testing.T) {
+	cluster, _ := startAPIs(t)
+	producer := cluster.NewProducer(client.ProducerConfig{})
+	var offsets []client.Offset
+	for _, requestID := range []string{"a", "old", "c"} {
+		requireNoError(t, producer.Append(t.Context(), requestID, func(receipt client.Receipt, _ error) { offsets = append(offsets, receipt.Offset) }, client.Event{}))
+	}
+	requireNoError(t, producer.Close(t.Context()))
+	if expected := []client.Offset{1, 0, 2}; !slices.Equal(offsets, expected) {
+		t.Fatalf("offsets are %v, expected %v", offsets, expected)
+	}
+}
+
+func TestUploadKeepsOrderAndDoesNotWaitForRefusedLines(t *testing.T) {
+	_, address := startAPIs(t)
+	lines := []struct{ requestID, after, data, expected string }{
+		{"a", "", "", `"offset":1,`},
+		{"old", "", "", `"offset":0,`},
+		{"c", "", "", `"offset":2,`},
+		{"refused", "", "", "overloaded"},
+		{"d", "refused", "", "predecessor_missing"},
+		{"e", "d", "", "predecessor_missing"},
+		{"old", "", "eA==", "request_id_conflict"},
+		{"f", "old", "", `"offset":3,`},
+		{"invalid", "", "!", "invalid_request"},
+		{"g", "invalid", "", "predecessor_missing"},
+		{"g", "", "", `"offset":4,`},
+		{"h", "", "", `"offset":5,`},
+		{"i", "g", "", `"offset":6,`},
+	}
+	var body strings.Builder
+	for _, line := range lines {
+		fmt.Fprintf(&body, `{"request_id":%q,"after":%q,"events":[{"data":%q}]}`+"\n", line.requestID, line.after, line.data)
+	}
+	response, err := (&http.Client{Timeout: 20 * time.Second}).Post("http://"+address+"/v1/appends", "", strings.NewReader(body.String()))
+	requireNoError(t, err)
+	defer response.Body.Close()
+	results := bufio.NewScanner(response.Body)
+	for _, line := range lines {
+		if results.Scan(); !strings.Contains(results.Text(), line.expected) {
+			t.Errorf("%s got %s, expected %s", line.requestID, results.Text(), line.expected)
+		}
+	}
+}
