@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
@@ -24,19 +25,28 @@ const (
 type pacedBody struct {
 	body       io.Reader
 	controller *http.ResponseController
+	// memory covers, during each Read, the result of getHeldBytes. The handler releases it.
+	memory       budget.Reservation
+	getHeldBytes func(totalBytes int) int
+	totalBytes   int
 	// byteCount and elapsed cover the reads since the last resetTimeout.
 	byteCount int
 	elapsed   time.Duration
 }
 
-func newPacedBody(response http.ResponseWriter, request *http.Request) *pacedBody {
-	return &pacedBody{body: request.Body, controller: http.NewResponseController(response)}
+// newPacedBody takes a function that returns the handler's memory use after totalBytes of the body.
+func newPacedBody(response http.ResponseWriter, request *http.Request, getHeldBytes func(totalBytes int) int) *pacedBody {
+	return &pacedBody{body: request.Body, controller: http.NewResponseController(response), memory: newMemoryReservation(request.Context()), getHeldBytes: getHeldBytes}
 }
 
 func (b *pacedBody) Read(buffer []byte) (int, error) {
+	if !b.memory.Resize(b.getHeldBytes(b.totalBytes)) {
+		return 0, budget.ErrMemoryExhausted
+	}
 	start := time.Now()
 	_ = b.controller.SetReadDeadline(start.Add(readTimeout - b.elapsed)) // A closed connection fails the read.
 	count, err := b.body.Read(buffer)
+	b.totalBytes += count
 	b.elapsed += time.Since(start)
 	if b.byteCount += count; b.byteCount >= minReadProgressBytes {
 		b.resetTimeout()
@@ -57,6 +67,9 @@ func checkContentEncoding(header http.Header) error {
 }
 
 func newBodyError(cause error) *problem.Error {
+	if errors.Is(cause, budget.ErrMemoryExhausted) {
+		return budget.ErrMemoryExhausted
+	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		cause = fmt.Errorf("less than %d bytes arrived in %s", minReadProgressBytes, readTimeout)
 	}
@@ -73,7 +86,9 @@ func readEventBody(response http.ResponseWriter, request *http.Request) (data []
 		_, err = io.ReadFull(request.Body, data)
 	default:
 		// The buffer grows with the bytes that arrive, so Content-Length alone reserves no memory.
-		data, err = io.ReadAll(io.LimitReader(newPacedBody(response, request), event.MaxEventBytes+1))
+		body := newPacedBody(response, request, func(totalBytes int) int { return totalBytes * 3 / 2 })
+		defer body.memory.Release()
+		data, err = io.ReadAll(io.LimitReader(body, event.MaxEventBytes+1))
 		extendWriteDeadline(response)
 	}
 	if err != nil {

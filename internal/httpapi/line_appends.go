@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -21,9 +22,11 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	if err := checkContentEncoding(request.Header); err != nil {
 		return err
 	}
-	body := newPacedBody(response, request)
-	lines := lineReader{reader: bufio.NewReaderSize(body, minReadProgressBytes)}
+	var lines lineReader
 	pipeline := newLinePipeline(h.backend)
+	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + pipeline.getHeldBytes() })
+	defer body.memory.Release()
+	lines.reader = bufio.NewReaderSize(body, minReadProgressBytes)
 	for line := lines.readLine(); line != nil; line = lines.readLine() {
 		body.resetTimeout()
 		if pipeline.results.isFull() {
@@ -36,7 +39,9 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 			pipeline.addAppend(decoded)
 		}
 	}
+	lines.line = nil
 	pipeline.collectResults(0)
+	body.memory.Resize(pipeline.getHeldBytes()) // The results are sent even if they do not fit.
 	if isComplete := errors.Is(lines.err, io.EOF); pipeline.results.isEmpty() && isComplete {
 		return problem.Errorf(problem.InvalidRequest, "the body has no lines; write each append as %s", lineSyntax)
 	} else if pipeline.results.isEmpty() {
@@ -44,6 +49,10 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	} else if !isComplete {
 		// Earlier lines may be stored, so the request as a whole cannot be reported as refused.
 		pipeline.results.addResult(appendResult{failure: newBodyError(lines.err)})
+	}
+	if errors.Is(lines.err, budget.ErrMemoryExhausted) {
+		// A client that reads only after it has written would otherwise lose its results to a reset.
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes) // The read deadline bounds the time.
 	}
 	response.Header().Set("Content-Type", "application/x-ndjson")
 	_ = writeChunks(response, pipeline.results.writeLines) // A failed write closes the connection.

@@ -18,6 +18,9 @@ const (
 	maxPipelinedBytes = 2 << 20
 )
 
+// lineOverheadBytes approximates the bookkeeping of a line in the window.
+const lineOverheadBytes = 256
+
 type pendingLine struct {
 	*pendingAppend
 	// request is as the client wrote it, or zero for a line that was not decoded.
@@ -53,6 +56,10 @@ type linePipeline struct {
 
 func newLinePipeline(backend service.Backend) *linePipeline {
 	return &linePipeline{backend: backend, windowIDs: make(map[string]struct{})}
+}
+
+func (p *linePipeline) getHeldBytes() int {
+	return p.windowBytes + len(p.window)*lineOverheadBytes + cap(p.results.encoder.Buffer)
 }
 
 // addAppend blocks until the window has room for another line.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -39,6 +40,11 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	page, err := h.readPage(request.Context(), response, read)
 	if err != nil {
 		return err
+	}
+	memory := newMemoryReservation(request.Context())
+	defer memory.Release()
+	if !memory.Resize(estimateResponseBytes(page)) {
+		return budget.ErrMemoryExhausted
 	}
 	appendSeparator := func(buffer []byte, offset event.Offset) []byte {
 		if offset == page.From {
@@ -76,6 +82,11 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 	page, err := h.readPage(request.Context(), response, read)
 	if err != nil {
 		return err
+	}
+	memory := newMemoryReservation(request.Context())
+	defer memory.Release()
+	if !memory.Resize(page.CountBytes()) {
+		return budget.ErrMemoryExhausted
 	}
 	var records []event.Record
 	for _, batch := range page.Batches {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -44,8 +45,8 @@ func writeProblem(response http.ResponseWriter, request *http.Request, statusCod
 	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", retryAfterSeconds)
 	}
-	// Statuses up to 413 are the ones that can be decided before the body has been read.
-	if hasLargeBody := request.ContentLength < 0 || request.ContentLength > minReadProgressBytes; hasLargeBody && statusCode <= http.StatusRequestEntityTooLarge {
+	mayPrecedeBody := statusCode <= http.StatusRequestEntityTooLarge || failure == budget.ErrMemoryExhausted
+	if hasLargeBody := request.ContentLength < 0 || request.ContentLength > minReadProgressBytes; hasLargeBody && mayPrecedeBody {
 		response.Header().Set("Connection", "close")
 		defer discardBody(response, request)
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -38,7 +39,10 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 		WriteTimeout:                 writeTimeout,
 		IdleTimeout:                  idleTimeout,
 		ConnState:                    connections.recordState,
-		ErrorLog:                     slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() {
@@ -60,10 +64,12 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 	return err
 }
 
-// connectionTracker counts open connections, and knows those that have not sent a request.
+// connectionTracker counts and limits open connections, and knows those that have not sent a request.
 type connectionTracker struct {
 	open   sync.WaitGroup
 	unused sync.Map
+	// descriptors maps each connection to its *budget.Reservation.
+	descriptors sync.Map
 }
 
 func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
@@ -71,10 +77,17 @@ func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
 	case http.StateNew:
 		t.open.Add(1)
 		t.unused.Store(conn, nil)
+		descriptor := budget.ClientDescriptors.NewReservation(nil)
+		if !descriptor.Resize(1) {
+			conn.Close()
+		}
+		t.descriptors.Store(conn, &descriptor)
 	case http.StateActive:
 		t.unused.Delete(conn)
 	case http.StateClosed:
 		t.unused.Delete(conn)
+		descriptor, _ := t.descriptors.LoadAndDelete(conn)
+		descriptor.(*budget.Reservation).Release()
 		t.open.Done()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -26,7 +27,14 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(h.serving, cancel)()
-	err = h.backend.Tail(ctx, from, func(page service.Page) error { return writeTailPage(response, page) })
+	memory := newMemoryReservation(ctx)
+	err = h.backend.Tail(ctx, from, func(page service.Page) error {
+		defer memory.Release()
+		if !memory.Resize(estimateResponseBytes(page)) {
+			return budget.ErrMemoryExhausted
+		}
+		return writeTailPage(response, page)
+	})
 	if h.serving.Err() != nil {
 		err = errReadInterrupted
 	}

@@ -7,16 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/transport"
 )
-
-// maxBacklogBytes is the amount of unsent replies above which a connection takes no request
-// and reads no page. It bounds the memory held for a client that does not read.
-const maxBacklogBytes = 256 << 10
 
 var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
 
@@ -43,7 +40,8 @@ func (c *connection) serveRequests() error {
 		}
 	}()
 	for {
-		if err := c.conn.WaitForQueue(context.Background(), maxBacklogBytes); err != nil {
+		// A client that does not read its replies gets no further request served.
+		if err := c.conn.WaitForQueue(context.Background(), budget.UnreservedBytes); err != nil {
 			return err
 		}
 		frame, err := c.conn.Receive()
@@ -53,6 +51,22 @@ func (c *connection) serveRequests() error {
 		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
 		c.handleFrame(frame)
 	}
+}
+
+// sendLargeReply is sendReply for a reply whose body has byteCount bytes. It returns
+// budget.ErrMemoryExhausted if it sent nothing.
+func (c *connection) sendLargeReply(ctx context.Context, reply *native.Reply, byteCount int) error {
+	remainingBytes := budget.UnreservedBytes
+	if byteCount >= budget.UnreservedBytes {
+		memory := budget.ClientMemory.NewReservation(c.conn.Abort)
+		defer memory.Release()
+		if !memory.Resize(byteCount) {
+			return budget.ErrMemoryExhausted
+		}
+		remainingBytes = 0 // The last unsent byte keeps the whole reply in memory.
+	}
+	c.sendReply(reply)
+	return c.conn.WaitForQueue(ctx, remainingBytes)
 }
 
 func (c *connection) handleFrame(frame transport.Frame) {
@@ -148,7 +162,9 @@ func (c *connection) sendDocument(id native.CorrelationID, value any) {
 		c.conn.Close()
 		return
 	}
-	c.sendReply(&native.Reply{Kind: native.KindDocument, ID: id, Document: document})
+	if err := c.sendLargeReply(c.conn.Context(), &native.Reply{Kind: native.KindDocument, ID: id, Document: document}, len(document)); err != nil {
+		c.sendError(id, err, problem.Overloaded)
+	}
 }
 
 func (c *connection) sendError(id native.CorrelationID, err error, defaultCode problem.Code) {

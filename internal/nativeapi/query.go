@@ -86,6 +86,5 @@ func (r *queryRunner) serveTail(request *native.Request) error {
 }
 
 func (r *queryRunner) sendPage(id native.CorrelationID, page service.Page) error {
-	r.sendReply(&native.Reply{Kind: native.KindPage, ID: id, Page: page})
-	return r.conn.WaitForQueue(r.ctx, maxBacklogBytes)
+	return r.sendLargeReply(r.ctx, &native.Reply{Kind: native.KindPage, ID: id, Page: page}, page.CountBytes())
 }

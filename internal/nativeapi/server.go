@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -33,6 +34,7 @@ func NewServer(backend service.Backend, logger *slog.Logger) *Server {
 
 // ServeConn is the transport.Handler of transport.ChannelClient.
 func (s *Server) ServeConn(conn *transport.Conn) {
+	conn.SetReceiveBudget(budget.ClientMemory)
 	current := &connection{server: s, conn: conn}
 	s.mutex.Lock()
 	s.connections[current] = struct{}{}

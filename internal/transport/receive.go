@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
 )
 
 const (
@@ -24,6 +27,10 @@ type receiver struct {
 	pending      []byte
 	payloadLimit int
 	deadline     time.Time
+	// allocatedBytes is the size of the allocation that pending keeps in memory.
+	allocatedBytes int
+	// memory covers allocatedBytes while a frame is incomplete.
+	memory budget.Reservation
 }
 
 // SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
@@ -31,6 +38,12 @@ type receiver struct {
 func (c *Conn) SetReceiveDeadline(deadline time.Time) {
 	c.receiver.deadline = deadline
 	_ = c.socket.SetReadDeadline(deadline) // Fails only on a closed socket, which Receive reports.
+}
+
+// SetReceiveBudget charges incomplete frames to memory. Receive fails if there is no room, and an
+// eviction aborts the connection. Only the receiving goroutine may call it.
+func (c *Conn) SetReceiveBudget(memory *budget.Budget) {
+	c.receiver.memory = memory.NewReservation(c.Abort)
 }
 
 // HasBufferedFrame reports whether Receive would return without reading the socket.
@@ -43,6 +56,7 @@ func (c *Conn) HasBufferedFrame() bool {
 // connection between frames. After any error the caller must Close.
 func (c *Conn) Receive() (Frame, error) {
 	r := &c.receiver
+	defer r.memory.Release()
 	hasFrameDeadline := false
 	for {
 		length := getFrameLength(r.pending)
@@ -59,6 +73,9 @@ func (c *Conn) Receive() (Frame, error) {
 			}
 			return parseFrame(encoded)
 		}
+		if len(r.pending) > 0 && !r.reserveMemory(length) {
+			return Frame{}, budget.ErrMemoryExhausted
+		}
 		if len(r.pending) > 0 && !hasFrameDeadline {
 			if deadline := time.Now().Add(frameTimeout); r.deadline.IsZero() || deadline.Before(r.deadline) {
 				hasFrameDeadline = true
@@ -69,6 +86,15 @@ func (c *Conn) Receive() (Frame, error) {
 			return Frame{}, err
 		}
 	}
+}
+
+// reserveMemory covers the incomplete frame of frameLength bytes. A small one is first copied out
+// of the large read that it ended, so that pipelined small requests never need the budget.
+func (r *receiver) reserveMemory(frameLength int) bool {
+	if frameLength < budget.UnreservedBytes && r.allocatedBytes >= budget.UnreservedBytes {
+		r.pending, r.allocatedBytes = slices.Clip(slices.Clone(r.pending)), len(r.pending)
+	}
+	return r.memory.Resize(r.allocatedBytes)
 }
 
 // extendPending calls read once. read returns a positive count or an error.
@@ -89,6 +115,7 @@ func (r *receiver) extendPending(read func([]byte) (int, error)) error {
 		length := len(r.pending) + count
 		capacity := max(length, min(getFrameLength(r.pending), growthFactor*length))
 		r.pending = append(append(make([]byte, 0, capacity), r.pending...), target[:count]...)
+		r.allocatedBytes = capacity
 	default:
 		r.pending = r.pending[:len(r.pending)+count]
 	}

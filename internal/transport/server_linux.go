@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
 )
 
 const (
@@ -41,12 +43,31 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		goroutines.Go(func() { serveSocket(ctx, socket.(*net.TCPConn), identity, handlers) })
+		accepted := reserveDescriptor(socket.(*net.TCPConn))
+		goroutines.Go(func() { accepted.serve(ctx, identity, handlers) })
 	}
 }
 
-func serveSocket(ctx context.Context, socket *net.TCPConn, identity *Identity, handlers Handlers) {
-	conn, err := newConn(socket)
+// acceptedSocket counts as a client's connection until its handshake names another channel.
+type acceptedSocket struct {
+	socket     *net.TCPConn
+	descriptor budget.Reservation
+	// mayServeClient is false if the socket was accepted only because it may be a member's.
+	mayServeClient bool
+}
+
+func reserveDescriptor(socket *net.TCPConn) *acceptedSocket {
+	accepted := &acceptedSocket{socket: socket, descriptor: budget.ClientDescriptors.NewReservation(nil)}
+	if accepted.mayServeClient = accepted.descriptor.Resize(1); !accepted.mayServeClient {
+		accepted.descriptor = budget.HandshakeDescriptors.NewReservation(func() { socket.Close() })
+		accepted.descriptor.Resize(1)
+	}
+	return accepted
+}
+
+func (a *acceptedSocket) serve(ctx context.Context, identity *Identity, handlers Handlers) {
+	defer a.descriptor.Release()
+	conn, err := newConn(a.socket)
 	if err != nil {
 		return
 	}
@@ -55,6 +76,11 @@ func serveSocket(ctx context.Context, socket *net.TCPConn, identity *Identity, h
 	conn.SetReceiveDeadline(time.Now().Add(handshakeTimeout))
 	handshakeError := conn.receiveHello(identity)
 	conn.SetReceiveDeadline(time.Time{})
+	if conn.peer.Channel != ChannelClient {
+		a.descriptor.Release()
+	} else if !a.mayServeClient {
+		return
+	}
 	// A rejected peer also gets the reply, from which it reports the version or cluster mismatch.
 	if conn.sendHello(identity, conn.peer.Channel) != nil || handshakeError != nil {
 		return
