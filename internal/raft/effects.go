@@ -42,6 +42,7 @@ const (
 	NoticeElected            NoticeKind = "elected"
 	NoticeQuorumLost         NoticeKind = "quorum_lost"
 	NoticeDiskStalled        NoticeKind = "disk_stalled"
+	NoticeUnfitToLead        NoticeKind = "unfit_to_lead"
 	NoticeTransferred        NoticeKind = "transferred"
 )
 

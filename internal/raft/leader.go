@@ -25,7 +25,7 @@ type leading struct {
 
 func (r *Replica) becomeLeader() {
 	r.election = election{}
-	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1}
+	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1, transfer: transfer{fitAt: r.now}}
 	for _, id := range r.peerIDs {
 		r.resetProgress(id)
 	}

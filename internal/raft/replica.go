@@ -36,7 +36,8 @@ func (p Phase) String() string {
 
 // Health is what the driver knows about local resources.
 type Health struct {
-	// IsUnfitToLead prevents campaigns, for unrepaired damage or an incomplete request ID index.
+	// IsUnfitToLead means unrepaired damage or an incomplete request ID index. It prevents
+	// campaigns, and a leader transfers if it lasts.
 	IsUnfitToLead bool
 	IsStorageFull bool
 }

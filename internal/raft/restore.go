@@ -47,15 +47,25 @@ func (r *Replica) tickRestore() {
 	switch {
 	case len(sources) > 0:
 		r.requestCopy(sources[r.config.Random.IntN(len(sources))])
-	case r.now.Sub(s.sourceSeenAt) > PauseAllowance && r.isSufficient(&reachable):
+	case r.lacksRestoreSource() && r.isSufficient(&reachable):
 		// The target vanished with its holder. A new fence proves whether it was committed.
 		r.startAsking()
 	}
 }
 
+func (r *Replica) lacksRestoreSource() bool {
+	return r.phase == PhaseRestoring && r.now.Sub(r.recovery.restore.sourceSeenAt) > PauseAllowance
+}
+
 func (r *Replica) requestCopy(source VoterID) {
-	r.recovery.resendAt, r.recovery.restore.sourceSeenAt = r.now.Add(resendInterval), r.now
-	r.send(source, Message{Kind: KindCopy, Previous: r.recovery.restore.cursor})
+	s := &r.recovery.restore
+	// A leader may have truncated the log below the cursor. A source that still has the cursor
+	// would then answer for ever with batches that do not extend this log.
+	if !r.log.contains(s.cursor) {
+		s.cursor = r.log.getLast()
+	}
+	r.recovery.resendAt, s.sourceSeenAt = r.now.Add(resendInterval), r.now
+	r.send(source, Message{Kind: KindCopy, Previous: s.cursor})
 }
 
 // handleCopy serves only the tail. The requester pulls older batches as committed history.

@@ -92,7 +92,9 @@ const (
 
 // Diagnose returns the current obstacle and the voters whose absence causes it.
 func (r *Replica) Diagnose() (obstacle Obstacle, missing []VoterID) {
-	isMissing := func(id VoterID) bool { return !r.isInContact(id) || r.recovery.asked[id].nonce == 0 }
+	isMissing := func(id VoterID) bool {
+		return !r.isInContact(id) || r.phase == PhaseAsking && r.recovery.asked[id].nonce == 0
+	}
 	isVoting := func(id VoterID) bool { return r.isInContact(id) && r.contacts[id].flags.Has(FlagTrusted) }
 	switch {
 	case r.phase == PhaseRetired:
@@ -106,10 +108,10 @@ func (r *Replica) Diagnose() (obstacle Obstacle, missing []VoterID) {
 		obstacle = ObstacleLostMajority
 	case r.isUnattestedTakeover():
 		obstacle = ObstacleTakeover
-	case r.phase == PhaseAsking && r.state.HasLostData:
-		obstacle = ObstacleLostDisk
-	case r.phase == PhaseAsking:
-		obstacle = ObstacleUnprovenDisk
+	case r.phase == PhaseAsking || r.lacksRestoreSource():
+		if obstacle = ObstacleUnprovenDisk; r.state.HasLostData {
+			obstacle = ObstacleLostDisk
+		}
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
 		obstacle, isMissing = ObstacleNoMajority, func(id VoterID) bool { return !isVoting(id) }
 	default:

@@ -14,7 +14,10 @@ const (
 	TransferTimeout = 500 * time.Millisecond
 	// maxLeaderDiskDelay is how long a leader commits on the other disks before it transfers.
 	maxLeaderDiskDelay = 3 * time.Second
-	// transferRetryDelay separates the transfers that a stalled disk causes.
+	// maxLeaderUnfitDuration is how long a leader waits for its own repair before it transfers. It
+	// orders no append while it rebuilds its request ID index, which reads the whole log.
+	maxLeaderUnfitDuration = 3 * time.Second
+	// transferRetryDelay separates the transfers that a leader starts by itself.
 	transferRetryDelay = 5 * time.Second
 )
 
@@ -24,6 +27,8 @@ type transfer struct {
 	isActive bool
 	deadline clock.Instant
 	retryAt  clock.Instant
+	// fitAt is when the leader was last fit to lead.
+	fitAt clock.Instant
 }
 
 // StartTransfer begins a transfer. It returns false if this voter does not lead, or if no other
@@ -33,13 +38,20 @@ func (r *Replica) StartTransfer(now clock.Instant) bool {
 	if r.leading == nil || r.countPeers(r.canSucceed) == 0 {
 		return false
 	}
-	r.leading.transfer = transfer{isActive: true, deadline: now.Add(TransferTimeout), retryAt: now.Add(transferRetryDelay)}
+	t := &r.leading.transfer
+	t.isActive, t.deadline, t.retryAt = true, now.Add(TransferTimeout), now.Add(transferRetryDelay)
 	r.finishTransfer()
 	return true
 }
 
 func (r *Replica) canSucceed(id VoterID) bool {
 	return r.isReplicating(id) && r.contacts[id].flags.Has(FlagCanLead)
+}
+
+// canVote reports whether a peer is verified and has a working disk.
+func (r *Replica) canVote(id VoterID) bool {
+	return r.canSucceed(id) ||
+		r.isReplicating(id) && r.contacts[id].flags.Has(FlagTrusted) && r.leading.progress[id].durableIndex >= r.log.commitIndex
 }
 
 // rankSuccessors orders the other voters: those that can lead first, most complete log first.
@@ -55,14 +67,24 @@ func (r *Replica) rankSuccessors() []VoterID {
 
 func (r *Replica) tickTransfer() {
 	t := &r.leading.transfer
+	if !r.health.IsUnfitToLead {
+		t.fitAt = r.now
+	}
 	if t.isActive {
 		t.isActive = r.now < t.deadline
 		r.finishTransfer()
 		return
 	}
-	// This voter cannot make its vote durable, so the successor needs a majority without it.
-	if r.now >= t.retryAt && (r.getDiskDelay() >= maxLeaderDiskDelay || r.isBacklogged()) && r.countPeers(r.canSucceed) >= r.majority {
-		r.addNotice(NoticeDiskStalled, NoVoter)
+	switch {
+	case r.now < t.retryAt || r.countPeers(r.canSucceed) == 0:
+	case r.getDiskDelay() >= maxLeaderDiskDelay || r.isBacklogged():
+		// This voter cannot make its vote durable, so the successor needs a majority without it.
+		if r.countPeers(r.canVote) >= r.majority {
+			r.addNotice(NoticeDiskStalled, NoVoter)
+			r.StartTransfer(r.now)
+		}
+	case r.now.Sub(t.fitAt) >= maxLeaderUnfitDuration && r.isMajorityWithSelf(r.canVote):
+		r.addNotice(NoticeUnfitToLead, NoVoter)
 		r.StartTransfer(r.now)
 	}
 }
