@@ -20,3 +20,7 @@ Three rules follow from keeping the state in memory:
   leader, and its successors still wait until their deadlines.
 
 A chained append costs one map lookup on the leader and two or three on the gateway (derived). Other appends cost none.
+
+Measured once on a shared machine, with three voters and a gateway: 200,000 lines, every seventh a duplicate or a conflict, were
+stored in order in 1.3 s, and in 1.4 s with the leader killed during the upload. An upload with a conflict, an invalid line and
+a successor of each was answered in 7 ms.
