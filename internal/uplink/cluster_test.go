@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -151,6 +152,10 @@ func (v *testVoter) lockCluster() (unlock func()) {
 func (v *testVoter) getLeadership() service.Leadership {
 	defer v.lockCluster()()
 	return v.cluster.leadership
+}
+
+func (v *testVoter) AppendLinked(request event.Append, _ chain.Link, deadline time.Time, callback service.AppendCallback) {
+	v.Append(request, deadline, callback)
 }
 
 func (v *testVoter) Append(request event.Append, _ time.Time, callback service.AppendCallback) {

@@ -25,7 +25,7 @@ const maxConcurrentQueries = 1024
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {
-	service.Appender
+	chain.Appender
 	service.RequestFinder
 	service.CommitConfirmer
 }
@@ -101,7 +101,7 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	case request.IsIndirect:
 		s.forwardRequest(conn, request)
 	case request.Kind == forward.KindAppend:
-		chain.Append(s.config.Leader, request.Append, request.Link, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
+		s.config.Leader.AppendLinked(request.Append, request.Link, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
 			sendReply(conn, id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 		})
 	default:

@@ -3,17 +3,17 @@ package voter
 import (
 	"context"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/sequencer"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 // leaderService implements uplink.Leader.
 type leaderService struct {
-	service.Appender
+	chain.Appender
 	consensus *consensus
 }
 
