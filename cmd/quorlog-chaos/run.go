@@ -114,6 +114,7 @@ func (o *runOptions) runScenarios(command *cobra.Command, names []string) (err e
 	if err := sandbox.Initialize(); err != nil {
 		return err
 	}
+	loadgen.LimitThreads()
 	failedCount := 0
 	for _, scenario := range scenarios {
 		count, err := o.repeatScenario(command.Context(), scenario)

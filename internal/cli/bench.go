@@ -49,6 +49,7 @@ append failed.`,
 			return err
 		}
 		config.Timeout, config.Progress = connection.timeout, command.ErrOrStderr()
+		loadgen.LimitThreads()
 		result, err := loadgen.Run(command.Context(), config)
 		switch {
 		case result.Timeline == nil:

@@ -100,21 +100,14 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	for _, voter := range g.topology[service.RoleVoter] {
 		g.clients.Go(func() { g.watchVoter(voter.Address) })
 	}
-	g.startTails()
 	g.allocateBallast()
+	g.startTails()
 	if err := g.connectProducers(ctx); err != nil {
 		g.stopClients()
 		return nil, err
 	}
 	g.startLoad()
 	return g, nil
-}
-
-// allocateBallast raises the live heap by about a second of garbage, up to 2 GiB. Every event is
-// allocated once to send it and once for each reader, so a small heap would be collected many
-// times a second, each time with the stacks of all producers.
-func (g *Generator) allocateBallast() {
-	g.heapBallast = make([]byte, min(g.config.Rate*MeanEventBytes*(1+len(g.readers)), 2<<30))
 }
 
 func (g *Generator) connectProducers(ctx context.Context) error {

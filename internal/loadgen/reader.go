@@ -24,6 +24,7 @@ const (
 	memberChangePeriod = 4
 	leaderReadLimit    = 16
 	bulkReadLimit      = 10_000
+	readBufferBytes    = 1 << 20
 )
 
 type readerKind string
@@ -48,7 +49,7 @@ type reader struct {
 func (g *Generator) addReader(kind readerKind, addresses []string) *reader {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	added := &reader{kind: kind, source: session{addresses: addresses, timeout: readTimeout}}
+	added := &reader{kind: kind, source: session{addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
 	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), kind, addresses[0])
 	added.nextOffset.Store(uint64(g.firstOffset))
 	g.readers = append(g.readers, added)

@@ -40,6 +40,8 @@ type session struct {
 	addressIndex int
 	timeout      time.Duration
 	conn         *transport.Conn
+	// buffer, unless nil, holds each reply until the next is received.
+	buffer []byte
 }
 
 func (s *session) close() {
@@ -73,7 +75,7 @@ func (s *session) sendRequest(ctx context.Context, request native.Request) (repl
 
 func (s *session) receiveReply() (reply native.Reply, err error) {
 	s.conn.SetReceiveDeadline(time.Now().Add(s.timeout + replyGrace))
-	frame, err := s.conn.Receive()
+	frame, err := s.conn.ReceiveInto(s.buffer)
 	if err == nil {
 		reply, err = native.DecodeReply(frame)
 	}
