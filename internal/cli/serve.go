@@ -70,6 +70,9 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
 	flags.Var((*byteSize)(&config.TailBytes), "tail-size", "memory for the newest events (default 64MiB on a voter, 256MiB on a follower, 4MiB on a gateway)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "disk space for a follower's cache")
+	// Off by default, because a follower with its own disk should cache everything. Turn it on where
+	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
+	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
 	flags.Var((*byteSize)(&config.IndexMemoryBytes), "index-memory", "memory for a voter's request ID index")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")

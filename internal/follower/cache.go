@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"math/rand/v2"
 	"context"
 	"fmt"
 	"log/slog"
@@ -36,6 +37,7 @@ type cacheStore struct {
 	fileSystem vfs.FS
 	directory  string
 	maxBytes   int64
+	budget     writeBudget
 	logger     *slog.Logger
 }
 
@@ -86,6 +88,10 @@ func (s *cacheStore) copyBatches(ctx context.Context, log *feed.Log) error {
 		next = feedplan.GetLastTip(batches).Index + 1
 		if !time.Now().Before(skipEndTime) {
 			err = s.writeBatches(batches)
+			if !s.budget.spendBytes(time.Now(), feedplan.CountBytes(batches)) {
+				// A random length staggers the followers, which all receive the same bytes.
+				skipEndTime = time.Now().Add(rand.N(skipDuration))
+			}
 		}
 		if err != nil {
 			skipEndTime = time.Now().Add(skipDuration)

@@ -37,7 +37,7 @@ func Run(ctx context.Context, config member.Config) error {
 
 	store := &cacheStore{
 		fileSystem: vfs.OS, directory: filepath.Join(config.DataDirectory, segment.CacheDirectoryName),
-		maxBytes: config.CacheBytes, logger: config.Logger,
+		maxBytes: config.CacheBytes, budget: writeBudget{bytesPerSecond: config.CacheBytesPerSecond}, logger: config.Logger,
 	}
 	log := host.NewFeed(store, event.Tip{})
 	defer member.StartComponent(log.Run)()

@@ -19,6 +19,8 @@ const (
 	// All followers together use about this much disk and tail memory.
 	totalCacheMiB        = 4096
 	totalFollowerTailMiB = 1024
+	// totalCacheMiBPerSecond leaves the shared disk to the voters.
+	totalCacheMiBPerSecond = 128
 )
 
 // listAllowedCPUs returns the CPUs on which this process may run.
@@ -52,6 +54,7 @@ func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 		flags = []string{
 			"--tail-size", formatMiB(clamp(totalFollowerTailMiB/config.FollowerCount, 16, 64)),
 			"--cache-size", formatMiB(clamp(totalCacheMiB/config.FollowerCount, 64, 1024)),
+			"--cache-write-rate", formatMiB(max(1, totalCacheMiBPerSecond/config.FollowerCount)),
 		}
 	case service.RoleGateway:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:]

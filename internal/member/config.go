@@ -34,6 +34,8 @@ type Config struct {
 	TailBytes int64
 	// CacheBytes bounds a follower's disk cache.
 	CacheBytes int64
+	// CacheBytesPerSecond bounds the writes to that cache, unless it is 0.
+	CacheBytesPerSecond int64
 	// IndexMemoryBytes bounds the memory of a voter's request ID index.
 	IndexMemoryBytes int64
 
