@@ -1,10 +1,10 @@
 package follower
 
 import (
-	"math/rand/v2"
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
