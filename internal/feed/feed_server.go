@@ -6,12 +6,16 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
 const (
 	// feedFrameBytes bounds the batches that share one frame.
 	feedFrameBytes = 256 << 10
+	// rootFrameInterval separates a voter's frames. Each frame wakes every follower and reader
+	// below it, so a frame for each batch would cost more packets than the appends do.
+	rootFrameInterval = 4 * time.Millisecond
 	// peerTimeout closes an accepted connection whose peer owes a frame for this long.
 	peerTimeout = time.Minute
 )
@@ -62,6 +66,9 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 			sentIndex += event.Index(len(memory.batches))
 			err = sendFrame(kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
+			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
+				time.Sleep(rootFrameInterval)
+			}
 		case memory.changed == nil:
 			return sendFrame(kindEvicted, encodeTip(memory.base))
 		default:

@@ -41,7 +41,8 @@ func listAllowedCPUs() ([]int, error) {
 // listSizingFlags returns the flags that give a member its share of the machine. A Go process
 // with idle threads wakes one for each packet, so members of a numerous role get few threads.
 func listSizingFlags(config Config, role service.Role, cpus []int) []string {
-	voterEnd, followerEnd := len(cpus)*5/16, len(cpus)*9/16
+	// The last CPUs stay free for clients, which would otherwise queue behind the gateways too.
+	voterEnd, followerEnd, gatewayEnd := len(cpus)*8/32, len(cpus)*13/32, len(cpus)*26/32
 	var threadCount int
 	var roleCPUs []int
 	var flags []string
@@ -57,7 +58,7 @@ func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 			"--cache-write-rate", formatMiB(max(1, totalCacheMiBPerSecond/config.FollowerCount)),
 		}
 	case service.RoleGateway:
-		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:]
+		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:gatewayEnd]
 	}
 	flags = append(flags, "--threads", strconv.Itoa(threadCount))
 	if len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount {
