@@ -44,7 +44,8 @@ type ballot struct {
 	preVoteExpiresAt clock.Instant
 	hasGrantedVote   bool
 	// answer is this voter's last answer to the peer's pre-vote request.
-	answer NoticeKind
+	answer     NoticeKind
+	answeredAt clock.Instant
 }
 
 func (r *Replica) canLead() bool {
@@ -103,7 +104,11 @@ func (r *Replica) handlePreVote(message *Message) {
 		answer = NoticePreVoteGranted
 		r.send(message.From, Message{Kind: KindPreVoteReply, Flags: FlagGranted})
 	}
-	if ballot := &e.ballots[message.From]; ballot.answer != answer {
+	ballot := &e.ballots[message.From]
+	// A peer that asks again after an interval has a new suspicion, whose refusal gets its own notice.
+	isNewRefusal := answer != NoticePreVoteGranted && r.now.Sub(ballot.answeredAt) > preVoteLifetime
+	ballot.answeredAt = r.now
+	if ballot.answer != answer || isNewRefusal {
 		ballot.answer = answer
 		r.addNotice(answer, message.From)
 		// Deferring only once keeps a candidate that reaches no majority from blocking this one.

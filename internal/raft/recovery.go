@@ -110,7 +110,9 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 		r.phase, r.state.IsRetired = PhaseRetired, true
 		r.persistState()
 	case r.phase == PhaseAsking:
-		r.state.HasLostData = true
+		// An equal number proves no loss: an earlier process may have abandoned it before this disk
+		// recovered. A false loss, beside a minority of true ones, would stop the cluster for ever.
+		r.state.HasLostData = r.state.HasLostData || higher.Number > stored.Number
 		r.persistState()
 	default:
 		r.recovery.isIntact = false
