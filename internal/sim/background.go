@@ -34,6 +34,9 @@ func (v *voter) runBackgroundWork() {
 	}
 	damage := d.store.ListDamage()
 	for _, damaged := range damage {
+		if d.isRepairStalled {
+			break
+		}
 		v.fetchHistory(damaged.First, func(batches []event.Batch) {
 			if err := d.store.Repair(batches); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, event.ErrCorruptBatch) {
 				c.checker.requireSuccess(err)

@@ -8,21 +8,33 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-// violation is the panic value of a failed check.
+// violation is the panic value of a failed check. A safety check's text starts with the promise, P1 to P5.
 type violation struct{ error }
 
 // checker sees every process and disk, and keeps the one true history.
 type checker struct {
 	cluster *cluster
 	// log is every batch that any voter has committed.
-	log     []event.Batch
-	leaders map[event.Term]string
-	stored  map[string]event.DirectoryEntry
-	appends map[appendKey]*appendRecord
+	log []event.Batch
+	// commitTerm is the term of the leader that committed the end of log.
+	commitTerm event.Term
+	leaders    map[event.Term]string
+	votes      map[voteKey]raft.VoterID
+	stored     map[string]event.DirectoryEntry
+	appends    map[appendKey]*appendRecord
+}
+
+// voteKey names one vote. A later incarnation may vote again, because it cancels the earlier vote.
+type voteKey struct {
+	incarnation raft.Incarnation
+	term        event.Term
 }
 
 func newChecker(c *cluster) checker {
-	return checker{cluster: c, leaders: map[event.Term]string{}, stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{}}
+	return checker{
+		cluster: c, leaders: map[event.Term]string{}, votes: map[voteKey]raft.VoterID{},
+		stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{},
+	}
 }
 
 func (k *checker) failf(format string, arguments ...any) {
@@ -61,6 +73,9 @@ func (k *checker) observeElection(leader *voter, term event.Term) {
 		k.failf("P4: %s and %s were both elected in term %d", previous, leader.name, term)
 	}
 	k.leaders[term] = leader.name
+	if len(k.log) > 0 && term > k.commitTerm && !leader.disk.holds(k.log[len(k.log)-1]) {
+		k.failf("P1: %s was elected in term %d without committed batch %d", leader.name, term, len(k.log))
+	}
 }
 
 func (k *checker) observeCommit(v *voter, batches []event.Batch) {
@@ -69,7 +84,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			if batch.Timestamp() < previous.Timestamp {
 				k.failf("the timestamp decreases at batch %d", batch.Index())
 			}
-			k.log = append(k.log, batch)
+			k.log, k.commitTerm = append(k.log, batch), v.summary.Term
 			k.recordAppends(batch)
 			k.checkDurability()
 		}
@@ -84,7 +99,9 @@ func (k *checker) checkDurability() {
 		return
 	}
 	last := k.log[len(k.log)-1]
-	lackingCount := k.cluster.countVoters(func(v *voter) bool { return !v.disk.holds(last) && (v.isVerified() || !v.hasLostDisk()) })
+	lackingCount := k.cluster.countVoters(func(v *voter) bool {
+		return !v.disk.holds(last) && (v.isVerified() || !v.hasLostDisk()) && (!v.isContested() || !v.predecessor.disk.holds(last))
+	})
 	if lackingCount >= k.cluster.getMajority() {
 		k.failf("P1: %d voters that may vote lack committed batch %d on their disks", lackingCount, last.Index())
 	}
@@ -92,13 +109,25 @@ func (k *checker) checkDurability() {
 
 // observeMessage checks that a message promises nothing that its sender's disk lacks.
 func (k *checker) observeMessage(sender *voter, message *raft.Message) {
-	isVote := message.Kind == raft.KindVote || message.Kind == raft.KindVoteReply && message.Flags.Has(raft.FlagGranted)
-	if state := sender.disk.state; isVote && (state.Term != message.Term || !state.HasVoted) {
-		k.failf("P4: %s acted on its vote in term %d before that was durable", sender.name, message.Term)
+	if message.Kind == raft.KindVote {
+		k.observeVote(sender, message, message.From)
+	} else if message.Kind == raft.KindVoteReply && message.Flags.Has(raft.FlagGranted) {
+		k.observeVote(sender, message, message.To)
 	}
 	if int(message.DurableIndex) > len(sender.disk.checksums) {
 		k.failf("P1: %s acknowledged batch %d before it was durable", sender.name, message.DurableIndex)
 	}
+}
+
+func (k *checker) observeVote(sender *voter, message *raft.Message, candidate raft.VoterID) {
+	if state := sender.disk.state; state.Term != message.Term || !state.HasVoted {
+		k.failf("P4: %s acted on its vote in term %d before that was durable", sender.name, message.Term)
+	}
+	key := voteKey{incarnation: message.Vector[sender.id], term: message.Term}
+	if previous, exists := k.votes[key]; exists && previous != candidate {
+		k.failf("P4: %s voted for voters %d and %d in term %d", sender.name, previous, candidate, message.Term)
+	}
+	k.votes[key] = candidate
 }
 
 func (k *checker) observeRestart(v *voter, image raft.DiskImage) {

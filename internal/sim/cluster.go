@@ -35,14 +35,17 @@ type cluster struct {
 	checker checker
 	trace   io.Writer
 
-	hosts     []*host
-	voters    []*voter
-	followers []*follower
-	gateways  []*uplink
+	hosts []*host
+	// voters has the latest machine of each name, and machines also those that were replaced.
+	voters, machines []*voter
+	followers        []*follower
+	gateways         []*uplink
 	// uplinks are those of the gateways and of the followers.
 	uplinks []*uplink
 	// interceptMessage, unless nil, may take a Raft message out of the network by returning true.
-	interceptMessage func(*raft.Message) bool
+	interceptMessage func(envelope) bool
+	// interceptRequest does the same for an uplink's request, which transmit sends.
+	interceptRequest func(transmit func()) bool
 }
 
 func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
@@ -50,7 +53,7 @@ func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
 	c.network = network{cluster: c, networkConditions: healthyNetwork}
 	c.checker = newChecker(c)
 	for id := range raft.VoterID(chosen.voterCount) {
-		c.voters = append(c.voters, newVoter(c.addHost(string(rune('A'+id))), id))
+		c.voters = append(c.voters, c.addVoter(id))
 	}
 	for number := range chosen.gatewayCount {
 		gateway := c.addUplink(c.addHost(fmt.Sprint("gateway-", number)))

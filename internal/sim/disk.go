@@ -22,6 +22,8 @@ type disk struct {
 	// images are earlier copies of data, for rollbacks.
 	images    []*vfs.Memory
 	isStalled bool
+	// isRepairStalled keeps damage unrepaired, and so the voter unfit to lead.
+	isRepairStalled bool
 
 	store     *voterstore.Store
 	queued    []raft.DiskWrite

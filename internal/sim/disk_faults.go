@@ -13,28 +13,35 @@ import (
 var errProcessEnded = errors.New("the process has ended")
 
 // kill is SIGKILL, often in the middle of a group commit.
-func (v *voter) kill() {
+func (v *voter) kill() { v.killAfter(v.cluster.random.IntN(12)) }
+
+// killAfter lets the queued writes perform operationCount file operations first.
+func (v *voter) killAfter(operationCount int) {
 	if !v.isRunning {
 		return
 	}
 	c, d := v.cluster, &v.disk
 	c.tracef("%s is killed", v.name)
 	if len(d.queued) > 0 && !d.isStalled {
-		remainingCount := c.random.IntN(12)
-		d.setFaultHook(func(vfs.Operation, string) error {
-			if remainingCount--; remainingCount < 0 {
-				return errProcessEnded
-			}
-			return nil
-		})
-		_ = d.store.Apply(d.queued) // Nobody hears the result.
-		d.setFaultHook(nil)
+		d.interruptAfter(operationCount, func() { _ = d.store.Apply(d.queued) }) // Nobody hears the result.
 	}
 	d.hasMarker = d.hasMarker && !slices.ContainsFunc(d.queued, func(write raft.DiskWrite) bool { return !write.IsVerified })
 	v.intake.index.Close()
 	d.data.Kill()
 	d.runtime.Kill()
 	v.stop()
+}
+
+// interruptAfter fails all but the first operationCount file operations of write.
+func (d *disk) interruptAfter(operationCount int, write func()) {
+	d.setFaultHook(func(vfs.Operation, string) error {
+		if operationCount--; operationCount < 0 {
+			return errProcessEnded
+		}
+		return nil
+	})
+	write()
+	d.setFaultHook(nil)
 }
 
 func (d *disk) setFaultHook(hook vfs.FaultHook) {
@@ -90,11 +97,14 @@ func (v *voter) corruptDisk() {
 	}
 	defer file.Close()
 	if size, err := file.Size(); err == nil && size > 0 {
-		bitIndex := c.random.Int64N(8 * size)
-		c.tracef("%s has bit %d of %s flipped", v.name, bitIndex, target)
-		c.checker.requireSuccess(d.data.FlipBit(target, bitIndex))
-		d.pendingScrubCount = 2
+		v.flipBit(target, c.random.Int64N(8*size))
 	}
+}
+
+func (v *voter) flipBit(filePath string, bitIndex int64) {
+	v.cluster.tracef("%s has bit %d of %s flipped", v.name, bitIndex, filePath)
+	v.cluster.checker.requireSuccess(v.disk.data.FlipBit(filePath, bitIndex))
+	v.disk.pendingScrubCount = 2
 }
 
 // hasLostDisk reports whether the voter counts towards the minority of disks that may be lost.

@@ -21,13 +21,18 @@ func (c *cluster) startFaults() *faultInjector {
 	for _, inject := range []func(){
 		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
 		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
+		f.replaceVoter, f.attestIntactDisks, f.loseQuorumOverlap,
 	} {
 		for range drawElement(c.random, 0, 0, 1, 1, 4) {
 			enabled = append(enabled, inject)
 		}
 	}
-	enabled = append(enabled, f.killVoter)
-	meanInterval := drawElement(c.random, 50*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond, time.Second)
+	f.injectFaults(drawElement(c.random, 50*time.Millisecond, 200*time.Millisecond, 400*time.Millisecond, time.Second), append(enabled, f.killVoter)...)
+	return f
+}
+
+func (f *faultInjector) injectFaults(meanInterval time.Duration, enabled ...func()) {
+	c := f.cluster
 	var injectNext func()
 	injectNext = func() {
 		f.drawVoter().saveDiskImage()
@@ -35,7 +40,6 @@ func (c *cluster) startFaults() *faultInjector {
 		f.scheduleUnlessStopped(c.drawDuration(0, 2*meanInterval), injectNext)
 	}
 	f.scheduleUnlessStopped(c.drawDuration(0, drawElement(c.random, 20*time.Millisecond, time.Second)), injectNext)
-	return f
 }
 
 func (f *faultInjector) scheduleUnlessStopped(delay time.Duration, run func()) {
@@ -147,12 +151,49 @@ func (f *faultInjector) fillDisk() {
 	}
 }
 
-func (f *faultInjector) mayLoseDisk(target *voter) bool {
-	return f.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() }) < f.getMajority()
+func (c *cluster) mayLoseDisk(target *voter) bool {
+	return c.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() || v.isContested() }) < c.getMajority()
 }
 
-func (f *faultInjector) loseDisk() {
-	target := f.drawVoter()
+// replaceVoter leaves the previous machine as it is: running, cut off, or about to restart.
+func (f *faultInjector) replaceVoter() {
+	if target := f.drawVoter(); f.mayLoseDisk(target) && len(f.checker.log) > 0 && target.predecessor == nil {
+		f.scheduleUndo(target.replaceMachine().start)
+	}
+}
+
+// attestIntactDisks is an operator who knows which disks lost nothing.
+func (f *faultInjector) attestIntactDisks() {
+	for _, target := range f.voters {
+		if target.getObstacle() == raft.ObstacleUnprovenDisk && !target.hasLostDisk() && !target.isContested() {
+			f.tracef("%s is attested to be intact", target.name)
+			target.replica.AttestIntact()
+		}
+	}
+}
+
+// loseQuorumOverlap lets a bare majority commit, and then connects another majority whose only
+// common voter has lost its disk. Independent faults rarely coincide in this way.
+func (f *faultInjector) loseQuorumOverlap() {
+	order, minority := f.random.Perm(f.voterCount), f.getMajority()-1
+	isolateVoters := func(ids []int) {
+		f.network.healCuts()
+		for _, id := range ids {
+			f.tracef("%s is isolated", f.voters[id].name)
+			f.network.isolate(f.voters[id].host)
+		}
+	}
+	isolateVoters(order[:minority])
+	f.scheduleUndo(func() {
+		isolateVoters(order[minority+1:])
+		f.loseDiskOf(f.voters[order[minority]])
+		f.scheduleUndo(f.network.healCuts)
+	})
+}
+
+func (f *faultInjector) loseDisk() { f.loseDiskOf(f.drawVoter()) }
+
+func (f *faultInjector) loseDiskOf(target *voter) {
 	if !f.mayLoseDisk(target) {
 		return
 	}
@@ -178,9 +219,9 @@ func (f *faultInjector) corruptDisk() {
 }
 
 // accuseLeader is failure detection, right or wrong.
-func (f *faultInjector) accuseLeader() {
-	for _, observer := range f.voters {
-		observer.schedule(f.drawDuration(0, 3*time.Millisecond), observer.suspectLeader)
+func (c *cluster) accuseLeader() {
+	for _, observer := range c.voters {
+		observer.schedule(c.drawDuration(0, 3*time.Millisecond), observer.suspectLeader)
 	}
 }
 

@@ -53,11 +53,14 @@ func (v *voter) updateIndex() {
 			}
 		}
 	}
+	if !v.disk.isStalled {
+		v.maintainIndex()
+	}
+}
+
+func (v *voter) maintainIndex() {
 	for range 8 {
-		if v.disk.isStalled {
-			return
-		}
-		if backlog, err := index.Maintain(); backlog == 0 || err != nil {
+		if backlog, err := v.intake.index.Maintain(); backlog == 0 || err != nil {
 			return
 		}
 	}

@@ -2,7 +2,7 @@ package sim
 
 import "time"
 
-const maxHostCount = 12
+const maxHostCount = 14
 
 // network delivers messages with loss, reordering, duplication and one-way cuts.
 type network struct {

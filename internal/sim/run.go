@@ -49,7 +49,7 @@ func (c *cluster) runChecked(run func()) (err error) {
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
-			for _, v := range c.voters {
+			for _, v := range c.machines {
 				v.kill() // Releases the index's memory, which is outside the Go heap.
 			}
 		case violation:
@@ -84,8 +84,8 @@ func (c *cluster) heal() {
 	c.tracef("all faults end")
 	c.network.healCuts()
 	c.network.networkConditions = healthyNetwork
-	for _, v := range c.voters {
-		v.disk.isStalled = false
+	for _, v := range c.machines {
+		v.disk.isStalled, v.disk.isRepairStalled = false, false
 		v.disk.data.SetCapacity(-1)
 	}
 	for _, current := range c.hosts {
@@ -95,7 +95,7 @@ func (c *cluster) heal() {
 	if c.drawChance(0.5) {
 		// A delayed fence from an earlier process could still send a voter back to recovery.
 		c.runFor(drawElement(c.random, 0, maxLongDelay))
-		if c.countVoters(func(v *voter) bool { return !v.isVerified() || v.hasLostDisk() || !v.disk.hasMarker }) == 0 {
+		if c.countVoters(func(v *voter) bool { return !v.isVerified() || v.hasLostDisk() || v.isContested() || !v.disk.hasMarker }) == 0 {
 			for range c.getMajority() - 1 {
 				drawElement(c.random, c.voters...).kill()
 			}
@@ -110,6 +110,7 @@ func (c *cluster) requireProgress() {
 		if c.now > deadline {
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
+		c.completeTakeovers()
 		if !isAcknowledged {
 			c.sendAttempt(request, func() { isAcknowledged = true })
 		}
@@ -126,7 +127,7 @@ func (c *cluster) hasConverged() bool {
 
 func (c *cluster) describeMembers() string {
 	var description strings.Builder
-	for _, v := range c.voters {
+	for _, v := range c.machines {
 		obstacle, missing := v.replica.Diagnose()
 		fmt.Fprintf(&description, "%s: running %t, %+v, obstacle %d %v, indexed %d, damage %v\n",
 			v.name, v.isRunning, v.summary, obstacle, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())

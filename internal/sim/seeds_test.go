@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"os"
+	"regexp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,11 +11,12 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs; 1 also prints a trace")
+	firstSeed    = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount    = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs; 1 also prints a trace")
+	isSafetyOnly = flag.Bool("safety-only", false, "TestSeeds ignores other failures and stops at the first violation of P1 to P5")
 )
 
-const maxReportedFailures = 10
+var safetyViolationPattern = regexp.MustCompile(`: (P[1-5][:,] .*)`)
 
 func TestSeeds(t *testing.T) {
 	if *seedCount == 1 {
@@ -23,14 +25,19 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
+	maxFailureCount := uint64(10)
+	if *isSafetyOnly {
+		maxFailureCount = 1
+	}
 	var startedCount, failureCount, eventCount, electionCount, stepCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxReportedFailures; number = startedCount.Add(1) {
+			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				seed := *firstSeed + number - 1
 				result, err := RunSeed(seed, nil)
-				if err != nil && failureCount.Add(1) <= maxReportedFailures {
+				if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
+					failureCount.Add(1)
 					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
 				}
 				eventCount.Add(uint64(result.Commit.EndOffset))

@@ -56,6 +56,9 @@ func (u *uplink) maintainConnections() {
 
 // receiveAnnouncement transmits source's current view to this member.
 func (u *uplink) receiveAnnouncement(source *voter) {
+	if source.isReplaced() {
+		return
+	}
 	leadership := source.getLeadership()
 	u.cluster.network.send(source.host, u.host, u.bind(func() {
 		u.step(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, leadership) })
@@ -90,7 +93,10 @@ func (u *uplink) step(input func(now clock.Instant)) {
 		c.network.sendOnce(u.host, getVoter(name).host, func() { u.receiveAnnouncement(getVoter(name)) })
 	}
 	for _, send := range effects.Sends {
-		u.sendRequest(getVoter(send.Voter), send.Request)
+		transmit := func() { u.sendRequest(getVoter(send.Voter), send.Request) }
+		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
+			transmit()
+		}
 	}
 	for _, result := range slices.Clone(effects.Results) {
 		result.Token(result.Outcome)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +19,8 @@ type voter struct {
 	id      raft.VoterID
 	address string
 	disk    disk
+	// predecessor is the machine whose name this one took over, or nil.
+	predecessor *voter
 
 	// The fields below belong to the running process.
 	replica *raft.Replica
@@ -26,9 +29,11 @@ type voter struct {
 	intake  intake
 }
 
-func newVoter(machine *host, id raft.VoterID) *voter {
-	v := &voter{host: machine, id: id, address: machine.name + ":7400", disk: disk{data: vfs.NewMemory(), runtime: vfs.NewMemory()}}
+func (c *cluster) addVoter(id raft.VoterID) *voter {
+	machine := c.addHost(string(rune('A' + id)))
+	v := &voter{host: machine, id: id, address: fmt.Sprint("host-", machine.index), disk: disk{data: vfs.NewMemory(), runtime: vfs.NewMemory()}}
 	machine.boot = v.startVoter
+	c.machines = append(c.machines, v)
 	return v
 }
 
@@ -55,7 +60,7 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	input(v.getTime())
 	effects := v.replica.TakeEffects()
 	for _, message := range effects.Messages {
-		v.sendMessage(c.voters[message.To], &message)
+		v.sendMessage(v.selectRoute(message.To), &message)
 	}
 	for _, message := range effects.Replies {
 		v.sendMessage(sender, &message)
@@ -87,13 +92,19 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	v.updateIntake()
 }
 
+// envelope is a message between two machines.
+type envelope struct {
+	*raft.Message
+	sender, receiver *voter
+}
+
 // codecRatio is the share of messages that pass through the wire format, which is slow.
 const codecRatio = 0.05
 
 func (v *voter) sendMessage(to *voter, message *raft.Message) {
 	c := v.cluster
 	c.checker.observeMessage(v, message)
-	if c.interceptMessage != nil && c.interceptMessage(message) {
+	if c.interceptMessage != nil && c.interceptMessage(envelope{Message: message, sender: v, receiver: to}) {
 		return
 	}
 	if c.drawChance(codecRatio) {
@@ -111,6 +122,14 @@ func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
 }
 
 func (v *voter) isVerified() bool { return v.isRunning && v.summary.Phase == raft.PhaseVerified }
+
+func (v *voter) getObstacle() raft.Obstacle {
+	if !v.isRunning {
+		return raft.ObstacleNone
+	}
+	obstacle, _ := v.replica.Diagnose()
+	return obstacle
+}
 
 func (v *voter) getLeadership() service.Leadership {
 	leadership := service.Leadership{Term: v.summary.Term, Commit: v.summary.Commit}

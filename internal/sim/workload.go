@@ -81,7 +81,7 @@ func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 
 // readLeader asks every voter that believes that it leads, since a deposed one is the danger.
 func (c *cluster) readLeader() {
-	for _, target := range c.voters {
+	for _, target := range c.machines {
 		if target.summary.Leader == target.id {
 			c.readVoter(target, func(event.Tip) {})
 		}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+func TestReplacedMachineStaysRetired(t *testing.T) {
+	for name, restart := range map[string]func(*voter){"with marker": (*voter).restartProcess, "without marker": (*voter).rebootHost} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.partitionVoters(s.e)
+				replacement := s.e.replaceMachine()
+				replacement.start()
+				s.waitForVerification(replacement)
+				incarnation := replacement.disk.state.Vector[replacement.id]
+
+				s.network.healCuts()
+				restart(s.e)
+				s.waitUntil("the previous machine retires", s.e.isRetired)
+				s.runFor(settleDelay)
+				restart(s.e)
+				s.expectObstacle(s.e, raft.ObstacleRetired)
+				s.expectNoElection()
+				s.expectTrue(replacement.isVerified() && s.a.disk.state.Vector[replacement.id] == incarnation, "the replacement keeps its incarnation")
+			})
+		})
+	}
+}
+
+func TestReplacementDoesNotStandInForMachineWithTheOnlyCopy(t *testing.T) {
+	runScript(t, func(s *script) {
+		leaveOnlyCopyOnE(s)
+		replacement := s.e.replaceMachine()
+		replacement.start()
+		s.expectNoElection()
+		s.expectObstacle(replacement, raft.ObstacleTakeover)
+		s.expectObstacle(s.a, raft.ObstacleUnprovenDisk, s.e)
+
+		s.network.healCuts()
+		s.waitForVerification(s.voters...)
+		s.expectTrue(replacement.storesEvent("on-a-b-e"), "the replacement has the event")
+	})
+}
+
+func TestAttestedTakeoverCompletesTheVoterSet(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		applyToEach((*voter).rebootHost, s.a, s.b, s.c, s.d)
+		replacement := s.e.replaceMachine()
+		replacement.start()
+		s.expectNoElection()
+		s.expectObstacle(replacement, raft.ObstacleTakeover)
+		replacement.replica.AttestTakeover()
+		s.waitForVerification(s.voters...)
+		s.commitAppend("next")
+	})
+}
+
+// https://github.com/nats-io/nats-server/issues/7545
+func TestReplacingTheLeaderAmidPartitionsAndKillsLosesNothing(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runUnderLoad(func() {
+			replacement := s.a.replaceMachine()
+			s.partitionVoters(s.a, s.b)
+			replacement.start()
+			s.waitUntil("the replacement restores", func() bool { return replacement.summary.Phase == raft.PhaseRestoring })
+			applyToEach((*voter).restartProcess, replacement, s.c)
+			// The previous machine now reaches a majority, of which only C knows the fence.
+			s.partitionVoters(s.a, s.b, s.c)
+			s.waitUntil("the previous machine retires", s.a.isRetired)
+			s.partitionVoters(s.d)
+			s.waitForVerification(replacement)
+		})
+	})
+}
+
+// https://github.com/RedisLabs/redisraft/issues/44
+func TestMixedFaultsLeaveOneHistory(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runUnderLoad(func() {
+			faults := &faultInjector{cluster: s.cluster}
+			faults.injectFaults(200*time.Millisecond, faults.pauseHost, faults.killVoter, faults.partitionHosts, faults.replaceVoter)
+			s.runFor(faultDuration)
+			faults.isStopped = true
+		})
+	})
+}

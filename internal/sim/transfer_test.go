@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestLeaderWithStalledDiskCommitsAndLaterTransfers(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.disk.isStalled = true
+		s.commitAppend("during-stall")
+		s.runFor(2 * time.Second)
+		s.expectTrue(s.a.isLeading() && !s.a.storesEvent("during-stall"), "A leads, and committed on the other disks")
+		expectTransfer(s)
+	})
+}
+
+func TestLeaderWithStalledDiskTransfersWhenOnlySomeVotersCanLead(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		s.makeUnfitToLead(s.b)
+		s.a.disk.isStalled = true
+		s.commitAppend("during-stall")
+		expectTransfer(s)
+	})
+}
+
+func TestLeaderThatStaysUnfitTransfers(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.makeUnfitToLead(s.a)
+		s.runFor(2 * time.Second)
+		s.expectTrue(s.a.isLeading(), "A leads while a repair may still be quick")
+		expectTransfer(s)
+	})
+}
+
+func TestLeaderThatIsRepairedQuicklyStays(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.makeUnfitToLead(s.a)
+		s.runFor(2 * time.Second)
+		s.a.disk.isRepairStalled = false
+		s.expectNoElection()
+	})
+}
+
+func expectTransfer(s *script) {
+	s.waitUntil("A resigns", func() bool { return !s.a.isLeading() })
+	resignedAt := s.now
+	s.waitForLeader()
+	s.expectTrue(s.now.Sub(resignedAt) < settleDelay, "the successor waits for no timeout")
+	s.commitAppend("next")
+	s.expectTerm(2)
+}
+
+// https://github.com/hashicorp/raft/issues/503
+func TestAppendsContinueWhileDiskOfLeaderHangs(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.disk.isStalled = true
+		for number := range 200 {
+			start := s.now
+			s.commitAppend(fmt.Sprint("event-", number))
+			s.expectTrue(s.now.Sub(start) < 100*time.Millisecond, "no append waits for an election timeout")
+			s.runFor(50 * time.Millisecond)
+		}
+		s.expectTerm(2)
+	})
+}
