@@ -27,6 +27,17 @@ func (c *Client) ListMembers(ctx context.Context, address string) ([]Member, err
 	return members, err
 }
 
+// ListElections returns the recent elections, declined ones included, that the member at address
+// collects from the voters. An empty address selects any reachable server. It needs no quorum and
+// does not retry.
+func (c *Client) ListElections(ctx context.Context, address string) (ElectionReport, error) {
+	var report ElectionReport
+	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		return current.fetchDocument(ctx, native.KindElections, &report)
+	})
+	return report, err
+}
+
 // Attest gives an operator's statement to the waiting voter at address. A false statement can
 // lose acknowledged events.
 func (c *Client) Attest(ctx context.Context, address string, attestation Attestation) error {

@@ -31,6 +31,16 @@ type (
 	CatchUpProgress = service.CatchUpProgress
 	// Member is one member as another sees it.
 	Member = service.Member
+	// ElectionReport holds Elections, oldest first, and the UnreachableVoters whose events are missing.
+	ElectionReport = service.ElectionReport
+	// Election is one episode in which leadership changed, or could have.
+	Election = service.Election
+	// ElectionOutcome is "elected", "transferred", "declined", "tolerated" or "unresolved".
+	ElectionOutcome = service.ElectionOutcome
+	// ElectionEvent is one observation or decision of one voter.
+	ElectionEvent = service.ElectionEvent
+	// LeaderEvidence is what a voter observed of a silent leader.
+	LeaderEvidence = service.LeaderEvidence
 	// Accusation is one member's evidence against another.
 	Accusation = service.Accusation
 	// Role is "voter", "follower" or "gateway".

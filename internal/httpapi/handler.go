@@ -49,6 +49,7 @@ var routes = map[string]*route{
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},
+	"/v1/elections":   {get: endpoint{serve: (*handler).serveElections}},
 	"/healthz":        {get: endpoint{serve: (*handler).serveHealth}},
 	"/readyz":         {get: endpoint{serve: (*handler).serveReadiness}},
 }

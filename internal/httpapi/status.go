@@ -16,6 +16,10 @@ func (h *handler) serveMembers(response http.ResponseWriter, _ *http.Request, _ 
 	return writeDocument(response, map[string][]service.Member{"members": h.backend.ListMembers()})
 }
 
+func (h *handler) serveElections(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, h.backend.ListElections())
+}
+
 func (h *handler) serveHealth(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
 	return writeDocument(response, map[string]bool{"alive": true})
 }

@@ -27,6 +27,8 @@ type Role struct {
 	GetStatus func() service.Status
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
+	// ListElectionEvents is nil except on voters.
+	ListElectionEvents func() []service.ElectionEvent
 	// Handlers serve the role's channels. The Host adds those of clients and gossip.
 	Handlers transport.Handlers
 }
@@ -73,6 +75,7 @@ func StartComponent(run func(context.Context)) (stop func()) {
 func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
 	backend := service.Backend{Appender: h.Uplink, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
 	}

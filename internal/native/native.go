@@ -26,15 +26,17 @@ type CorrelationID uint64
 
 // The kinds of request, each with the kind of its successful reply.
 const (
-	KindAppend   transport.Kind = iota + 1 // KindReceipt
-	KindRead                               // KindPage
-	KindTail                               // any number of KindPage; KindProblem ends the stream
-	KindFind                               // KindReceipt
-	KindStatus                             // KindDocument: service.Status
-	KindMembers                            // KindDocument: []service.Member
-	KindDiscover                           // KindDocument: Discovery
-	KindAttest                             // KindDone
-	KindPing                               // KindDone
+	KindAppend         transport.Kind = iota + 1 // KindReceipt
+	KindRead                                     // KindPage
+	KindTail                                     // any number of KindPage; KindProblem ends the stream
+	KindFind                                     // KindReceipt
+	KindStatus                                   // KindDocument: service.Status
+	KindMembers                                  // KindDocument: []service.Member
+	KindDiscover                                 // KindDocument: Discovery
+	KindAttest                                   // KindDone
+	KindPing                                     // KindDone
+	KindElections                                // KindDocument: service.ElectionReport
+	KindElectionEvents                           // KindDocument: []service.ElectionEvent
 )
 
 // The kinds of reply. Any request may be answered with KindProblem.

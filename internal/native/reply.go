@@ -47,7 +47,8 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 	case KindPage:
 		return requestKind == KindRead || requestKind == KindTail
 	case KindDocument:
-		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover
+		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
+			requestKind == KindElections || requestKind == KindElectionEvents
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindPing
 	}

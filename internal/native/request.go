@@ -86,7 +86,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
 				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
 		}
-	case KindStatus, KindMembers, KindDiscover, KindPing:
+	case KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

@@ -79,7 +79,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	switch request.Kind {
 	case native.KindAppend:
 		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
-	case native.KindRead, native.KindTail, native.KindFind:
+	case native.KindRead, native.KindTail, native.KindFind, native.KindElections:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)
 		}
@@ -88,6 +88,8 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		c.sendDocument(request.ID, backend.GetStatus())
 	case native.KindMembers:
 		c.sendDocument(request.ID, backend.ListMembers())
+	case native.KindElectionEvents:
+		c.sendDocument(request.ID, backend.ListElectionEvents())
 	case native.KindDiscover:
 		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
 	case native.KindAttest:

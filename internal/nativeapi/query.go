@@ -36,6 +36,8 @@ func (r *queryRunner) startQuery(request native.Request) {
 	switch request.Kind {
 	case native.KindTail:
 		serve = r.serveTail
+	case native.KindElections:
+		serve = r.serveElections
 	case native.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -60,6 +62,11 @@ func (r *queryRunner) serveFind(request *native.Request) error {
 		r.sendReply(&native.Reply{Kind: native.KindReceipt, ID: request.ID, Receipt: receipt})
 	}
 	return err
+}
+
+func (r *queryRunner) serveElections(request *native.Request) error {
+	r.sendDocument(request.ID, r.server.backend.ListElections())
+	return nil
 }
 
 func (r *queryRunner) serveRead(request *native.Request) error {

@@ -18,6 +18,7 @@ type Backend struct {
 	Reader
 	RequestFinder
 	Inspector
+	ElectionReporter
 	Recoverer
 }
 

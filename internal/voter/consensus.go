@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/feed"
@@ -43,9 +44,10 @@ type consensus struct {
 	mutex   sync.Mutex
 	replica *raft.Replica
 	// summary is the replica's state after the last input.
-	summary raft.Summary
-	writes  []raft.DiskWrite
-	waiters []*waiter
+	summary   raft.Summary
+	writes    []raft.DiskWrite
+	waiters   []*waiter
+	elections *election.Recorder
 }
 
 // waiter is a goroutine that waits for a condition on the summary.
@@ -72,7 +74,8 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 func (c *consensus) step(input func(now clock.Instant)) {
 	var connArray [4 * raft.MaxVoters]*transport.Conn
 	c.mutex.Lock()
-	input(clock.Now())
+	now := clock.Now()
+	input(now)
 	effects := c.replica.TakeEffects()
 	conns := c.links.queueMessages(connArray[:0], &effects)
 	if len(effects.Writes) > 0 {
@@ -86,6 +89,9 @@ func (c *consensus) step(input func(now clock.Instant)) {
 		c.recordNotice(notice)
 	}
 	c.applySummary(c.replica.GetSummary())
+	if len(effects.Committed) > 0 {
+		c.elections.RecordCommit(now, c.summary.Commit.Term, c.summary.Term)
+	}
 	c.mutex.Unlock()
 	for _, conn := range conns {
 		conn.Flush()
@@ -201,6 +207,7 @@ func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
 			c.links.getLink(message.From, message.Kind).inbound = conn
 		}
 		if isFromLeader && message.Kind == raft.KindHeartbeat {
+			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])
 			c.watcher.ObserveHeartbeat(message.Term, service.Endpoint{Name: c.names[message.From], Address: c.replica.GetAddress(message.From)})
 		}
 	})
@@ -218,7 +225,14 @@ func (c *consensus) suspectLeader(term event.Term, _ failover.Evidence) {
 	c.step(func(now clock.Instant) { c.replica.SuspectLeader(now, term) })
 }
 
+func (c *consensus) listElectionEvents() []service.ElectionEvent {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.elections.ListEvents()
+}
+
 func (c *consensus) recordNotice(notice raft.Notice) {
+	c.elections.RecordNotice(notice, c.getName(notice.Peer))
 	c.logger.Info("election event", "event", notice.Kind, "term", notice.Term, "peer", c.getName(notice.Peer))
 }
 

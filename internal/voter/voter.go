@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/intake"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -58,7 +59,7 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
-		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter,
+		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter, ListElectionEvents: c.listElectionEvents,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
@@ -94,6 +95,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	})
 	c.links = newLinks(host, c)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
+	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)
 	c.announcer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		Client: host.Uplink, Logger: config.Logger,
