@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -9,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/chaos"
@@ -17,13 +20,16 @@ import (
 )
 
 const (
-	peakFollowerCount = 30
-	peakGatewayCount  = 600
+	peakFollowerCount  = 30
+	peakGatewayCount   = 600
+	defaultHistorySize = "100MB"
+	peakHistorySize    = "30GB"
 )
 
 type runOptions struct {
 	config          chaos.Config
 	repeatCount     int
+	historySize     string
 	isPeak          bool
 	enforcesTargets bool
 }
@@ -34,6 +40,7 @@ func newRunCommand() *cobra.Command {
 		Use:   "run SCENARIO...",
 		Short: "Run scenarios, each on a new cluster of five voters",
 		Long: `Run scenarios, each on a new cluster of five voters in private network and mount namespaces.
+SCENARIO is a name, or a pattern such as 'leader-*'.
 
 A run fails if a promise is violated, if the cluster does not recover after healing, or if a
 member panics or exits by itself. Each run writes SCENARIO-SEED.json and SCENARIO-SEED.svg,
@@ -51,6 +58,7 @@ and a failed one also the members' logs.`,
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
+	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
 	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
@@ -74,7 +82,13 @@ func (o *runOptions) completeConfig() error {
 	}
 	if o.isPeak {
 		config.FollowerCount, config.GatewayCount, config.Rate = peakFollowerCount, peakGatewayCount, loadgen.PeakRate
+		o.historySize = cmp.Or(o.historySize, peakHistorySize)
 	}
+	historyBytes, err := humanize.ParseBytes(cmp.Or(o.historySize, defaultHistorySize))
+	if err != nil || int64(historyBytes) <= 0 {
+		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.historySize)
+	}
+	config.History = &chaos.PrebuiltLog{MinBytes: int64(historyBytes)}
 	if config.Seed == 0 {
 		config.Seed = 1 + rand.Uint64N(1e9)
 	}
@@ -94,12 +108,14 @@ func (o *runOptions) completeConfig() error {
 	return nil
 }
 
-func (o *runOptions) runScenarios(command *cobra.Command, names []string) (err error) {
-	scenarios := make([]chaos.Scenario, len(names))
-	for i, name := range names {
-		if scenarios[i], err = chaos.FindScenario(name); err != nil {
+func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (err error) {
+	var scenarios []chaos.Scenario
+	for _, pattern := range patterns {
+		matches, err := chaos.FindScenarios(pattern)
+		if err != nil {
 			return err
 		}
+		scenarios = append(scenarios, matches...)
 	}
 	if err := o.completeConfig(); err != nil {
 		return err
@@ -115,9 +131,15 @@ func (o *runOptions) runScenarios(command *cobra.Command, names []string) (err e
 		return err
 	}
 	loadgen.LimitThreads()
+	var allSeries []chaos.Series
+	// An interrupted invocation also summarizes the runs that it completed.
+	defer func() { err = errors.Join(err, chaos.PrintFigures(os.Stdout, allSeries), o.config.History.Remove()) }()
 	failedCount := 0
 	for _, scenario := range scenarios {
-		count, err := o.repeatScenario(command.Context(), scenario)
+		results, count, err := o.repeatScenario(command.Context(), scenario)
+		if len(results) > 0 {
+			allSeries = append(allSeries, chaos.Series{Scenario: scenario, Results: results})
+		}
 		if err != nil {
 			return err
 		}
@@ -130,15 +152,14 @@ func (o *runOptions) runScenarios(command *cobra.Command, names []string) (err e
 	return nil
 }
 
-func (o *runOptions) repeatScenario(ctx context.Context, scenario chaos.Scenario) (failedCount int, err error) {
+func (o *runOptions) repeatScenario(ctx context.Context, scenario chaos.Scenario) (results []chaos.Result, failedCount int, err error) {
 	config := o.config
 	config.Log = os.Stderr
-	var results []chaos.Result
 	for range o.repeatCount {
 		fmt.Fprintf(config.Log, "%s, seed %d: %s\n", scenario.Name, config.Seed, scenario.Description)
 		result, err := chaos.Run(ctx, scenario, config)
 		if err != nil {
-			return 0, err
+			return results, failedCount, err
 		}
 		verdict := "PASS"
 		if !result.IsPassed || o.enforcesTargets && !result.AreTargetsMet() {
@@ -149,8 +170,8 @@ func (o *runOptions) repeatScenario(ctx context.Context, scenario chaos.Scenario
 		for _, failure := range result.Failures {
 			fmt.Println(" ", failure)
 		}
-		results = append(results, chaos.Result{Figures: result.Figures})
+		results = append(results, chaos.Result{IsPassed: result.IsPassed, Figures: result.Figures})
 		config.Seed++
 	}
-	return failedCount, chaos.PrintFigures(os.Stdout, scenario, results)
+	return results, failedCount, nil
 }

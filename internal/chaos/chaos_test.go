@@ -12,18 +12,20 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 func TestScenariosAreFoundByName(t *testing.T) {
 	for _, scenario := range ListScenarios() {
-		if found, err := FindScenario(scenario.Name); err != nil || found.Description != scenario.Description || len(found.steps) == 0 {
+		if found, err := FindScenarios(scenario.Name); err != nil || len(found) != 1 || len(found[0].steps) == 0 {
 			t.Errorf("%s is repeated or empty; error: %v", scenario.Name, err)
 		}
 	}
-	if _, err := FindScenario("absent"); err == nil {
+	if _, err := FindScenarios("absent"); err == nil {
 		t.Error("an unknown name was accepted")
 	}
 }
@@ -85,14 +87,14 @@ func TestPanicInALogFailsTheRun(t *testing.T) {
 }
 
 func TestFiguresShowMedianWorstAndMisses(t *testing.T) {
-	scenario := Scenario{Targets: []Target{targetExactly(figureElections, 1), targetAtMost(figureGap, 150), targetAtMost("unmeasured", 1)}}
+	scenario := Scenario{Name: "s", Targets: []Target{targetExactly(figureElections, 1), targetAtMost(figureGap, 150), targetAtMost("unmeasured", 1)}}
 	var output bytes.Buffer
-	err := PrintFigures(&output, scenario, []Result{
+	err := PrintFigures(&output, []Series{{scenario, []Result{
 		{Figures: map[string]Figure{figureElections: 1, figureGap: 150, figureP99Ratio: 1}},
 		{Figures: map[string]Figure{figureElections: 0, figureGap: 20, figureP99Ratio: Figure(math.NaN())}},
-		{Figures: map[string]Figure{figureElections: 1, figureGap: 30, figureP99Ratio: 1.234}},
-	})
-	expected := "FIGURE MEDIAN WORST TARGET election_count 1 0 = 1 MISSED max_ack_gap_ms 30 150 <= 150 p99_ratio 1.23 null - unmeasured null null <= 1 MISSED"
+		{Figures: map[string]Figure{figureElections: 1, figureGap: 30, figureP99Ratio: 1.234}, IsPassed: true},
+	}}})
+	expected := "SCENARIO PASSED FIGURE MEDIAN WORST TARGET s 1/3 election_count 1 0 = 1 MISSED max_ack_gap_ms 30 150 <= 150 p99_ratio 1.23 null - unmeasured null null <= 1 MISSED"
 	if err != nil || strings.Join(strings.Fields(output.String()), " ") != expected {
 		t.Errorf("error %v with output:\n%s", err, &output)
 	}
@@ -116,6 +118,23 @@ func TestOutputFilesAreWellFormed(t *testing.T) {
 		content, err := os.ReadFile(prefix + extension)
 		if err = errors.Join(err, unmarshal(content, new(struct{}))); err != nil || bytes.Contains(content, []byte("NaN")) || bytes.Contains(content, []byte("Inf")) {
 			t.Errorf("error %v with content:\n%s", err, content)
+		}
+	}
+}
+
+func TestFalseVerdictsCountOnlyHealthyMembers(t *testing.T) {
+	const log = `time=1970-01-01T00:00:01.000Z level=INFO msg="member state changed" peer=early state=dead address=x
+time=1970-01-01T00:00:11.000Z level=INFO msg="member state changed" peer=starved state=dead address=x
+time=1970-01-01T00:00:11.100Z level=INFO msg="member state changed" peer=starved state=dead address=x
+time=1970-01-01T00:00:12.000Z level=INFO msg="member state changed" peer=killed state=dead address=x
+time=1970-01-01T00:00:13.000Z level=INFO msg="member state changed" peer=other state=suspect address=x
+time=1970-01-01T00:00:19.000Z level=INFO msg="member state changed" peer=starved state=dead address=x
+`
+	faults := []FaultInterval{{Members: []string{"killed"}}, {Members: []string{"starved"}, keepsMembersAlive: true}}
+	for observer, expected := range map[string]Figure{"healthy": 2, "killed": 0} {
+		changes := parseViewChanges(observer, []byte(log), time.Unix(10, 0), time.Unix(20, 0))
+		if count := countFalseVerdicts(changes, faults, service.Dead); count != expected {
+			t.Errorf("observer %s gave %v false deaths, expected %v", observer, count, expected)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
@@ -31,29 +32,61 @@ func startCluster(r *run) (err error) {
 	r.addCleanup(r.findCrashReports)
 	r.addCleanup(func() error { return r.network.SetConditions(netfault.Conditions{}) })
 
+	if r.scenario.hasHistory {
+		if err := r.config.History.buildOnce(r.ctx, r.config); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, 2*progressTimeout)
 	defer cancel()
-	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Executable: r.config.Executable, Directory: r.directory,
-		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount,
-		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true,
-		WrapCommand: func(member localcluster.Member) []string {
-			if member.Role == service.RoleGateway {
-				return member.Command
-			}
-			if err := r.prepareDisk(member); err != nil {
-				r.abort(err)
-				return member.Command
-			}
-			return r.disks[member.Name].injector.WrapCommand(member.Command)
-		},
-	})
+	r.cluster, err = localcluster.Start(ctx, r.planCluster())
 	if err != nil {
 		return err
 	}
 	r.addCleanup(func() error { return errors.Join(r.cluster.Kill(selectAllMembers(r)...), r.cluster.Stop()) })
 	go r.watchExits()
 	return nil
+}
+
+func (r *run) planCluster() localcluster.Config {
+	config := localcluster.Config{
+		Executable: r.config.Executable, Directory: r.directory,
+		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount,
+		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true,
+	}
+	if r.scenario.hasLaggingVoter {
+		config.DeferredNames = []string{laggingVoterName}
+	}
+	if r.scenario.joinsGateways {
+		for index := range config.GatewayCount * 5 / 6 {
+			config.DeferredNames = append(config.DeferredNames, fmt.Sprint("gateway-", config.GatewayCount-index))
+		}
+	}
+	config.WrapCommand = func(member localcluster.Member) []string {
+		if r.scenario.logsViews {
+			member.Command = append(member.Command, "--log-level", "debug")
+		}
+		if member.Role == service.RoleGateway {
+			return member.Command
+		}
+		if err := errors.Join(r.prepareDisk(member), r.installHistory(member, config.ListVoterAddresses())); err != nil {
+			r.abort(err)
+			return member.Command
+		}
+		return r.disks[member.Name].injector.WrapCommand(member.Command)
+	}
+	return config
+}
+
+func (r *run) installHistory(member localcluster.Member, voterAddresses []string) error {
+	switch {
+	case !r.scenario.hasHistory || member.Role != service.RoleVoter:
+		return nil
+	case r.scenario.hasLaggingVoter && member.Name == laggingVoterName:
+		return r.config.History.installState(member, voterAddresses)
+	default:
+		return r.config.History.installLog(member, voterAddresses)
+	}
 }
 
 func (r *run) prepareDisk(member localcluster.Member) error {
@@ -120,13 +153,20 @@ func (r *run) saveLogsAfterFailure() error {
 }
 
 // verifyVoterDisks checks the stopped voters' own files, because a read could have been served
-// from another member.
+// from another member. Of voters that share a prebuilt log, it checks only one that copied it.
 func (r *run) verifyVoterDisks() error {
-	return expectEach(selectRemainingVoters, func(_ *run, voter localcluster.Member) error {
-		report, err := voterstore.Verify(vfs.OS, voter.DataDirectory)
-		if err == nil && len(report.Damage) > 0 {
-			return fmt.Errorf("the disk of %s is damaged after the run: %+v", voter.Name, report.Damage)
+	var checks errgroup.Group
+	for _, name := range selectRemainingVoters(r) {
+		if r.scenario.hasHistory && (!r.scenario.hasLaggingVoter || name != laggingVoterName) {
+			continue
 		}
-		return err
-	})(r)
+		checks.Go(func() error {
+			report, err := voterstore.Verify(vfs.OS, r.cluster.GetMember(name).DataDirectory)
+			if err == nil && len(report.Damage) > 0 {
+				return fmt.Errorf("the disk of %s is damaged after the run: %+v", name, report.Damage)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
 }

@@ -52,6 +52,33 @@ func expectProgress(r *run) error {
 	})
 }
 
+func expectNewLeader(r *run) error {
+	return r.waitUntil("a new leader", func() error {
+		if leader := selectLeader(r); slices.Equal(leader, firstLeader(r)) {
+			return fmt.Errorf("%s still leads", leader[0])
+		}
+		return nil
+	})
+}
+
+// expectOutcome waits until `quorlog elections` has an episode of voter A with the expected outcome.
+func expectOutcome(expected service.ElectionOutcome) step {
+	return func(r *run) error {
+		inspector, err := client.New(client.Config{Servers: r.listVoterAddresses()})
+		if err != nil {
+			return err
+		}
+		defer inspector.Close()
+		return r.waitUntil("the outcome "+string(expected), func() error {
+			report, err := inspector.ListElections(r.ctx, "")
+			if err == nil && !slices.ContainsFunc(report.Elections, func(e service.Election) bool { return e.Outcome == expected && e.Leader == r.voterNames[0] }) {
+				return fmt.Errorf("the elections are %+v", report.Elections)
+			}
+			return err
+		})
+	}
+}
+
 // expectReadyCluster waits until all running members are ready and see one another alive.
 func expectReadyCluster(r *run) error {
 	ctx, cancel := context.WithTimeout(r.ctx, progressTimeout)

@@ -23,6 +23,8 @@ type fault struct {
 	getConditions func(r *run, names []string) netfault.Conditions
 	// isDisabling means that an affected voter cannot help to commit a new append.
 	isDisabling bool
+	// keepsMembersAlive means that gossip would be wrong to list an affected member as dead.
+	keepsMembersAlive bool
 	// onsetDelay is how long after its injection the fault may take to have its full effect.
 	onsetDelay time.Duration
 }
@@ -40,6 +42,8 @@ type FaultInterval struct {
 	Members      []string `json:"members"`
 	StartSeconds float64  `json:"start_seconds"`
 	EndSeconds   float64  `json:"end_seconds"`
+
+	keepsMembersAlive bool
 }
 
 func describeFault(name string, members []string) string {
@@ -91,7 +95,7 @@ func (r *run) healFaults(faults []*activeFault, names []string) error {
 
 func (r *run) recordFault(active *activeFault, names []string) {
 	r.result.Faults = append(r.result.Faults, FaultInterval{
-		Fault: active.name, Members: names,
+		Fault: active.name, Members: names, keepsMembersAlive: active.keepsMembersAlive,
 		StartSeconds: r.getElapsed(active.startTime).Seconds(), EndSeconds: r.getElapsed(clock.Now()).Seconds(),
 	})
 }

@@ -25,7 +25,14 @@ var (
 		return r.buildDrops(names, selectAllMembers(r), bothWays, 100)
 	}}
 	// partition cuts the members, as a group, off from all other members.
-	partition = dropPackets("partition", selectAllMembers, bothWays, 100)
+	partition     = dropPackets("partition", selectAllMembers, bothWays, 100)
+	cutLeaderLink = fault{name: "cut link to leader", keepsMembersAlive: true, getConditions: func(r *run, names []string) netfault.Conditions {
+		return r.buildDrops(names, firstLeader(r), bothWays, 100)
+	}}
+	// loseFivePercent applies to the packets among the members.
+	loseFivePercent = fault{name: "lose 5% of packets", keepsMembersAlive: true, getConditions: func(r *run, names []string) netfault.Conditions {
+		return r.buildDrops(names, names, outgoing, 5)
+	}}
 )
 
 // dropPackets silently drops percent of the packets between the members and those of peers

@@ -5,6 +5,9 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // The figures of every run. They cover the time from the first step to the end of the last.
@@ -45,6 +48,10 @@ func targetAtMost(name string, limit Figure) Target {
 	return Target{Name: name, Min: Figure(math.Inf(-1)), Max: limit}
 }
 
+func targetAtLeast(name string, limit Figure) Target {
+	return Target{Name: name, Min: limit, Max: Figure(math.Inf(1))}
+}
+
 func targetExactly(name string, value Figure) Target {
 	return Target{Name: name, Min: value, Max: value}
 }
@@ -77,8 +84,9 @@ type TargetResult struct {
 	IsMet    bool   `json:"met"`
 }
 
-// measureFigures derives the standard figures for [start, end), and the run's timeline.
-func (r *run) measureFigures(start, end time.Duration) {
+// measureFigures derives the figures for [startTime, endTime), and the run's timeline.
+func (r *run) measureFigures(startTime, endTime time.Time) error {
+	start, end := r.getElapsed(clock.FromTime(startTime)), r.getElapsed(clock.FromTime(endTime))
 	const minIntervalLength, maxIntervalCount = 100 * time.Millisecond, 1000
 	result, timeline := &r.result, r.result.Load.Timeline
 	result.Intervals = timeline.ListIntervals(max(minIntervalLength, timeline.Duration/maxIntervalCount))
@@ -99,7 +107,18 @@ func (r *run) measureFigures(start, end time.Duration) {
 		faultyNames = append(faultyNames, subtractNames(interval.Members, faultyNames)...)
 	}
 	result.Figures[figureElections] = endTerm - startTerm
-	result.Figures[figureGap] = Figure(timeline.FindLongestGap(start, end).Length) / Figure(time.Millisecond)
+	result.Figures[figureGap] = convertToMilliseconds(timeline.FindLongestGap(start, end).Length)
 	result.Figures[figureFailed] = Figure(result.Load.FailedCount)
-	result.Figures[figureP99Ratio] = Figure(timeline.MeasureLatency(start, end, faultyNames...).P99 / timeline.MeasureLatency(baselineStart, start, faultyNames...).P99)
+	result.Figures[figureP99Ratio] = Figure(timeline.MeasureLatency(start, end, faultyNames...).P99 / timeline.MeasureLatency(start-baselineDuration, start, faultyNames...).P99)
+
+	changes, err := r.readViewChanges(startTime, endTime)
+	if err != nil {
+		return err
+	}
+	result.Figures[figureFalseSuspicions] = countFalseVerdicts(changes, result.Faults, service.Suspect)
+	result.Figures[figureFalseDeaths] = countFalseVerdicts(changes, result.Faults, service.Dead)
+	for _, measure := range r.measurements {
+		measure(&observations{timeline: timeline, start: start, end: end, viewChanges: changes})
+	}
+	return nil
 }

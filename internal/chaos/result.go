@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -79,11 +80,30 @@ func (r *Result) writeFiles(pathPrefix string) error {
 	return os.WriteFile(pathPrefix+".svg", drawTimeline(r), 0o644)
 }
 
-// PrintFigures prints the median and the worst of each figure beside its target. results are
-// one or more runs of scenario. The median of an even count is the higher middle value.
-func PrintFigures(output io.Writer, scenario Scenario, results []Result) error {
+// Series is one or more runs of a scenario.
+type Series struct {
+	Scenario Scenario
+	Results  []Result
+}
+
+// PrintFigures prints one table with the median and the worst of each figure beside its target.
+// The median of an even count is the higher middle value.
+func PrintFigures(output io.Writer, allSeries []Series) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SCENARIO\tPASSED\tFIGURE\tMEDIAN\tWORST\tTARGET")
+	for _, series := range allSeries {
+		printRows(table, series.Scenario, series.Results)
+	}
+	return table.Flush()
+}
+
+func printRows(table io.Writer, scenario Scenario, results []Result) {
 	targets := map[string]*Target{}
+	passedCount := 0
 	for _, result := range results {
+		if result.IsPassed {
+			passedCount++
+		}
 		for name := range result.Figures {
 			targets[name] = nil
 		}
@@ -91,8 +111,7 @@ func PrintFigures(output io.Writer, scenario Scenario, results []Result) error {
 	for _, target := range scenario.Targets {
 		targets[target.Name] = &target
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "  FIGURE\tMEDIAN\tWORST\tTARGET")
+	heading := fmt.Sprintf("%s\t%d/%d", scenario.Name, passedCount, len(results))
 	for _, name := range slices.Sorted(maps.Keys(targets)) {
 		values := make([]Figure, len(results))
 		for i := range results {
@@ -100,6 +119,9 @@ func PrintFigures(output io.Writer, scenario Scenario, results []Result) error {
 		}
 		slices.Sort(values)
 		worst, verdict := values[len(values)-1], "-"
+		if strings.HasSuffix(name, "_per_second") {
+			worst = values[0]
+		}
 		if target := targets[name]; target != nil {
 			if target.measureExcess(values[0]) > target.measureExcess(worst) {
 				worst = values[0]
@@ -108,7 +130,7 @@ func PrintFigures(output io.Writer, scenario Scenario, results []Result) error {
 				verdict += " MISSED"
 			}
 		}
-		fmt.Fprintf(table, "  %s\t%v\t%v\t%s\n", name, values[len(values)/2], worst, verdict)
+		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\n", heading, name, values[len(values)/2], worst, verdict)
+		heading = "\t"
 	}
-	return table.Flush()
 }

@@ -20,10 +20,10 @@ import (
 
 const (
 	voterCount = 5
-	// The load runs for warmUpDuration before the first step. Its part after baselineStart is
-	// the reference for latency ratios.
-	warmUpDuration = 3 * time.Second
-	baselineStart  = time.Second
+	// The load runs for warmUpDuration before the setup steps, and then for baselineDuration,
+	// which is the reference for latency ratios.
+	warmUpDuration   = time.Second
+	baselineDuration = 2 * time.Second
 	// lostLogTimeout replaces the load's timeout when every later append is expected to fail.
 	lostLogTimeout = 6 * time.Second
 	// replayedFollowerCount bounds the followers whose whole log is read at the end.
@@ -45,6 +45,8 @@ type Config struct {
 	Seed uint64
 	// Duration is the length of the scenarios that have no fixed length.
 	Duration time.Duration
+	// History is the log that some scenarios start with. The caller removes it after the last run.
+	History *PrebuiltLog
 	// Log receives a line for each fault and each expectation.
 	Log io.Writer
 }
@@ -55,10 +57,11 @@ type run struct {
 	scenario Scenario
 	random   *rand.Rand
 	// ctx ends on an interruption or on a member's unexpected exit, which abort reports.
-	ctx      context.Context
-	abort    context.CancelCauseFunc
-	cleanups []func() error
-	result   Result
+	ctx          context.Context
+	abort        context.CancelCauseFunc
+	cleanups     []func() error
+	result       Result
+	measurements []func(*observations)
 
 	directory string
 	cluster   *localcluster.Cluster
@@ -71,6 +74,8 @@ type run struct {
 	activeFaults      []*activeFault
 	outages           []history.Outage
 	permittedExitPIDs sync.Map
+	// linkBytesPerSecond is the cap that capVoterLinks chose.
+	linkBytesPerSecond float64
 	// removedNames are the members that are never restarted.
 	removedNames []string
 	// replacedName is the voter whose name a new machine has taken, if any.
@@ -81,6 +86,9 @@ type run struct {
 // files. What went wrong in the cluster is in the Result. An error means that the scenario was
 // interrupted, or that its output could not be written.
 func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) {
+	if scenario.maxRate > 0 {
+		config.Rate = min(config.Rate, scenario.maxRate)
+	}
 	r := &run{config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}}
 	r.result = Result{
 		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
@@ -119,12 +127,12 @@ func startLoad(r *run) (err error) {
 
 // executeScenario checks the record also after a failed step, but not after an interruption.
 func (r *run) executeScenario(interruption context.Context) {
-	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters)(r)
-	stepsStart := clock.Now()
+	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), sleepFor(baselineDuration), assignVoterLetters)(r)
+	stepsStart := time.Now()
 	if err == nil {
 		err = chainSteps(r.scenario.steps...)(r)
 	}
-	stepsEnd := clock.Now()
+	stepsEnd := time.Now()
 	r.addStepFailure(err)
 	if interruption.Err() != nil {
 		return
@@ -140,8 +148,9 @@ func (r *run) executeScenario(interruption context.Context) {
 		return
 	}
 	r.checkRecord()
-	r.measureFigures(r.getElapsed(stepsStart), r.getElapsed(stepsEnd))
-	r.addFailure(r.cluster.Stop())
+	// With SIGTERM, each of hundreds of gateways would first tell all others that it leaves.
+	r.addFailure(errors.Join(r.cluster.Kill(r.listNames(service.RoleGateway)...), r.cluster.Stop()))
+	r.addFailure(r.measureFigures(stepsStart, stepsEnd))
 	if len(r.result.Failures) == 0 {
 		r.addFailure(r.verifyVoterDisks())
 	}
@@ -153,7 +162,7 @@ func assignVoterLetters(r *run) error {
 	status, err := r.cluster.WaitForLeader(ctx)
 	if err == nil {
 		leader := []string{status.Name}
-		r.voterNames = slices.Concat(leader, subtractNames(r.listNames(service.RoleVoter), leader))
+		r.voterNames = slices.Concat(leader, subtractNames(sortedVoterNames, leader))
 	}
 	return err
 }
@@ -172,7 +181,7 @@ func expectRecovery(r *run) error {
 	}
 	r.load.StopLoad()
 	followers := subtractNames(selectFirst(service.RoleFollower, replayedFollowerCount)(r), r.removedNames)
-	return chainSteps(replayLog(selectRemainingVoters), replayLog(selectNames(followers...)), expectRepair(selectRemainingVoters))(r)
+	return chainSteps(replayLog(selectNames(append(followers, selectRemainingVoters(r)...)...)), expectRepair(selectRemainingVoters))(r)
 }
 
 func (r *run) checkRecord() {

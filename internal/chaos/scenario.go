@@ -6,6 +6,7 @@ package chaos
 
 import (
 	"fmt"
+	"path"
 	"slices"
 )
 
@@ -17,6 +18,18 @@ type Scenario struct {
 
 	// steps run in order after the warm-up. Faults that they leave active are healed afterwards.
 	steps []step
+	// setupSteps run before the baseline of latency is taken.
+	setupSteps []step
+	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.
+	maxRate int
+	// logsViews has every member log each change of its member list, and not only its own accusations.
+	logsViews bool
+	// joinsGateways leaves five in six gateways to startDeferredMembers.
+	joinsGateways bool
+	// hasHistory starts the voters on Config.History.
+	hasHistory bool
+	// hasLaggingVoter gives one voter none of that history, and leaves it to startDeferredMembers.
+	hasLaggingVoter bool
 	// appendsToVoters connects producers to the voters too, and so to any deposed leader.
 	appendsToVoters bool
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
@@ -27,15 +40,17 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, membershipScenarios, historyScenarios, randomScenarios)
 }
 
-// FindScenario returns the scenario with the given name.
-func FindScenario(name string) (Scenario, error) {
-	for _, scenario := range ListScenarios() {
-		if scenario.Name == name {
-			return scenario, nil
-		}
+// FindScenarios returns the scenarios whose names match a shell pattern.
+func FindScenarios(pattern string) ([]Scenario, error) {
+	scenarios := slices.DeleteFunc(ListScenarios(), func(scenario Scenario) bool {
+		isMatch, _ := path.Match(pattern, scenario.Name) // A malformed pattern matches nothing.
+		return !isMatch
+	})
+	if len(scenarios) == 0 {
+		return nil, fmt.Errorf("no scenario matches %q; see `quorlog-chaos list`", pattern)
 	}
-	return Scenario{}, fmt.Errorf("no scenario is named %q; see `quorlog-chaos list`", name)
+	return scenarios, nil
 }

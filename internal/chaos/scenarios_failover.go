@@ -1,18 +1,87 @@
 package chaos
 
-import "time"
+import (
+	"time"
 
-var failoverScenarios = []Scenario{{
-	Name:        "leader-killed",
-	Description: "The leader is killed.",
-	Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, 150)},
-	steps:       []step{injectFault(kill, selectVoters("A")), sleepFor(3 * time.Second)},
-}, {
-	Name:        "leader-fsync-stalls",
-	Description: "The leader's fsync stalls for 900 ms, five times.",
-	Targets:     []Target{noFailedAppend, targetExactly(figureElections, 0), targetAtMost(figureGap, 50)},
-	steps: []step{
-		repeatSteps(5, injectFor(900*time.Millisecond, stallFsync, selectVoters("A")), sleepFor(time.Second)),
-		expectFsyncFaults(selectVoters("A")),
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// toleratedPause is the longest fault of the leader that must cause no election.
+const toleratedPause = 900 * time.Millisecond
+
+var (
+	firstLeader = selectVoters("A")
+	noElection  = targetExactly(figureElections, 0)
+	// someGateways are 30 of 600.
+	someGateways = selectFraction(service.RoleGateway, 20)
+)
+
+var failoverScenarios = []Scenario{
+	{
+		Name:        "leader-fsync-stalls",
+		Description: "The leader's fsync stalls for 900 ms, three times.",
+		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureGap, 50)},
+		steps: []step{
+			repeatSteps(3, injectFor(toleratedPause, stallFsync, firstLeader), sleepFor(500*time.Millisecond)),
+			expectFsyncFaults(firstLeader),
+		},
 	},
-}}
+	newLeaderChangeScenario("leader-disk-hangs", "The leader's fsync never returns, and it transfers leadership.", 100,
+		injectFault(stallFsync, firstLeader), expectOutcome(service.OutcomeTransferred), expectFsyncFaults(firstLeader)),
+	{
+		Name:        "leader-pauses",
+		Description: "The leader is paused for 900 ms, three times.",
+		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureGap, 950), targetAtMost(figureBacklog, 1000)},
+		steps:       []step{repeatSteps(3, injectFor(toleratedPause, pause, firstLeader), sleepFor(1200*time.Millisecond)), measureBacklog},
+	},
+	newLeaderChangeScenario("leader-killed", "The leader is killed.", 150, injectFault(kill, firstLeader)),
+	newLeaderChangeScenario("leader-host-vanishes", "The leader dies, and no packet reports it.", 450,
+		injectFault(isolate, firstLeader), injectFault(kill, firstLeader)),
+	newLeaderChangeScenario("leader-links-drop", "All links of the leader drop silently.", 450, injectFault(isolate, firstLeader)),
+	newLeaderChangeScenario("leader-paused-permanently", "The leader is paused and does not resume.", 1300, injectFault(pause, firstLeader)),
+	{
+		Name:        "leader-links-flap",
+		Description: "All links of the current leader drop for 900 ms, ten times.",
+		Targets:     []Target{noFailedAppend, targetAtMost(figureElections, 1)},
+		steps:       []step{repeatSteps(10, injectFor(toleratedPause, isolate, selectLeader), sleepFor(time.Second))},
+	},
+	newLeaderChangeScenario("leader-cannot-receive", "The leader can send but not receive.", 1300,
+		injectFault(dropPackets("drop incoming", selectAllMembers, incoming, 100), firstLeader)),
+	newLeaderChangeScenario("leader-cannot-send", "The leader can receive but not send.", 1300,
+		injectFault(dropPackets("drop outgoing", selectAllMembers, outgoing, 100), firstLeader)),
+	{
+		Name:        "leader-loses-voter-link",
+		Description: "The leader loses its link to one voter, whose election the others decline.",
+		Targets:     []Target{noFailedAppend, noElection},
+		steps: []step{
+			injectFault(cutLeaderLink, selectVoters("B")), sleepFor(3 * time.Second), expectOutcome(service.OutcomeDeclined),
+			healMembers(selectVoters("B")), sleepFor(time.Second),
+		},
+	},
+	{
+		Name:        "leader-loses-gateway-links",
+		Description: "The leader loses its links to 5% of the gateways, which go through another voter.",
+		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureGatewayGap, 1500)},
+		steps:       []step{injectFault(cutLeaderLink, someGateways), sleepFor(4 * time.Second), measureGatewayGap(someGateways)},
+	},
+	newLeaderChangeScenario("leader-terminated", "The leader gets SIGTERM.", 50,
+		injectFault(terminate, firstLeader), expectOutcome(service.OutcomeTransferred)),
+	{
+		Name:        "rolling-restart",
+		Description: "Each voter in turn gets SIGTERM and restarts.",
+		Targets:     []Target{noFailedAppend, targetAtMost(figureGap, 50)},
+		steps: []step{repeatForEach(allVoters, func(voter selector) step {
+			return chainSteps(injectFor(0, terminate, voter), expectStatus(isRecovered, voter), sleepFor(500*time.Millisecond))
+		})},
+	},
+}
+
+// newLeaderChangeScenario returns a scenario whose steps cause exactly one election. It continues
+// for longer than the pause allowance, so that a second election would be counted.
+func newLeaderChangeScenario(name, description string, maxGapMilliseconds Figure, steps ...step) Scenario {
+	return Scenario{
+		Name: name, Description: description,
+		Targets: []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, maxGapMilliseconds)},
+		steps:   append(steps, expectNewLeader, expectProgress, sleepFor(1500*time.Millisecond)),
+	}
+}

@@ -30,6 +30,17 @@ func selectFirst(role service.Role, count int) selector {
 	}
 }
 
+// selectFraction names one in divisor of the members of role, rounded up.
+func selectFraction(role service.Role, divisor int) selector {
+	return func(r *run) []string { return selectFirst(role, (len(r.listNames(role))+divisor-1)/divisor)(r) }
+}
+
+// selectLeader names the leader of the highest term that a voter has reported.
+func selectLeader(r *run) []string {
+	leaderships := r.load.ListLeaderships()
+	return []string{leaderships[len(leaderships)-1].Leader}
+}
+
 func selectNames(names ...string) selector { return func(*run) []string { return names } }
 
 func selectAllMembers(r *run) []string { return r.cluster.ListMembers().ListNames() }

@@ -55,14 +55,28 @@ func (g *Generator) buildTimeline() *Timeline {
 	for _, s := range g.shards {
 		t.samples.AddList(&s.samples, 0)
 	}
-	t.acknowledgementTimes = make([]time.Duration, 0, t.samples.Len())
+	t.acknowledgementTimes = t.listAcknowledgementTimes(slices.Repeat([]bool{true}, len(t.servers)))
+	return t
+}
+
+func (t *Timeline) listAcknowledgementTimes(isServerIncluded []bool) []time.Duration {
+	times := make([]time.Duration, 0, t.samples.Len())
 	for current := range t.samples.All() {
-		if current.isAcknowledged() {
-			t.acknowledgementTimes = append(t.acknowledgementTimes, current.intendedTime.Sub(t.startTime)+current.latency)
+		if current.isAcknowledged() && isServerIncluded[current.serverIndex] {
+			times = append(times, current.intendedTime.Sub(t.startTime)+current.latency)
 		}
 	}
-	slices.Sort(t.acknowledgementTimes)
-	return t
+	slices.Sort(times)
+	return times
+}
+
+// matchServers reports for each server index whether names has that server.
+func (t *Timeline) matchServers(names []string) []bool {
+	isMatch := make([]bool, len(t.servers))
+	for index, server := range t.servers {
+		isMatch[index] = slices.Contains(names, server.Name)
+	}
+	return isMatch
 }
 
 func (t *Timeline) countAcknowledgementsBefore(elapsed time.Duration) int {
@@ -79,9 +93,10 @@ func (t *Timeline) MeasureThroughput(start, end time.Duration) float64 {
 // that were first sent to a member in excludedNames.
 func (t *Timeline) MeasureLatency(start, end time.Duration, excludedNames ...string) Latency {
 	var latencies []time.Duration
+	isExcluded := t.matchServers(excludedNames)
 	for current := range t.samples.All() {
 		elapsed := current.intendedTime.Sub(t.startTime)
-		if elapsed >= start && elapsed < end && !slices.Contains(excludedNames, t.servers[current.serverIndex].Name) {
+		if elapsed >= start && elapsed < end && !isExcluded[current.serverIndex] {
 			latencies = append(latencies, current.latency)
 		}
 	}
@@ -104,6 +119,12 @@ func (t *Timeline) FindLongestGap(start, end time.Duration) (longest Gap) {
 		}
 	}
 	return longest
+}
+
+// FindLongestServerGap is FindLongestGap for the appends that were first sent to the named members.
+func (t *Timeline) FindLongestServerGap(start, end time.Duration, names []string) Gap {
+	subset := Timeline{Duration: t.Duration, acknowledgementTimes: t.listAcknowledgementTimes(t.matchServers(names))}
+	return subset.FindLongestGap(start, end)
 }
 
 // ListIntervals divides the load into intervals of the given length; the last may be shorter.

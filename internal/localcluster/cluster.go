@@ -60,7 +60,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) launch(ctx context.Context, config Config) error {
-	voters, others := c.planned[:config.VoterCount], c.planned[config.VoterCount:]
+	initial := slices.DeleteFunc(slices.Clone(c.planned), func(member Member) bool { return slices.Contains(config.DeferredNames, member.Name) })
+	voters := initial.FilterByRole(service.RoleVoter)
+	others := initial[len(voters):]
 	for _, runStep := range []func() error{
 		func() error { return os.RemoveAll(c.manifestPath) },
 		func() error { return checkVoterCount(config) },
@@ -78,6 +80,15 @@ func (c *Cluster) launch(ctx context.Context, config Config) error {
 		}
 	}
 	return nil
+}
+
+// StartDeferredMembers starts Config.DeferredNames and updates the manifest. It does not wait
+// until they are ready. Before it, only GetMember accepts their names.
+func (c *Cluster) StartDeferredMembers() error {
+	if err := c.startMembers(slices.DeleteFunc(slices.Clone(c.planned), func(member Member) bool { return c.findProcess(member.Name) != nil })); err != nil {
+		return err
+	}
+	return c.writeManifest()
 }
 
 func (c *Cluster) startMembers(members Members) error {
@@ -146,15 +157,24 @@ func (c *Cluster) listMembersLocked() (members Members) {
 }
 
 // GetMember returns the named member, with its latest PID.
-func (c *Cluster) GetMember(name string) Member { return c.getProcess(name).member }
+func (c *Cluster) GetMember(name string) Member {
+	if latest := c.findProcess(name); latest != nil {
+		return latest.member
+	}
+	return c.planned[slices.Index(c.planned.ListNames(), name)]
+}
 
 // IsRunning reports whether the member has a process, which may be paused.
 func (c *Cluster) IsRunning(name string) bool { return !c.getProcess(name).hasExited() }
 
-func (c *Cluster) getProcess(name string) *process {
+func (c *Cluster) findProcess(name string) *process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	latest := c.processes[name]
+	return c.processes[name]
+}
+
+func (c *Cluster) getProcess(name string) *process {
+	latest := c.findProcess(name)
 	if latest == nil {
 		panic(fmt.Sprintf("localcluster: no member is named %q", name))
 	}

@@ -38,6 +38,9 @@ type Config struct {
 
 	VoterCount, FollowerCount, GatewayCount int
 
+	// DeferredNames are the members that Start leaves to StartDeferredMembers.
+	DeferredNames []string
+
 	// BasePort is the first of the members' consecutive ports. See ReservePorts.
 	BasePort int
 	// HasDistinctIPs gives each member its own loopback IP, for firewall rules to match.

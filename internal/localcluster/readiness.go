@@ -85,7 +85,7 @@ func checkReady(ctx context.Context, member Member, aliveNames []string) error {
 // the others as alive. It ignores members that are down after Kill or Terminate. If another
 // member exits, it returns an *ExitError.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	names := slices.DeleteFunc(c.planned.ListNames(), func(name string) bool { return c.isSignaled(c.getProcess(name)) })
+	names := slices.DeleteFunc(c.ListMembers().ListNames(), func(name string) bool { return c.isSignaled(c.getProcess(name)) })
 	return c.waitUntilAll(ctx, names, func(ctx context.Context, member Member) error { return checkReady(ctx, member, names) })
 }
 

@@ -21,6 +21,8 @@ type Drop struct {
 type Cap struct {
 	Address        netip.Addr
 	BytesPerSecond int
+	// CountsAllReceived makes packets to Address count against it, and not against their sender.
+	CountsAllReceived bool
 }
 
 // Conditions is a set of faults. The zero value is a healthy network.
@@ -59,6 +61,23 @@ func (n *Network) SetConditions(conditions Conditions) error {
 		n.capCommands = commands
 	}
 	return nil
+}
+
+// CountSentBytes returns what the address of Caps[capIndex] has sent since the caps last changed.
+func (n *Network) CountSentBytes(capIndex int) (byteCount int64, err error) {
+	output, err := exec.Command("tc", "-s", "class", "show", "dev", "lo", "classid", formatClassID(capIndex, 0)).CombinedOutput()
+	if err == nil {
+		_, statistics, _ := strings.Cut(string(output), "Sent ")
+		_, err = fmt.Sscan(statistics, &byteCount)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read the statistics of tc: %w: %s", err, output)
+	}
+	return byteCount, nil
+}
+
+func formatClassID(capIndex, directionIndex int) string {
+	return fmt.Sprintf("1:%x", 1+2*capIndex+directionIndex)
 }
 
 func runScript(script, program string, arguments ...string) error {
@@ -103,10 +122,13 @@ func formatCapCommands(caps []Cap) string {
 	commands.WriteString("qdisc add dev lo root handle 1: htb direct_qlen 100000\n")
 	for capIndex, limit := range caps {
 		for directionIndex, direction := range []string{"src", "dst"} {
-			class := fmt.Sprintf("1:%x", 1+2*capIndex+directionIndex)
+			class, priority := formatClassID(capIndex, directionIndex), 2+directionIndex
+			if direction == "dst" && limit.CountsAllReceived {
+				priority = 1
+			}
 			fmt.Fprintf(&commands, "class add dev lo parent 1: classid %s htb rate %dbps burst %[3]d cburst %[3]d quantum %[3]d\n", class, limit.BytesPerSecond, packetBytes)
 			fmt.Fprintf(&commands, "qdisc add dev lo parent %s bfifo limit %d\n", class, max(limit.BytesPerSecond/queuesPerSecond, 4*packetBytes))
-			fmt.Fprintf(&commands, "filter add dev lo parent 1: protocol ip prio %d u32 match ip %s %s/32 flowid %s\n", 1+directionIndex, direction, limit.Address, class)
+			fmt.Fprintf(&commands, "filter add dev lo parent 1: protocol ip prio %d u32 match ip %s %s/32 flowid %s\n", priority, direction, limit.Address, class)
 		}
 	}
 	return commands.String()

@@ -1,0 +1,168 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/voterstore"
+)
+
+var sortedVoterNames = []string{"voter-1", "voter-2", "voter-3", "voter-4", "voter-5"}
+
+// PrebuiltLog is a committed log with its request ID index. It is built on first use, and runs
+// share its files through hard links.
+type PrebuiltLog struct {
+	// MinBytes is the size of the batches to build.
+	MinBytes int64
+
+	directory string
+	isBuilt   bool
+	state     raft.HardState
+	tip       event.Tip
+	// eventBytes counts the encoded events, without request IDs and batch headers.
+	eventBytes, batchBytes int64
+	// writeDuration is the time spent in synchronous writes.
+	writeDuration time.Duration
+}
+
+// Remove deletes the files.
+func (l *PrebuiltLog) Remove() error { return os.RemoveAll(l.directory) }
+
+func (l *PrebuiltLog) getDataDirectory() string { return filepath.Join(l.directory, "data") }
+
+func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) {
+	if l.isBuilt {
+		return nil
+	}
+	if l.directory != "" {
+		return errors.New("the history could not be built in an earlier run")
+	}
+	fmt.Fprintf(config.Log, "building %d MB of history\n", l.MinBytes/megabyte)
+	if l.directory, err = os.MkdirTemp(config.DataParent, "quorlog-chaos-history-"); err != nil {
+		return err
+	}
+	l.state = raft.HardState{ClusterID: event.ClusterID(uuid.New()), IsEstablished: true, Term: 1}
+	group, ctx := errgroup.WithContext(ctx)
+	unwritten, unindexed := make(chan []event.Batch, 4), make(chan []event.Batch, 64)
+	group.Go(func() error {
+		defer close(unwritten)
+		defer close(unindexed)
+		return l.generateBatches(ctx, config.Payload, unwritten, unindexed)
+	})
+	group.Go(func() error { return l.writeBatches(unwritten) })
+	group.Go(func() error { return l.indexBatches(unindexed) })
+	err = group.Wait()
+	l.isBuilt = err == nil
+	return err
+}
+
+func (l *PrebuiltLog) generateBatches(ctx context.Context, payload loadgen.Payload, outputs ...chan<- []event.Batch) error {
+	// A batch holds about a millisecond of peak load, and a write about 20 MB.
+	const appendsPerBatch, batchesPerWrite = 64, 512
+	source, err := loadgen.NewAppendSource(payload)
+	if err != nil {
+		return err
+	}
+	appends := make([]event.Append, appendsPerBatch)
+	for l.batchBytes < l.MinBytes {
+		var batches []event.Batch
+		for len(batches) < batchesPerWrite && l.batchBytes < l.MinBytes {
+			source.FillAppends(appends)
+			for i := range appends {
+				l.eventBytes += int64(len(appends[i].Payload))
+			}
+			batch := event.BuildBatch(l.tip, l.state.Term, l.tip.Index, event.Timestamp(time.Now().UnixNano()), appends)
+			batches, l.tip, l.batchBytes = append(batches, batch), batch.Tip(), l.batchBytes+int64(len(batch))
+		}
+		for _, output := range outputs {
+			select {
+			case output <- batches:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return nil
+}
+
+func openVoterStore(voter localcluster.Member) (*voterstore.Store, error) {
+	bootID, err := voterstore.ReadBootID()
+	if err != nil {
+		return nil, err
+	}
+	store, _, err := voterstore.Open(voterstore.Config{
+		FS: vfs.OS, RuntimeFS: vfs.OS, DataDirectory: voter.DataDirectory, RuntimeDirectory: voter.RuntimeDirectory,
+		BootID: bootID, Name: voter.Name, VoterNames: sortedVoterNames,
+	})
+	return store, err
+}
+
+func (l *PrebuiltLog) writeBatches(input <-chan []event.Batch) error {
+	store, err := openVoterStore(localcluster.Member{Name: sortedVoterNames[0], DataDirectory: l.getDataDirectory(), RuntimeDirectory: filepath.Join(l.directory, "run")})
+	if err != nil {
+		return err
+	}
+	for batches := range input {
+		start := time.Now()
+		if err = store.Apply([]raft.DiskWrite{{State: &l.state, Batches: batches}}); err != nil {
+			break
+		}
+		l.writeDuration += time.Since(start)
+	}
+	return errors.Join(err, store.Close())
+}
+
+func (l *PrebuiltLog) indexBatches(input <-chan []event.Batch) error {
+	index, err := dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), "index"), Hash: dedup.SipHash})
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	for batches := range input {
+		for _, batch := range batches {
+			if err := index.Insert(batch); err != nil {
+				return err
+			}
+		}
+		for backlog := 1; backlog > 0; {
+			if backlog, err = index.Maintain(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// installState makes voter a verified member of the log's cluster, with whatever log it holds.
+func (l *PrebuiltLog) installState(voter localcluster.Member, voterAddresses []string) error {
+	state := l.state
+	for id, address := range voterAddresses {
+		state.Vector[id] = raft.Incarnation{Number: 1, Nonce: 1, Address: address}
+	}
+	store, err := openVoterStore(voter)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Apply([]raft.DiskWrite{{IsVerified: true, State: &state}}), store.Close())
+}
+
+// installLog gives the whole log to a voter that has none.
+func (l *PrebuiltLog) installLog(voter localcluster.Member, voterAddresses []string) error {
+	if err := linkDataDirectory(l.getDataDirectory(), voter.DataDirectory); err != nil {
+		return err
+	}
+	return l.installState(voter, voterAddresses)
+}

@@ -1,0 +1,154 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	megabyte = 1_000_000
+	// laggingVoterName is the voter that Scenario.hasLaggingVoter leaves without history.
+	laggingVoterName = "voter-5"
+	replayDuration   = 8 * time.Second
+
+	figureLeaderShare = "from_leader_percent"
+	// figureSpareShare is the rate at which the backlog shrank, as a share of the rate that the
+	// live load leaves of the receiver's link or of the disk, whichever is less.
+	figureSpareShare = "spare_rate_used_percent"
+)
+
+var (
+	unchangedP99     = targetAtMost(figureP99Ratio, 1.5)
+	noFalseSuspicion = targetExactly(figureFalseSuspicions, 0)
+)
+
+var historyScenarios = []Scenario{{
+	Name:            "history-voter-catch-up",
+	Description:     "A voter restarts --history-size behind, with each voter's link capped at twice the leader's traffic.",
+	Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
+	hasHistory:      true,
+	hasLaggingVoter: true,
+	setupSteps:      []step{capVoterLinks},
+	steps:           []step{shareSegmentsDuring(chainSteps(startDeferredMembers, measureCatchUp)), measureHistorySize},
+}, {
+	Name:        "history-follower-replay",
+	Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
+	Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
+	hasHistory:  true,
+	steps:       []step{replayHistory, measureHistorySize},
+}}
+
+// capVoterLinks measures what the leader sends, and caps each voter's link at twice that.
+func capVoterLinks(r *run) error {
+	const unlimitedBytesPerSecond = 4_000_000_000
+	if err := r.network.SetConditions(netfault.Conditions{Caps: []netfault.Cap{{Address: r.listIPs(firstLeader(r))[0], BytesPerSecond: unlimitedBytesPerSecond}}}); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := sleepFor(time.Second)(r); err != nil {
+		return err
+	}
+	sentBytes, err := r.network.CountSentBytes(0)
+	if err != nil {
+		return err
+	}
+	r.linkBytesPerSecond = 2 * float64(sentBytes) / time.Since(start).Seconds()
+	r.result.Figures["link_cap_mb_per_second"] = Figure(r.linkBytesPerSecond / megabyte)
+	return r.injectFault(fault{name: "cap link", keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+		for i, address := range r.listIPs(names) {
+			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(r.linkBytesPerSecond), CountsAllReceived: names[i] == laggingVoterName})
+		}
+		return conditions
+	}}, sortedVoterNames)
+}
+
+// measureCatchUp waits until the lagging voter is ready, and adds the figures of its copy.
+func measureCatchUp(r *run) error {
+	log, start := r.config.History, time.Now()
+	copiedBytes, leaderBytes, err := r.waitForCatchUp()
+	if err != nil {
+		return err
+	}
+	seconds := time.Since(start).Seconds()
+	liveRate := float64(r.config.Rate) * float64(log.batchBytes) / float64(log.tip.EndOffset)
+	diskRate := float64(log.batchBytes) / log.writeDuration.Seconds()
+	spareRate := min(r.linkBytesPerSecond-liveRate, diskRate-voterCount*liveRate)
+	copyRate := float64(copiedBytes) / seconds
+	figures := r.result.Figures
+	figures["catch_up_seconds"] = Figure(seconds)
+	figures["copy_mb_per_second"] = Figure(copyRate / megabyte)
+	figures["disk_mb_per_second"] = Figure(diskRate / megabyte)
+	figures[figureLeaderShare] = 100 * Figure(leaderBytes) / Figure(copiedBytes)
+	figures[figureSpareShare] = Figure(100 * (copyRate - liveRate) / spareRate)
+	return nil
+}
+
+// waitForCatchUp adds up the progress that the lagging voter reports. Each of its copies counts from 0.
+func (r *run) waitForCatchUp() (copiedBytes, leaderBytes int64, err error) {
+	var previous service.CatchUpProgress
+	var endOffset event.Offset
+	for progressTime := time.Now(); time.Since(progressTime) < progressTimeout; {
+		if err := sleepFor(pollInterval)(r); err != nil {
+			return 0, 0, err
+		}
+		status, err := r.cluster.GetMember(laggingVoterName).FetchStatus(r.ctx)
+		if err != nil {
+			continue
+		}
+		if current := status.CatchUp; current != nil {
+			if current.CopiedBytes < previous.CopiedBytes {
+				previous = service.CatchUpProgress{}
+			}
+			copiedBytes += current.CopiedBytes - previous.CopiedBytes
+			leaderBytes += current.BytesFromLeader - previous.BytesFromLeader
+			previous = *current
+		}
+		if status.EndOffset > endOffset {
+			endOffset, progressTime = status.EndOffset, time.Now()
+		}
+		if endOffset > r.config.History.tip.EndOffset && isRecovered.isMet(status) {
+			r.logf("saw    %s caught up", laggingVoterName)
+			return copiedBytes, leaderBytes, nil
+		}
+	}
+	return 0, 0, fmt.Errorf("%s stayed at offset %d for %v", laggingVoterName, endOffset, progressTimeout)
+}
+
+func measureHistorySize(r *run) error {
+	diskBytes, err := countAllocatedBytes(r.config.History.getDataDirectory())
+	r.result.Figures["history_event_mb"] = Figure(r.config.History.eventBytes) / megabyte
+	r.result.Figures["history_disk_mb"] = Figure(diskBytes) / megabyte
+	return err
+}
+
+// replayHistory keeps a reader on each follower in the history. One that reaches its end starts again.
+func replayHistory(r *run) error {
+	r.logf("replay from offset 0 on every follower")
+	ctx, cancel := context.WithTimeout(r.ctx, replayDuration)
+	defer cancel()
+	replays, ctx := errgroup.WithContext(ctx)
+	var totalBytes atomic.Int64
+	for _, follower := range r.cluster.ListMembers().FilterByRole(service.RoleFollower) {
+		replays.Go(func() error {
+			for ctx.Err() == nil {
+				byteCount, err := r.load.ReplayHistory(ctx, follower.Address)
+				if err != nil {
+					return fmt.Errorf("replay from %s: %w", follower.Name, err)
+				}
+				totalBytes.Add(byteCount)
+			}
+			return nil
+		})
+	}
+	err := replays.Wait()
+	r.result.Figures["replay_mb_per_second"] = Figure(float64(totalBytes.Load()) / replayDuration.Seconds() / megabyte)
+	return err
+}

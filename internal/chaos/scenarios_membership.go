@@ -1,0 +1,100 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// maxLongRunRate stores 13 GB in ten minutes.
+	maxLongRunRate       = 7000
+	maxPartitionDuration = 2 * time.Minute
+)
+
+var stabilityTargets = []Target{noElection, targetExactly(figureFalseDeaths, 0)}
+
+var membershipScenarios = slices.Concat(
+	listMemberFailureScenarios(service.RoleVoter, selectVoters("B")),
+	listMemberFailureScenarios(service.RoleFollower, selectFirst(service.RoleFollower, 1)),
+	listMemberFailureScenarios(service.RoleGateway, selectFirst(service.RoleGateway, 1)),
+	[]Scenario{{
+		Name:        "gossip-packet-loss",
+		Description: "5% of the packets between members are lost, for --duration.",
+		Targets:     stabilityTargets,
+		maxRate:     maxLongRunRate,
+		steps:       []step{injectFault(loseFivePercent, selectAllMembers), sleepForConfiguredDuration},
+	}, {
+		Name:        "gossip-cpu-starvation",
+		Description: "5% of the gateways run for only 50 ms in every 500 ms, for --duration.",
+		Targets:     stabilityTargets,
+		maxRate:     maxLongRunRate,
+		steps:       []step{starveMembers(someGateways)},
+	}, {
+		Name:          "gossip-mass-join",
+		Description:   "Five in six gateways join at once, and the cluster runs for --duration.",
+		Targets:       stabilityTargets,
+		maxRate:       maxLongRunRate,
+		joinsGateways: true,
+		steps:         []step{startDeferredMembers, measureConvergence(figureJoin), sleepForConfiguredDuration},
+		logsViews:     true,
+	}, {
+		Name:        "gossip-partition",
+		Description: "Half of the members are cut off for --duration, but at most 2 minutes.",
+		Targets:     []Target{targetAtMost(figureMerge, 10_000)},
+		logsViews:   true,
+		steps: []step{
+			func(r *run) error {
+				return injectFor(min(r.config.Duration, maxPartitionDuration), partition, selectMinorityHalf)(r)
+			},
+			measureConvergence(figureMerge),
+		},
+	}},
+)
+
+func listMemberFailureScenarios(role service.Role, member selector) []Scenario {
+	return []Scenario{{
+		Name:        fmt.Sprintf("%s-killed", role),
+		Description: fmt.Sprintf("One %s, not the leader, is killed.", role),
+		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 1000)},
+		logsViews:   true,
+		steps:       []step{measureDetection(member), injectFault(kill, member), sleepFor(2 * time.Second)},
+	}, {
+		Name:        fmt.Sprintf("%s-paused", role),
+		Description: fmt.Sprintf("One %s, not the leader, is paused for 5 s.", role),
+		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 5000)},
+		logsViews:   true,
+		steps:       []step{measureDetection(member), injectFault(pause, member), sleepFor(5500 * time.Millisecond)},
+	}, {
+		Name:        fmt.Sprintf("%s-silent", role),
+		Description: fmt.Sprintf("All links of one %s, not the leader, drop silently.", role),
+		Targets:     []Target{noElection, targetAtMost(figureDetection, 5000)},
+		logsViews:   true,
+		steps:       []step{measureDetection(member), injectFault(isolate, member), sleepFor(5500 * time.Millisecond)},
+	}}
+}
+
+func selectMinorityHalf(r *run) []string {
+	return slices.Concat(selectVoters("DE")(r), selectFraction(service.RoleFollower, 2)(r), selectFraction(service.RoleGateway, 2)(r))
+}
+
+func sleepForConfiguredDuration(r *run) error { return sleepFor(r.config.Duration)(r) }
+
+func startDeferredMembers(r *run) error {
+	r.logf("start  the remaining members")
+	return r.cluster.StartDeferredMembers()
+}
+
+// starveMembers gives the members a tenth of the time, for Config.Duration.
+func starveMembers(members selector) step {
+	const stopDuration, runDuration = 450 * time.Millisecond, 50 * time.Millisecond
+	runDutyCycles := func(r *run, names []string) error {
+		stopMembers := func(r *run) error { return r.cluster.Pause(names...) }
+		resumeMembers := func(r *run) error { return r.cluster.Resume(names...) }
+		cycleCount := int(r.config.Duration / (stopDuration + runDuration))
+		return repeatSteps(cycleCount, stopMembers, sleepFor(stopDuration), resumeMembers, sleepFor(runDuration))(r)
+	}
+	return injectFor(0, fault{name: "starve CPU", start: runDutyCycles, stop: pause.stop, keepsMembersAlive: true}, members)
+}

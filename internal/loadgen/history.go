@@ -1,0 +1,60 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/native"
+)
+
+// AppendSource supplies appends of the standard workload as fast as a disk can store them.
+// Request IDs are unique, and contents repeat.
+type AppendSource struct {
+	workload   workload
+	contents   []event.Append
+	lastNumber history.AppendNumber
+}
+
+// NewAppendSource returns a source whose request IDs differ from those of every Generator.
+func NewAppendSource(payload Payload) (*AppendSource, error) {
+	const contentCount = 1 << 15
+	source := &AppendSource{workload: workload{payload: payload}} // No Generator has seed 0.
+	var buffer eventBuffer
+	for number := range history.AppendNumber(contentCount) {
+		content, err := event.NewAppend("unassigned", "", source.workload.generateEvents(number, &buffer)...)
+		if err != nil {
+			return nil, err
+		}
+		source.contents = append(source.contents, content)
+	}
+	return source, nil
+}
+
+// FillAppends overwrites appends with the next ones, of one event each.
+func (s *AppendSource) FillAppends(appends []event.Append) {
+	for i := range appends {
+		s.lastNumber++
+		appends[i] = s.contents[int(s.lastNumber)%len(s.contents)]
+		appends[i].RequestID = s.workload.formatRequestID(s.lastNumber)
+	}
+}
+
+// ReplayHistory reads the member at address from offset 0, until it reaches the offset at which
+// the run started or ctx ends. It verifies checksums and offsets, and records nothing.
+func (g *Generator) ReplayHistory(ctx context.Context, address string) (byteCount int64, err error) {
+	source := session{addresses: []string{address}, timeout: g.config.Timeout, buffer: make([]byte, readBufferBytes)}
+	defer source.close()
+	reply, err := source.sendRequest(ctx, native.Request{Kind: native.KindTail})
+	for offset := event.Offset(0); err == nil && ctx.Err() == nil && offset < g.firstOffset; reply, err = source.receiveReply() {
+		if reply.Page.From != offset {
+			return byteCount, fmt.Errorf("%s sent offset %d, expected %d", address, reply.Page.From, offset)
+		}
+		offset, byteCount = reply.Page.NextOffset, byteCount+int64(reply.Page.CountBytes())
+	}
+	if ctx.Err() != nil {
+		return byteCount, nil
+	}
+	return byteCount, err
+}
