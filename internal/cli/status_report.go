@@ -63,6 +63,15 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 	return buildReport(members, voters), ctx.Err()
 }
 
+func appendUnlistedVoters(voters []voterReport, voterSet []service.Endpoint) []voterReport {
+	for _, endpoint := range voterSet {
+		if !slices.ContainsFunc(voters, func(voter voterReport) bool { return voter.Name == endpoint.Name }) {
+			voters = append(voters, voterReport{Name: endpoint.Name, Address: endpoint.Address, Error: "no running member has heard from it"})
+		}
+	}
+	return voters
+}
+
 func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 	switch status, err := cluster.GetStatus(ctx, v.Address); {
 	case err != nil:
@@ -82,6 +91,8 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 			continue
 		}
 		report.Term, report.EndOffset = max(report.Term, voter.Term), max(report.EndOffset, voter.EndOffset)
+		// Gossip does not know a voter that has been down or cut off since the others started.
+		report.Voters = appendUnlistedVoters(report.Voters, voter.Voters)
 		report.WaitingFor = append(report.WaitingFor, voter.WaitingFor...)
 		if voter.HasQuorum && voter.Leader != nil {
 			if quorumCount++; voter.Term >= leaderTerm {
@@ -91,12 +102,12 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 	}
 	slices.Sort(report.WaitingFor)
 	report.WaitingFor = slices.Compact(report.WaitingFor)
-	// Gossip does not know a voter that has been down since the others started.
-	for _, name := range report.WaitingFor {
-		if !slices.ContainsFunc(voters, func(voter voterReport) bool { return voter.Name == name }) {
-			report.Voters = append(report.Voters, voterReport{Name: name, Error: "it has not joined the cluster"})
-		}
-	}
+	// A recovering voter that answers is itself waiting, and starting it again would not help.
+	report.WaitingFor = slices.DeleteFunc(report.WaitingFor, func(name string) bool {
+		return slices.ContainsFunc(voters, func(voter voterReport) bool {
+			return voter.Name == name && voter.Status != nil && voter.State == service.StateRecovering && len(voter.WaitingFor) > 0
+		})
+	})
 	slices.SortFunc(report.Voters, func(a, b voterReport) int { return strings.Compare(a.Name, b.Name) })
 	if report.HasQuorum = quorumCount > len(report.Voters)/2; !report.HasQuorum {
 		report.Leader = nil

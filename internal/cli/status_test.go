@@ -33,7 +33,7 @@ func TestReport(t *testing.T) {
 			newVoterWithLeader("a", "a", 1), {Name: "b", Error: "refused"}, {Name: "c", Error: "refused"},
 		}},
 		{"a voter that gossip does not know is listed", "warning: b is unreachable", []voterReport{
-			{Name: "a", Status: &service.Status{WaitingFor: []string{"b"}}},
+			{Name: "a", Status: &service.Status{Voters: []service.Endpoint{{Name: "a"}, {Name: "b"}}}},
 		}},
 		{"voters share a host", "warning: a, c share the host 192.0.2.1", []voterReport{
 			{Name: "a", Address: "192.0.2.1:1"}, {Name: "b", Address: "192.0.2.2:1"}, {Name: "c", Address: "192.0.2.1:2"},
@@ -47,6 +47,16 @@ func TestReport(t *testing.T) {
 		if output := formatReport(t, test.voters...); !strings.Contains(output, test.expected) {
 			t.Errorf("%s: expected %q in:\n%s", test.name, test.expected, output)
 		}
+	}
+}
+
+func TestReportWaitsOnlyForVotersThatAnOperatorCanStart(t *testing.T) {
+	report := buildReport(nil, []voterReport{
+		{Name: "a", Status: &service.Status{State: service.StateCandidate, WaitingFor: []string{"b", "c"}}},
+		{Name: "b", Status: &service.Status{State: service.StateRecovering, WaitingFor: []string{"c"}}},
+	})
+	if actual := strings.Join(report.WaitingFor, ","); actual != "c" {
+		t.Errorf("the report waits for %q, expected c", actual)
 	}
 }
 

@@ -40,6 +40,8 @@ type Status struct {
 	IsReady bool `json:"ready"`
 	// ClusterID is empty until the member knows it.
 	ClusterID string `json:"cluster_id"`
+	// Voters is the voter set, on voters only.
+	Voters []Endpoint `json:"voters,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
 	Warnings []string `json:"warnings,omitempty"`
 	// AcceptedAttestation is the attestation that this waiting voter would act on, if any.
@@ -91,8 +93,8 @@ type Accusation struct {
 
 // Endpoint is a member's name and advertised address.
 type Endpoint struct {
-	Name    string
-	Address string
+	Name    string `json:"name"`
+	Address string `json:"address"`
 }
 
 // Leadership is what a member knows of the leader.

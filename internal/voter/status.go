@@ -54,6 +54,7 @@ func (r *statusReporter) getStatus() service.Status {
 	if leadership.HasQuorum {
 		status.Leader = &leadership.Leader
 	}
+	status.Voters = r.host.ListEndpoints(service.RoleVoter)
 	r.addReplicaStatus(&status)
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/intake"
 	"github.com/quorlog/quorlog/internal/member"
@@ -90,7 +91,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c = newConsensus(host, names, image)
 	c.log = host.NewFeed(store.Log(), image.Committed)
 	c.pipeline, err = intake.New(intake.Config{
-		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, "index"), IndexMemoryBytes: config.IndexMemoryBytes,
+		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
 		Log: c.log, Propose: c.propose, Logger: config.Logger,
 	})
 	c.links = newLinks(host, c)

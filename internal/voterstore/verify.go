@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/service"
@@ -90,6 +91,9 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	if err != nil && state.stateCounter > 0 {
 		addDamage(logDirectory, "the log directory is missing")
+	}
+	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
+		return Report{}, err
 	}
 	for i := range copies {
 		switch {
