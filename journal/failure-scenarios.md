@@ -1,0 +1,43 @@
+# Measuring failure detection and catch-up
+
+## Reading gossip's verdicts
+
+Polling 635 member lists moves 403,225 entries a round (derived), which would load the cluster during a measurement
+of under a second. The figures come from the members' logs after the run. An accuser always logs its verdict, so false
+verdicts are counted in every scenario. Only the scenarios that time dissemination use `--log-level debug`.
+
+## Fitting 30 GB of history
+
+Five copies need 150 GB, and peak load takes over 11 minutes to produce one (derived). The log is built once with the
+production storage and index code, and is hard-linked. The lagging voter's copy and the live load would still fill a 75 GB
+disk, so sealed segments are also linked during the run. One in eight is not: otherwise the final verification would read
+nothing that the lagging voter wrote.
+
+A packet between two capped members counted only against its sender, so a receiver with three sources could have
+exceeded its cap. Packets to the lagging voter count against that voter.
+
+## First results
+
+One run each with 10 members and 2,000 appends a second, at the lowest priority on four cores of a busy machine.
+
+| Fault | Elections | Gap (ms) |
+|---|---|---|
+| Leader's fsync stalls; its disk hangs | 0; 1 | 26; 41 |
+| Leader paused for 900 ms; permanently | 0; 1 | 925; 1,157 |
+| Leader killed; its host vanishes; its links drop | 1 each | 25; 329; 320 |
+| Leader cannot receive; cannot send | 1 each | 539; 314 |
+| SIGTERM; rolling restart | | 18; 49 |
+
+A killed member was listed as dead in 36 to 53 ms, and a paused or silent one in 4.0 to 4.4 s.
+
+Two p99 ratios missed 1.5, while the machine's five-minute load average was about 130, so their cause is not established:
+
+- A paused gateway gave 2.01, and then a median of 1.29 and a worst of 4.14 in three more runs.
+- Catch-up gave 1.15 with 100 MB of history, at 97% of the spare rate. With 800 MB and 8,000 appends a second it gave 4.23, at 72%.
+
+## A gateway that loses its link to the leader
+
+Its producers wait 1,421 ms: 200 ms until it pings, and 1,200 ms for the answer. The timeout is unchanged. To a gateway,
+a cut link and a paused leader look the same, so a timeout below 900 ms would make all 600 gateways resend their pending
+appends through other voters in every tolerated pause. A shorter wait needs more evidence, such as another voter's
+commit position advancing while the leader is silent. That has not been tried.
