@@ -51,6 +51,7 @@ func runScript(t *testing.T, schedule func(*script)) {
 func runScriptFromEmptyDisks(t *testing.T, schedule func(*script)) {
 	for seed := range *scriptSeedCount {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
 			var trace strings.Builder
 			c := newCluster(rand.New(rand.NewPCG(seed, 0)), getScriptSettings(), &trace)
 			s := &script{cluster: c, t: t, a: c.voters[0], b: c.voters[1], c: c.voters[2], d: c.voters[3], e: c.voters[4]}
