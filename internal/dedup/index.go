@@ -56,7 +56,8 @@ type Config struct {
 	Hash HashFunction
 	// Key is used unless Directory holds an index, which keeps its own.
 	Key Key
-	// MemoryBytes bounds tables plus filters, except that one batch always fits.
+	// MemoryBytes bounds tables plus filters, except that one batch always fits. Cached batch
+	// directories take an eighth more.
 	// Zero selects DefaultMemoryBytes.
 	MemoryBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
@@ -93,7 +94,8 @@ type Index struct {
 	// isVerified is false until the log has shown the batch that the manifest names.
 	isVerified atomic.Bool
 
-	maintenance maintenanceState
+	batchDirectories directoryCache
+	maintenance      maintenanceState
 }
 
 // Open reads the manifest and opens the runs that it names. It reads no run, so its duration
@@ -114,6 +116,7 @@ func Open(config Config) (*Index, error) {
 		maxTableEntries:   cmp.Or(config.MaxTableEntries, getTableCapacity(min(tableBudgetBytes/4, maxTableBytes))),
 		tableBudgetBytes:  tableBudgetBytes,
 		filterBudgetBytes: memoryBytes - tableBudgetBytes,
+		batchDirectories:  directoryCache{maxBytes: int(memoryBytes / directoryCacheShare)},
 		maintenance:       maintenanceState{isCleanupDue: true},
 	}
 	index.tip.Store(&event.Tip{})

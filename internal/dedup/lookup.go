@@ -110,11 +110,10 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 	}()
 	for offsets, unreadRuns := found.tableOffsets, found.runs; ; unreadRuns = unreadRuns[1:] {
 		for _, offset := range offsets {
-			batch, err := readBatch(offset)
+			stored, exists, err := x.batchDirectories.findEntry(offset, readBatch)
 			if err != nil {
 				return Result{}, fmt.Errorf("read the log at offset %d: %w", offset, err)
 			}
-			stored, exists := findDirectoryEntry(batch, offset)
 			if !exists || x.hash(x.key, stored.RequestID) != hash {
 				x.markDamaged(found.generation, fmt.Errorf("%w: its entry for offset %d differs from the log", ErrDamaged, offset))
 				return Result{}, nil
@@ -137,13 +136,4 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 // NewOriginal returns the Original that a batch's directory entry describes.
 func NewOriginal(stored event.DirectoryEntry) Original {
 	return Original{Offset: stored.Offset, EventCount: stored.EventCount, ContentHash: stored.ContentHash}
-}
-
-func findDirectoryEntry(batch event.Batch, offset event.Offset) (event.DirectoryEntry, bool) {
-	for stored := range batch.Directory() {
-		if stored.Offset == offset {
-			return stored, true
-		}
-	}
-	return event.DirectoryEntry{}, false
 }
