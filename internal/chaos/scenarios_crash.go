@@ -58,4 +58,12 @@ var crashScenarios = []Scenario{{
 		injectFault(kill, selectVoters("BC")), sleepFor(2 * time.Second), expectProgress,
 		killPermanently(selectVoters("A")), expectProgress,
 	},
+}, {
+	Name:        "takeover-of-running-voter",
+	Description: "A new machine takes the name of a running voter, which retires and gives up the name in gossip too.",
+	Targets:     []Target{noFailedAppend, noElection},
+	steps: []step{
+		startReplacement(selectVoters("B")), expectReadyReplacement, expectStatus(needsOperator, selectVoters("B")),
+		expectListedReplacement, killPermanently(selectVoters("B")), expectProgress,
+	},
 }}

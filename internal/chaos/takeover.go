@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // replacementIP is outside the addresses that localcluster assigns.
@@ -73,3 +75,15 @@ func startReplacement(voter selector) step {
 }
 
 func expectReadyReplacement(r *run) error { return r.waitForStatus(r.planReplacement(), isRecovered) }
+
+// expectListedReplacement waits until a gateway has the new machine's address.
+func expectListedReplacement(r *run) error {
+	replacementURL := r.planReplacement().HTTPURL
+	return r.waitUntil("the new machine in gossip", func() error {
+		members, err := r.cluster.ListMembers().FilterByRole(service.RoleGateway)[0].FetchMembers(r.ctx)
+		if err == nil && !slices.ContainsFunc(members, func(m service.Member) bool { return m.HTTPURL == replacementURL && m.State == service.Alive }) {
+			return fmt.Errorf("no live member has the URL %s", replacementURL)
+		}
+		return err
+	})
+}

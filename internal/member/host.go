@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -22,8 +23,11 @@ type Host struct {
 	Uplink     *uplink.Client
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
+	// LeaveGossip gives up this member's name for the rest of the process's life. It never blocks.
+	LeaveGossip context.CancelFunc
 
-	sockets *sockets
+	sockets       *sockets
+	gossipContext context.Context
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.
@@ -37,6 +41,7 @@ func Open(config Config) (*Host, error) {
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: &transport.Identity{Name: config.Name}, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
+	h.gossipContext, h.LeaveGossip = context.WithCancel(context.Background())
 	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
 
 	gossip := membership.Config{

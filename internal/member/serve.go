@@ -45,7 +45,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	// of the departure would declare this member dead.
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer StartComponent(h.Uplink.Run)()
-	defer StartComponent(h.Membership.Run)()
+	defer StartComponent(h.runGossip)()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
 	apis, serving := errgroup.WithContext(ctx)
@@ -58,6 +58,13 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		return fmt.Errorf("serve HTTP at %s: %w", h.HTTPURL, err)
 	}
 	return nil
+}
+
+func (h *Host) runGossip(ctx context.Context) {
+	defer context.AfterFunc(ctx, h.LeaveGossip)()
+	if h.gossipContext.Err() == nil {
+		h.Membership.Run(h.gossipContext)
+	}
 }
 
 // StartComponent calls run on a new goroutine. stop cancels it and waits for its return.

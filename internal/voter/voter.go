@@ -53,6 +53,15 @@ func Run(ctx context.Context, config member.Config) error {
 		c.transferLeadership(serving)
 		stopServing(nil)
 	})()
+	// Members find the leader's address through gossip, so a retired voter must not keep the name.
+	go func() {
+		if _, err := c.waitUntil(serving, func(s *raft.Summary) bool { return s.Phase == raft.PhaseRetired }); err == nil {
+			host.LeaveGossip()
+		}
+	}()
+	if image.State.IsRetired {
+		host.LeaveGossip()
+	}
 	storage := &storage{store: store, consensus: c, fail: stopServing}
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp} {
