@@ -2,14 +2,17 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -52,7 +55,7 @@ func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity 
 	if err := log.WaitForIndex(ctx, 1); err != nil {
 		return err
 	}
-	if s.Cache, err = segment.OpenCache(s.fileSystem, s.directory, identity.ClusterID(), s.maxBytes); err != nil {
+	if err := s.openCache(ctx, identity.ClusterID()); err != nil {
 		return err
 	}
 	defer s.Close()
@@ -60,6 +63,21 @@ func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity 
 		return fmt.Errorf("the cache in %s is not part of the cluster's log; check --join, or delete the cache: %w", s.directory, err)
 	}
 	return s.copyBatches(ctx, log)
+}
+
+// openCache waits for free space if it needs any. The follower serves without a cache meanwhile.
+func (s *cacheStore) openCache(ctx context.Context, clusterID event.ClusterID) (err error) {
+	for attempt := 0; ; attempt++ {
+		if s.Cache, err = segment.OpenCache(s.fileSystem, s.directory, clusterID, s.maxBytes); !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		if attempt == 0 {
+			s.logger.Warn("the disk is full, so nothing is cached; other members serve history", "error", err)
+		}
+		if !notify.Sleep(ctx, skipDuration) {
+			return ctx.Err()
+		}
+	}
 }
 
 // checkCacheTip verifies that the cache ends with a batch of the committed log.

@@ -99,6 +99,20 @@ func TestCacheSkipsBatchesUnderDiskFaultsAndResumes(t *testing.T) {
 	}
 }
 
+func TestCacheOpensOnceAFullDiskHasSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMemory()
+		disk.SetFaultHook(func(vfs.Operation, string) error { return syscall.ENOSPC })
+		_, stop := startCache(t, disk, event.ClusterID{1}, 1)
+		disk.SetFaultHook(nil)
+		time.Sleep(2 * skipDuration)
+		requireNoError(t, stop())
+		if names, err := disk.List("/cache"); len(names) == 0 {
+			t.Errorf("the cache is empty: %v", err)
+		}
+	})
+}
+
 func TestCacheOfOtherHistoryIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMemory()
