@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/voterstore"
@@ -18,6 +20,9 @@ import (
 const (
 	healthInterval     = 50 * time.Millisecond
 	fullDiskRetryDelay = 100 * time.Millisecond
+	// maxGroupBytes splits the backlog after a stall. As one write, it would delay its first
+	// acknowledgement, and every other user of the disk, until all of it was durable.
+	maxGroupBytes = 1 << 20
 )
 
 // storage owns every goroutine of the voter that waits for the disk.
@@ -46,29 +51,38 @@ func (s *storage) run(ctx context.Context) {
 // applyWrites is the group commit: each Apply takes what was queued during the previous one.
 func (s *storage) applyWrites(ctx context.Context) error {
 	c := s.consensus
-	var writes []raft.DiskWrite
+	var group []raft.DiskWrite
 	for notify.Wait(ctx, c.writesQueued) {
-		c.mutex.Lock()
-		writes = append(writes, c.writes...)
-		clear(c.writes)
-		c.writes = c.writes[:0]
-		c.mutex.Unlock()
-		if len(writes) == 0 {
+		if group = c.takeWrites(group[:0]); len(group) == 0 {
 			continue
 		}
-		switch err := s.store.Apply(writes); {
-		case errors.Is(err, syscall.ENOSPC):
-			notify.Sleep(ctx, fullDiskRetryDelay)
-			c.writesQueued.Notify()
-		case err != nil:
-			return err
-		default:
-			c.step(func(now clock.Instant) { c.replica.ReportSynced(now, writes[len(writes)-1].Sequence) })
-			clear(writes)
-			writes = writes[:0]
+		err := s.store.Apply(group)
+		for ; errors.Is(err, syscall.ENOSPC); err = s.store.Apply(group) {
+			if !notify.Sleep(ctx, fullDiskRetryDelay) {
+				return nil
+			}
 		}
+		if err != nil {
+			return err
+		}
+		c.step(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) })
+		clear(group)
 	}
 	return nil
+}
+
+// takeWrites moves the oldest queued writes to group, until they reach maxGroupBytes.
+func (c *consensus) takeWrites(group []raft.DiskWrite) []raft.DiskWrite {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for byteCount := 0; len(group) < len(c.writes) && byteCount < maxGroupBytes; {
+		next := c.writes[len(group)]
+		group, byteCount = append(group, next), byteCount+feedplan.CountBytes(next.Batches)
+	}
+	if c.writes = slices.Delete(c.writes, 0, len(group)); len(c.writes) > 0 {
+		c.writesQueued.Notify()
+	}
+	return group
 }
 
 func (s *storage) reportHealth(ctx context.Context) error {
