@@ -15,8 +15,8 @@ import (
 )
 
 var attestationRisks = map[service.Attestation]string{
-	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup.
-If one was, acknowledged events can be lost and their offsets reused.`,
+	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup,
+and that none lost or damaged its last writes. Otherwise acknowledged events can be lost and their offsets reused.`,
 	service.AttestTakeover: `This states that the previous machine with this voter's name is permanently lost, so its disk
 counts as lost. If it held the last copy of an acknowledged event, that event is lost.`,
 }
