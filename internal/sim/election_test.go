@@ -179,6 +179,7 @@ func TestToleratedPausesCauseNoElection(t *testing.T) {
 	})
 }
 
+// https://blog.cloudflare.com/a-byzantine-failure-in-the-real-world/
 func TestOneCutLinkCausesNoElection(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.network.cutBothWays(s.a.host, s.b.host)
