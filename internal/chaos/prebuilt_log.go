@@ -34,8 +34,6 @@ type PrebuiltLog struct {
 	tip       event.Tip
 	// eventBytes counts the encoded events, without request IDs and batch headers.
 	eventBytes, batchBytes int64
-	// writeDuration is the time spent in synchronous writes.
-	writeDuration time.Duration
 }
 
 // Remove deletes the files.
@@ -116,11 +114,9 @@ func (l *PrebuiltLog) writeBatches(input <-chan []event.Batch) error {
 		return err
 	}
 	for batches := range input {
-		start := time.Now()
 		if err = store.Apply([]raft.DiskWrite{{State: &l.state, Batches: batches}}); err != nil {
 			break
 		}
-		l.writeDuration += time.Since(start)
 	}
 	return errors.Join(err, store.Close())
 }

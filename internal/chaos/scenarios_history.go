@@ -1,8 +1,11 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +22,7 @@ const (
 	laggingVoterName = "voter-5"
 	replayDuration   = 8 * time.Second
 
+	figureDiskRate    = "disk_mb_per_second"
 	figureLeaderShare = "from_leader_percent"
 	// figureSpareShare is the rate at which the backlog shrank, as a share of the rate that the
 	// live load leaves of the receiver's link or of the disk, whichever is less.
@@ -36,7 +40,7 @@ var historyScenarios = []Scenario{{
 	Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
 	hasHistory:      true,
 	hasLaggingVoter: true,
-	setupSteps:      []step{capVoterLinks},
+	setupSteps:      []step{measureSpareDiskRate, capVoterLinks},
 	steps:           []step{shareSegmentsDuring(chainSteps(startDeferredMembers, measureCatchUp)), measureHistorySize},
 }, {
 	Name:        "history-follower-replay",
@@ -45,6 +49,24 @@ var historyScenarios = []Scenario{{
 	hasHistory:  true,
 	steps:       []step{replayHistory, measureHistorySize},
 }}
+
+// measureSpareDiskRate writes and syncs as a voter does, without pacing, beside the live load.
+func measureSpareDiskRate(r *run) error {
+	file, err := os.CreateTemp(r.directory, "disk-rate")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	block, byteCount, start := bytes.Repeat([]byte{1}, 1<<20), 0, time.Now()
+	for ; time.Since(start) < 2*time.Second; byteCount += len(block) {
+		_, err := file.Write(block)
+		if err = errors.Join(err, file.Sync()); err != nil {
+			return err
+		}
+	}
+	r.result.Figures[figureDiskRate] = Figure(float64(byteCount) / time.Since(start).Seconds() / megabyte)
+	return nil
+}
 
 // capVoterLinks measures what the leader sends, and caps each voter's link at twice that.
 func capVoterLinks(r *run) error {
@@ -79,13 +101,11 @@ func measureCatchUp(r *run) error {
 	}
 	seconds := time.Since(start).Seconds()
 	liveRate := float64(r.config.Rate) * float64(log.batchBytes) / float64(log.tip.EndOffset)
-	diskRate := float64(log.batchBytes) / log.writeDuration.Seconds()
-	spareRate := min(r.linkBytesPerSecond-liveRate, diskRate-voterCount*liveRate)
+	spareRate := min(r.linkBytesPerSecond, float64(r.result.Figures[figureDiskRate])*megabyte) - liveRate
 	copyRate := float64(copiedBytes) / seconds
 	figures := r.result.Figures
 	figures["catch_up_seconds"] = Figure(seconds)
 	figures["copy_mb_per_second"] = Figure(copyRate / megabyte)
-	figures["disk_mb_per_second"] = Figure(diskRate / megabyte)
 	figures[figureLeaderShare] = 100 * Figure(leaderBytes) / Figure(copiedBytes)
 	figures[figureSpareShare] = Figure(100 * (copyRate - liveRate) / spareRate)
 	return nil
