@@ -40,7 +40,7 @@ var historyScenarios = []Scenario{{
 	Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
 	hasHistory:      true,
 	hasLaggingVoter: true,
-	setupSteps:      []step{measureSpareDiskRate, capVoterLinks},
+	setupSteps:      []step{measureSpareDiskRate, capVoterLinks, sleepFor(time.Second)},
 	steps:           []step{shareSegmentsDuring(chainSteps(startDeferredMembers, measureCatchUp)), measureHistorySize},
 }, {
 	Name:        "history-follower-replay",

@@ -18,6 +18,9 @@ const (
 	// finalPassDuration ends a catch-up: a growing log is never reached exactly, but after a
 	// pass this short the remainder is small enough for replication.
 	finalPassDuration = 100 * time.Millisecond
+	// minGainFactor is the multiple of the log's growth below which a catch-up is starved.
+	// Delays may have another cause, and a copy that always yielded would never end.
+	minGainFactor = 2
 	// The sources have tipTimeout to report their tips, or tipGracePeriod after one that is ahead.
 	tipTimeout     = time.Second
 	tipGracePeriod = 20 * time.Millisecond
@@ -37,6 +40,7 @@ var errSourcesFailed = errors.New("no source is available")
 // errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
 func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
+	defer l.fetcher.isStarved.Store(false)
 	c := &catchUp{log: l, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
 	for ctx.Err() == nil {
 		isDone, err := c.runPass(ctx)
@@ -148,8 +152,10 @@ func (c *catchUp) publishProgress() {
 		BytesFromLeader: c.leaderBytes.Load(),
 	}
 	if gainedEvents := float64(c.tip.EndOffset - c.startOffset); gainedEvents > 0 {
+		growth := float64(progress.TargetEndOffset) - float64(c.startTargetOffset)
+		c.log.fetcher.isStarved.Store(gainedEvents < minGainFactor*growth || c.isUrgent())
 		// While the log grows faster than the copy, the estimate covers the present backlog only.
-		if growth := float64(progress.TargetEndOffset) - float64(c.startTargetOffset); growth < gainedEvents {
+		if growth < gainedEvents {
 			gainedEvents -= growth
 		}
 		elapsedSeconds := time.Since(c.startTime).Seconds()

@@ -31,6 +31,8 @@ type fetcher struct {
 	// checkTip compares a source's checksum with those in this member's memory.
 	checkTip func(event.Tip) error
 	logger   *slog.Logger
+	// isStarved is true while a catch-up gains too little on the log.
+	isStarved atomic.Bool
 
 	// mutex guards selector.
 	mutex    sync.Mutex
@@ -63,6 +65,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 			return exchange{}, ctx.Err()
 		}
 	}
+	request.isStarved = f.isStarved.Load()
 	startTime := time.Now()
 	result, err := f.askSources(ctx, request)
 	if err != nil {
@@ -70,7 +73,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 	}
 	f.gate.observeTransfer(feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
-		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow,
+		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow, IsStarved: request.isStarved,
 	})
 	return result, nil
 }

@@ -67,7 +67,7 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	case request.isUrgent || isSmall:
 		batches = l.readForPeer(conn, request.Query, memory)
 	default:
-		return l.sendPacedReply(conn, request.Query, memory)
+		return l.sendPacedReply(conn, request, memory)
 	}
 	return conn.Send(kindReply, l.buildReply(batches).encode()...)
 }
@@ -91,15 +91,15 @@ func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory mem
 	}
 }
 
-func (l *Log) sendPacedReply(conn *transport.Conn, query feedplan.Query, memory memoryResult) error {
-	reservation := l.sendGate.requestPermit(query.MaxBytes)
+func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memory memoryResult) error {
+	reservation := l.sendGate.requestPermit(request.MaxBytes)
 	defer reservation.release()
 	if err := awaitPermit(conn, reservation); err != nil {
 		return err
 	}
 	grantTime := time.Now()
 	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
-	reply := l.buildReply(l.readForPeer(conn, query, memory))
+	reply := l.buildReply(l.readForPeer(conn, request.Query, memory))
 	if reply.batches == nil {
 		return conn.Send(kindReply, reply.encode()...)
 	}
@@ -121,7 +121,7 @@ func (l *Log) sendPacedReply(conn *transport.Conn, query feedplan.Query, memory 
 	}
 	l.sendGate.observeTransfer(feedplan.Transfer{
 		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
-		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow,
+		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow, IsStarved: request.isStarved,
 	})
 	return nil
 }

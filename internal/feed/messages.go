@@ -37,7 +37,7 @@ const (
 // the source one. Only these two kinds have a payload:
 //
 //	kindRequest  start unit u8 | start value uvarint | through index uvarint |
-//	             end offset uvarint | max bytes uvarint | is urgent bool
+//	             end offset uvarint | max bytes uvarint | is urgent bool | is starved bool
 //	kindReply    the source's tip | is commit slow bool | consecutive batches
 const (
 	kindRequest transport.Kind = iota + 1
@@ -88,6 +88,8 @@ type historyRequest struct {
 	feedplan.Query
 	// isUrgent exempts the request from pacing.
 	isUrgent bool
+	// isStarved is feedplan.Transfer.IsStarved for the source's pacer.
+	isStarved bool
 }
 
 func (r historyRequest) encode() []byte {
@@ -98,6 +100,7 @@ func (r historyRequest) encode() []byte {
 	encoder.PutUvarint(uint64(r.EndOffset))
 	encoder.PutUvarint(uint64(r.MaxBytes))
 	encoder.PutBool(r.isUrgent)
+	encoder.PutBool(r.isStarved)
 	return encoder.Buffer
 }
 
@@ -110,7 +113,8 @@ func decodeHistoryRequest(payload []byte) (historyRequest, error) {
 			EndOffset: event.Offset(decoder.ReadUvarint()),
 			MaxBytes:  int(min(decoder.ReadUvarint(), feedplan.ChunkBytes)),
 		},
-		isUrgent: decoder.ReadBool(),
+		isUrgent:  decoder.ReadBool(),
+		isStarved: decoder.ReadBool(),
 	}
 	if request.Start.Unit > feedplan.UnitTimestamp {
 		decoder.Failf("start has unknown unit %d", request.Start.Unit)

@@ -13,8 +13,8 @@ const (
 	// Commits are slow above baseline * slowCommitPercent / 100 + slowCommitMargin.
 	slowCommitPercent = 125
 	slowCommitMargin  = 500 * time.Microsecond
-	// outlierMargin bounds a sample above the baseline, so that one pause does not dominate.
-	outlierMargin = 50 * time.Millisecond
+	// outlierMargin bounds a sample above twice the baseline, so that one pause does not dominate.
+	outlierMargin = 2 * time.Millisecond
 	// verdictLifetime ends a verdict when the log becomes idle.
 	verdictLifetime = 250 * time.Millisecond
 )
@@ -31,7 +31,7 @@ type CommitMonitor struct {
 // changes only while isHistoryNegligible: it must follow the producers' load, but not the
 // delay that history itself causes.
 func (m *CommitMonitor) ObserveLatency(now clock.Instant, latency time.Duration, isHistoryNegligible bool) {
-	latency = min(latency, m.baseline+outlierMargin)
+	latency = min(latency, 2*m.baseline+outlierMargin)
 	m.sampleCount, m.sampleTime = min(m.sampleCount+1, baselineSampleCount), now
 	m.recent += (latency - m.recent) / time.Duration(min(m.sampleCount, recentSampleCount))
 	if isHistoryNegligible || m.sampleCount < baselineSampleCount {

@@ -14,10 +14,15 @@ const (
 
 	// targetQueueingDelay is the delay that history may add to other traffic on a link.
 	targetQueueingDelay = 1500 * time.Microsecond
+	// starvedWindowBytes is the smallest window of a starved catch-up.
+	starvedWindowBytes = 4 * ChunkBytes
 	// The window changes once in a round, which has a minimum duration and sample count.
 	roundDuration   = 20 * time.Millisecond
 	minRoundSamples = 4
 	maxPause        = 50 * time.Millisecond
+	// yieldInterval separates decreases for slow commits. A verdict outlasts its cause, so a
+	// decrease in every round would close the window after each unrelated latency spike.
+	yieldInterval = 100 * time.Millisecond
 	// inactivityDelay is the time after a transfer from which it no longer affects commits.
 	inactivityDelay = time.Second
 	maxPeerCount    = 4096
@@ -33,6 +38,8 @@ type Transfer struct {
 	RoundTrip time.Duration
 	// IsCommitSlow is the verdict of the source's CommitMonitor.
 	IsCommitSlow bool
+	// IsStarved marks a catch-up that gains too little on the log.
+	IsStarved bool
 }
 
 // Pacer bounds the history bytes that a member has in flight in one direction. The window grows
@@ -42,7 +49,7 @@ type Pacer struct {
 	windowBytes, maxWindowBytes int
 	inFlightBytes               int
 	pauseEndTime                clock.Instant
-	inactiveTime                clock.Instant
+	inactiveTime, nextYieldTime clock.Instant
 	// baseRoundTrips holds each peer's round trip through empty queues.
 	baseRoundTrips map[string]time.Duration
 	round          pacerRound
@@ -98,6 +105,9 @@ func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
 		p.adjustWindow()
 		p.round = pacerRound{startTime: now}
 	}
+	if transfer.IsStarved {
+		p.windowBytes = max(p.windowBytes, min(starvedWindowBytes, p.maxWindowBytes))
+	}
 }
 
 func (p *Pacer) measureQueueingDelay(transfer Transfer) time.Duration {
@@ -118,7 +128,9 @@ func (p *Pacer) measureQueueingDelay(transfer Transfer) time.Duration {
 func (p *Pacer) adjustWindow() {
 	switch round := p.round; {
 	case 2*round.slowCount > round.sampleCount:
-		p.windowBytes = max(p.windowBytes*3/4, MinWindowBytes)
+		if round.startTime >= p.nextYieldTime {
+			p.windowBytes, p.nextYieldTime = max(p.windowBytes/2, MinWindowBytes), round.startTime.Add(yieldInterval)
+		}
 	case 4*round.delayedCount >= 3*round.sampleCount && p.windowBytes >= ChunkBytes:
 		// A standing queue delays nearly every sample; scheduling noise delays only some.
 		p.windowBytes = max(p.windowBytes*3/4, ChunkBytes)

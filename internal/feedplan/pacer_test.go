@@ -14,8 +14,8 @@ type linkModel struct {
 	bytesPerSecond float64
 	roundTrip      time.Duration
 	// meanJitter is an exponential scheduling delay in each exchange.
-	meanJitter   time.Duration
-	isCommitSlow bool
+	meanJitter              time.Duration
+	isCommitSlow, isStarved bool
 
 	pacer         *Pacer
 	now, idleTime clock.Instant
@@ -44,7 +44,7 @@ func (m *linkModel) runFor(duration time.Duration) (utilization float64, queuein
 		m.idleTime = max(m.idleTime, m.now)
 		if isAdmitted, _ := m.pacer.Admit(m.now, ChunkBytes); isAdmitted {
 			roundTrip := m.roundTrip + m.idleTime.Sub(m.now) + time.Duration(random.ExpFloat64()*float64(m.meanJitter))
-			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, IsCommitSlow: m.isCommitSlow}
+			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, IsCommitSlow: m.isCommitSlow, IsStarved: m.isStarved}
 			m.idleTime = m.idleTime.Add(serialization)
 			m.inFlight = append(m.inFlight, modelTransfer{transfer, m.now.Add(transfer.Duration)})
 		}
@@ -81,6 +81,24 @@ func TestPacerYieldsToCommitsAndRecovers(t *testing.T) {
 	if utilization, _ := link.runFor(5 * time.Second); utilization < 0.7 || link.pacer.IsTrafficNegligible(link.now) {
 		t.Fatalf("the utilization is %.2f after commits have recovered", utilization)
 	}
+}
+
+func TestStarvedCatchUpDoesNotYield(t *testing.T) {
+	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, isStarved: true, pacer: NewPacer(32 << 20)}
+	if utilization, delay := link.runFor(5 * time.Second); utilization < 0.7 || delay > 5*time.Millisecond {
+		t.Errorf("the utilization is %.2f and the queue %s", utilization, delay)
+	}
+}
+
+func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
+	var monitor CommitMonitor
+	for range 5000 {
+		monitor.ObserveLatency(0, 4*time.Millisecond, true)
+	}
+	for range 5 {
+		monitor.ObserveLatency(0, 40*time.Millisecond, false)
+	}
+	requireEqual(t, monitor.IsCommitSlow(0), false)
 }
 
 func TestCommitBaselineFollowsLoadButNotHistory(t *testing.T) {
