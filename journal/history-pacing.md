@@ -56,3 +56,25 @@ source was then chosen on every retry. The comparison is now part of the attempt
 Such a fork needs a false attestation. It is detected when the source's tip or the reply's last
 batch is in the receiver's memory, or when consecutive replies do not chain. A single page of old
 history from a forked source is not detected; that would need the chain up to a confirmed tip.
+
+## A catch-up that never ended
+
+The first runs with 635 real members at 70,000 appends/s, with the voters' links capped on the loopback interface, showed that the pacer could hold a
+copy below the log's growth of 42 MB/s. Single runs, 1 GB behind:
+
+| Pacer | Copy rate | Result |
+|---|---|---|
+| As first written | about 42 MB/s | Not caught up after 83 s. Between 1% and 75% of replies in each second said that commits were slow, and the window fell to its minimum every few seconds. With 4 GB on a quieter run it had reached 97 MB/s. |
+| Latency samples clamped to twice the baseline, one decrease in 100 ms, and slow commits ignored while starved | 42 MB/s | Not caught up after 43 s. Scheduling delay on the busy CPUs looked like a standing queue. |
+| The same with 10 ms of queueing delay allowed while starved | 83 MB/s | 29 s. The window swung between 50 KiB and 23 MiB. |
+| The clamp and the decrease interval, and a window of at least 1.5 MiB while starved | 82 MB/s | 30 s. Kept, because it is one rule and bounds the queue. |
+
+A catch-up is starved while it has copied less than twice what the log has grown. Both variants that finished had a p99 of 3.5 times that before the
+fault. We accept that: a voter that never catches up leaves the cluster one failure closer to an outage for ever.
+
+The first guess for the remaining limit was the shared disk, but its requests took about 1 ms throughout. The limit is CPU: capping any address sends all
+loopback packets through one queueing discipline, on a machine that peak load already keeps 75% busy. Spreading that work with receive packet steering made it
+worse. At 35,000 appends/s the same code copied at 118 MB/s through a 142 MB/s link.
+
+The scenario first reported 494% of the spare rate. It took the disk's rate from building the history and subtracted five voters' writes, which left almost nothing.
+It now measures what one more synchronous writer gets beside the live load.

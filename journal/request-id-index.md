@@ -57,3 +57,18 @@ is no background scrub.
 
 A lookup returns "absent before offset N" and never a plain "absent". A damaged, unverified or lagging index then needs
 no special case in its callers: it reports a low N, which proves nothing.
+
+## Retries after an outage
+
+Confirming a hit read the whole batch and scanned its directory. That is cheap for 1% of duplicates in batches of 30 appends, and we
+did not think of the case in which most appends are duplicates and batches are full. The independent audit did: repeating a 10 MB upload
+made the leader read 21.8 GB, and after a power loss two benchmarks got no acknowledgement for 14 s with a working leader. Under random faults at peak load the
+cluster kept every promise, but 3 million appends timed out.
+
+| Option | Reads for 1,000 neighbouring duplicates (derived) | Cost |
+|---|---|---|
+| Read the batch for each | 1,000 | The collapse above |
+| Store the content hash and a 128-bit ID hash in the index | 0 | Twice the index, and no longer exact |
+| Cache parsed directories, and let neighbours wait for one read | 1 to 4 | An eighth more memory on the leader |
+
+We cache. Eviction is random, because retries cycle, and a cycle slightly larger than the cache would defeat least-recently-used eviction entirely.
