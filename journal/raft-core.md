@@ -44,4 +44,4 @@ writes to the sockets. A loop goroutine would add two hand-offs to each of the f
 ## Connections between voters
 
 Heartbeats and votes have their own connection, apart from batches. TCP retransmits after 0.2, 0.6 and 1.4 s, so an outage of 900 ms would silence a connection
-for longer than the 1.1 s pause allowance. `TCP_USER_TIMEOUT` ends it after 500 ms, and dials overlap at 25 ms because a lost SYN is repeated only after a second.
+for longer than the 1.1 s pause allowance. `TCP_USER_TIMEOUT` ends it 250 ms after the first retransmission, and dials overlap at 25 ms because a lost SYN is repeated only after a second.

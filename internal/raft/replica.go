@@ -70,6 +70,8 @@ type Replica struct {
 	election  election
 	// leading is nil unless this voter leads state.Term.
 	leading *leading
+	// resignedTerm is the last term in which this process gave up leadership.
+	resignedTerm event.Term
 	// heartbeatRound rises across terms, so that a ReadRound is never reused.
 	heartbeatRound ReadRound
 }
@@ -135,6 +137,9 @@ func (r *Replica) Tick(now clock.Instant) {
 	if now >= r.presenceAt {
 		r.presenceAt = now.Add(presenceInterval)
 		r.broadcast(Message{Kind: KindPresence})
+		if r.resignedTerm != 0 && r.resignedTerm == r.state.Term {
+			r.broadcast(Message{Kind: KindResign, Successor: NoVoter}) // The first may have been lost.
+		}
 	}
 }
 

@@ -102,5 +102,6 @@ func (r *Replica) finishTransfer() {
 func (r *Replica) resign(successor VoterID) {
 	r.broadcast(Message{Kind: KindResign, Successor: successor})
 	r.leaveRoles()
+	r.resignedTerm = r.state.Term
 	r.postponeCandidacy(electionTimeout)
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/raft"
 )
 
 func TestLeaderWithStalledDiskCommitsAndLaterTransfers(t *testing.T) {
@@ -64,5 +67,17 @@ func TestAppendsContinueWhileDiskOfLeaderHangs(t *testing.T) {
 			s.runFor(50 * time.Millisecond)
 		}
 		s.expectTerm(2)
+	})
+}
+
+func TestLostResignationIsRepeated(t *testing.T) {
+	runScript(t, func(s *script) {
+		resignations := s.holdMessages(raft.KindResign, s.a, anyVoter)
+		s.a.step(func(now clock.Instant) { s.a.replica.StartTransfer(now) })
+		s.waitUntil("A resigns", func() bool { return !s.a.isLeading() })
+		resignations.stopCollecting()
+		resignedAt := s.now
+		s.waitForLeader()
+		s.expectTrue(s.now.Sub(resignedAt) < raft.PauseAllowance/2, "the election does not wait for the pause allowance")
 	})
 }
