@@ -78,3 +78,17 @@ worse. At 35,000 appends/s the same code copied at 118 MB/s through a 142 MB/s l
 
 The scenario first reported 494% of the spare rate. It took the disk's rate from building the history and subtracted five voters' writes, which left almost nothing.
 It now measures what one more synchronous writer gets beside the live load.
+
+## Jitter is not a queue
+
+On separate machines a catch-up used 4% to 37% of the spare rate. The link model reproduces that with 6 ms of mean jitter on a 3 ms path, because
+delay was measured against the lowest round trip ever seen:
+
+| Base round trip; target delay | Utilization | Queue, p99 |
+|---|---|---|
+| Minimum; 1.5 ms | 0.19 | 2.0 ms |
+| Typical; 1.5 ms | 0.52 | 8.6 ms |
+| Typical; the measured jitter | 0.91 | 12.9 ms |
+| Typical; three quarters of the jitter (kept) | 0.72 | 10.2 ms |
+
+The whole jitter as the target lengthened the queue beyond 5 ms on a path with only 2 ms of jitter.

@@ -14,6 +14,8 @@ const (
 
 	// targetQueueingDelay is the delay that history may add to other traffic on a link.
 	targetQueueingDelay = 1500 * time.Microsecond
+	// maxJitterSample keeps one retransmission from passing for jitter.
+	maxJitterSample = 10 * time.Millisecond
 	// starvedWindowBytes is the smallest window of a starved catch-up.
 	starvedWindowBytes = 4 * ChunkBytes
 	// The window changes once in a round, which has a minimum duration and sample count.
@@ -50,9 +52,12 @@ type Pacer struct {
 	inFlightBytes               int
 	pauseEndTime                clock.Instant
 	inactiveTime, nextYieldTime clock.Instant
-	// baseRoundTrips holds each peer's round trip through empty queues.
+	// baseRoundTrips holds each peer's typical round trip through empty queues.
 	baseRoundTrips map[string]time.Duration
-	round          pacerRound
+	// jitter is the mean difference between consecutive queueing delays, which a standing queue
+	// does not raise. A queue that is shorter than it does not show in the tail latency of commits.
+	jitter, lastDelay time.Duration
+	round             pacerRound
 }
 
 type pacerRound struct {
@@ -95,7 +100,7 @@ func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
 		p.pauseEndTime = now.Add(min(transfer.Duration*time.Duration(excessBytes)/time.Duration(p.windowBytes), maxPause))
 	}
 	p.round.sampleCount++
-	if p.measureQueueingDelay(transfer) > targetQueueingDelay {
+	if p.measureQueueingDelay(transfer) > max(targetQueueingDelay, p.jitter*3/4) {
 		p.round.delayedCount++
 	}
 	if transfer.IsCommitSlow {
@@ -115,14 +120,21 @@ func (p *Pacer) measureQueueingDelay(transfer Transfer) time.Duration {
 		clear(p.baseRoundTrips)
 	}
 	base, isKnown := p.baseRoundTrips[transfer.Peer]
-	if !isKnown || transfer.RoundTrip < base {
+	switch {
+	case !isKnown:
 		base = transfer.RoundTrip
-	} else if p.windowBytes <= ChunkBytes {
-		// A lone transfer does not queue behind itself, so the path has become longer.
+	case p.windowBytes <= ChunkBytes:
+		// A lone transfer does not queue behind itself, so it measures the path.
 		base += (transfer.RoundTrip - base) / 8
+	case transfer.RoundTrip < base:
+		// With the minimum as the base, the jitter of a path would count as a queue.
+		base += (transfer.RoundTrip - base) / 256
 	}
 	p.baseRoundTrips[transfer.Peer] = base
-	return transfer.RoundTrip - base
+	delay := transfer.RoundTrip - base
+	p.jitter += (min((delay-p.lastDelay).Abs(), maxJitterSample) - p.jitter) / 32
+	p.lastDelay = delay
+	return delay
 }
 
 func (p *Pacer) adjustWindow() {

@@ -83,6 +83,15 @@ func TestPacerYieldsToCommitsAndRecovers(t *testing.T) {
 	}
 }
 
+func TestPacerFillsLinkWhoseJitterExceedsTheTargetDelay(t *testing.T) {
+	link := linkModel{bytesPerSecond: 125e6, roundTrip: 3 * time.Millisecond, meanJitter: 6 * time.Millisecond, pacer: NewPacer(32 << 20)}
+	utilization, delay := link.runFor(20 * time.Second)
+	t.Logf("utilization %.2f, queue %s", utilization, delay)
+	if utilization < 0.7 || delay > 2*link.meanJitter {
+		t.Error("expected a utilization of at least 0.7 and a queue of at most twice the jitter")
+	}
+}
+
 func TestStarvedCatchUpDoesNotYield(t *testing.T) {
 	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, isStarved: true, pacer: NewPacer(32 << 20)}
 	if utilization, delay := link.runFor(5 * time.Second); utilization < 0.7 || delay > 5*time.Millisecond {
