@@ -55,3 +55,21 @@ write in a sleeping gateway. It did show that the transport regrew its send buff
 
 A member adopts the ID from the first announcement that names a leader, not from the first of any kind. One voter started on
 another cluster's disk never has a leader, so it cannot bind new members to that cluster.
+
+## Goodput under overload
+
+After twenty power losses in the second audit, two gateways acknowledged nothing for 51 s although events kept committing. Their only bound was 128 MiB of
+pending appends, which is several seconds of queue on a slow path. Every copy expired before its reply arrived, and was retried.
+
+We reproduced it with one gateway, a 2 s attempt timeout, and a link to the leader that carries about 6,000 appends/s. Single 15 s runs:
+
+| Admission | Offered/s | Acknowledged/s after 4 s |
+|---|---|---|
+| Pending bytes only | 14,000 or 80,000 | 0 |
+| Refuse once the send queue has exceeded 8 MiB for 250 ms | 80,000 | 0 |
+| Refuse above what the connection answers in 500 ms | 14,000 or 80,000 | 6,000 |
+
+Any fixed size is too long a queue for some link, and the send queue omits the kernel's buffers and the leader's own queue. Counting unanswered copies covers
+all three. The limit lapses after 300 ms without a reply, so a paused leader still causes no refusal.
+
+When the gateway's CPU is the limit instead, refusing costs nearly as much as forwarding. Goodput then still fell, from about 25,000/s to between 1,000 and 20,000.

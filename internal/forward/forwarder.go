@@ -60,8 +60,8 @@ type Forwarder[Token any] struct {
 	lastAttemptID uint64
 	commit        event.Tip
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
-	endOffset event.Offset
-	isClosed  bool
+	endOffset             event.Offset
+	isClosed, isCongested bool
 }
 
 // New returns a Forwarder with no connections.
@@ -110,12 +110,19 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errNoDirectRoute
 	case !f.route.exists() && now >= f.refusalStart:
 		return errNoQuorum
+	case f.isCongested && a.operation.Kind == KindAppend:
+		return errCongested
 	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
 		return &problem.Error{Code: problem.Overloaded, Detail: fmt.Sprintf(
 			"this member has reached its limit of %d unacknowledged bytes; retry later or through another member", f.config.MaxPendingBytes)}
 	}
 	return nil
 }
+
+var errCongested = &problem.Error{Code: problem.Overloaded, Detail: "this member's connection to the leader is full; retry later or through another member"}
+
+// SetCongested makes new appends fail with problem.Overloaded while isCongested is true.
+func (f *Forwarder[Token]) SetCongested(isCongested bool) { f.isCongested = isCongested }
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
 func (f *Forwarder[Token]) Tick(now clock.Instant) {

@@ -44,6 +44,8 @@ type Client struct {
 	timer         *time.Timer
 	timerDeadline clock.Instant
 	lastSendAt    clock.Instant
+	// routeWindow belongs to the link that took the last copy.
+	routeWindow *congestionWindow
 }
 
 // completion receives an attempt's result.
@@ -65,6 +67,7 @@ func NewClient(config ClientConfig) *Client {
 		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64()}, clock.Now()),
 		links:         map[string]*voterLink{},
 		timer:         time.NewTimer(0),
+		routeWindow:   new(congestionWindow),
 	}
 }
 
@@ -137,6 +140,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
+	c.forwarder.SetCongested(c.routeWindow.isFull(now))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
@@ -152,9 +156,11 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
-		conn := c.links[effects.Sends[i].Voter].conn
-		queueMessage(conn, kindRequest, encodeRequest, effects.Sends[i].Request)
-		work.addFlush(conn)
+		link := c.links[effects.Sends[i].Voter]
+		c.routeWindow = &link.window
+		link.window.unansweredCount++
+		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
+		work.addFlush(link.conn)
 	}
 	for _, voter := range effects.Pings {
 		conn := c.links[voter].conn

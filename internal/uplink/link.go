@@ -39,7 +39,8 @@ type voterLink struct {
 
 	address string
 	// conn is not nil while the forwarder regards the voter as connected.
-	conn *transport.Conn
+	conn   *transport.Conn
+	window congestionWindow
 	// disconnect ends the current dial or connection. It never blocks.
 	disconnect context.CancelCauseFunc
 }
@@ -118,7 +119,7 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink) (wasConnect
 	}
 	conn.SetQueueLimit(sendQueueBytes)
 	c.applyInput(func(now clock.Instant) {
-		link.conn = conn
+		link.conn, link.window = conn, congestionWindow{}
 		select {
 		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
 		default:
@@ -139,6 +140,9 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	deliverReplies := func(now clock.Instant) {
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
+		}
+		if len(replies) > 0 {
+			c.links[voter].window.observeReplies(now, len(replies))
 		}
 		replies = replies[:0]
 	}

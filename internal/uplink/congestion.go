@@ -1,0 +1,42 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	// maxQueueingDelay bounds the unanswered copies to what the connection answers in this time.
+	maxQueueingDelay = 500 * time.Millisecond
+	// minWindowCopies lets one pipelined producer fill its own window.
+	minWindowCopies = 4096
+	rateInterval    = 100 * time.Millisecond
+	// maxReplyInterval separates a slow path from a paused leader, whose backlog is held.
+	maxReplyInterval = 300 * time.Millisecond
+)
+
+// congestionWindow finds a connection that carries less than the member is offered. Its queue
+// would grow until every copy had expired before it left, and no append would be acknowledged.
+type congestionWindow struct {
+	unansweredCount int
+	// limit is 0 until a rate has been measured.
+	limit                    int
+	intervalReplyCount       int
+	intervalStart, lastReply clock.Instant
+}
+
+func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
+	if now.Sub(w.lastReply) > maxReplyInterval {
+		w.limit, w.intervalStart, w.intervalReplyCount = 0, now, 0
+	}
+	w.unansweredCount, w.intervalReplyCount, w.lastReply = w.unansweredCount-count, w.intervalReplyCount+count, now
+	if elapsed := now.Sub(w.intervalStart); elapsed >= rateInterval {
+		w.limit = max(minWindowCopies, int(time.Duration(w.intervalReplyCount)*maxQueueingDelay/elapsed))
+		w.intervalStart, w.intervalReplyCount = now, 0
+	}
+}
+
+func (w *congestionWindow) isFull(now clock.Instant) bool {
+	return w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
+}

@@ -1,0 +1,40 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+// offerCopies runs in steps of a millisecond, and returns the number of refused copies.
+func offerCopies(window *congestionWindow, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
+	for end := now.Add(duration); *now < end; *now = now.Add(time.Millisecond) {
+		if window.isFull(*now) {
+			refusedCount += offeredPerStep
+		} else {
+			window.unansweredCount += offeredPerStep
+		}
+		if count := min(answeredPerStep, window.unansweredCount); count > 0 {
+			window.observeReplies(*now, count)
+		}
+	}
+	return refusedCount
+}
+
+func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
+	window, now := new(congestionWindow), new(clock.Instant)
+	offerCopies(window, now, 10*time.Second, 100, 20)
+	if delay := time.Duration(window.unansweredCount/20) * time.Millisecond; delay > maxQueueingDelay+rateInterval {
+		t.Errorf("the queue takes %s to answer", delay)
+	}
+}
+
+func TestPausedLeaderCausesNoRefusal(t *testing.T) {
+	window, now := new(congestionWindow), new(clock.Instant)
+	refusedCount := offerCopies(window, now, time.Second, 70, 200) +
+		offerCopies(window, now, 900*time.Millisecond, 70, 0) + offerCopies(window, now, time.Second, 70, 200)
+	if refusedCount > 0 || window.unansweredCount > 0 {
+		t.Errorf("%d copies were refused, and %d are unanswered", refusedCount, window.unansweredCount)
+	}
+}
