@@ -51,3 +51,12 @@ found, because healing ends every fault and restarts every voter before it requi
 - After a reboot, damage in the last batch can look like a torn write. An attestation that no disk was restored is then
   true, and the disk has still lost data. The random faults attest only disks that lost nothing.
 - If a bare majority is running and its longest log is on an unfit voter, no election succeeds until that voter is fit.
+
+## The first 100,000 seeds
+
+Two seeds beyond the first 20,000 failed. Both reported an intact disk as lost, which is safe but can stop the cluster for ever.
+
+- 22753: a bit flipped in a batch beyond the freshness marker. The voter was rightly verified, but the damage stayed on the disk and counted as a loss
+  after the next reboot. A verified voter now discards it.
+- 92560: the only voter that had campaigned was wiped, the others bootstrapped a new cluster ID, and a delayed message then brought back the old one.
+  Every voter took the differing ID as proof of a loss. A provisional ID is now no such proof.

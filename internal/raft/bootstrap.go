@@ -63,7 +63,12 @@ func (r *Replica) admitCluster(message *Message) bool {
 		return true
 	}
 	if r.state.ClusterID != message.ClusterID {
-		r.state = HardState{ClusterID: message.ClusterID, IsEstablished: true, HasLostData: true}
+		// A provisional ID proves no loss. It may have replaced the sender's ID in a later bootstrap,
+		// after the only voter that had campaigned was wiped.
+		hasLostData := r.state.HasLostData || r.state.ClusterID.IsZero()
+		var vector Vector
+		vector[r.config.Self] = Incarnation{Number: r.state.Vector[r.config.Self].Number}
+		r.state = HardState{ClusterID: message.ClusterID, IsEstablished: true, HasLostData: hasLostData, Vector: vector}
 	}
 	r.announced = r.state.Vector[r.config.Self]
 	r.startAsking()

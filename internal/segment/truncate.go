@@ -144,3 +144,7 @@ func (l *Log) trimLastSegment() error {
 	}
 	return vfs.WrapWriteFailure(file.Sync())
 }
+
+// DiscardLostBatches removes whatever lies beyond the tip, so that the next OpenLog does not
+// report Recovery.HasLostBatches again. It must not overlap Append.
+func (l *Log) DiscardLostBatches() error { return l.trimFiles() }

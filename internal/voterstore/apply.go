@@ -64,6 +64,9 @@ func (s *Store) applyWrites(writes []raft.DiskWrite) error {
 	if !writes[len(writes)-1].IsVerified {
 		return nil
 	}
+	if err := s.discardLostBatches(); err != nil {
+		return err
+	}
 	return s.marker.write(s.describeDisk())
 }
 

@@ -2,6 +2,7 @@ package voterstore
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,6 +37,7 @@ func (s *Store) describeDisk() marker {
 }
 
 func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
+	s.hasLostBatches = recovery.HasLostBatches
 	// Apply writes the state before the first batch, so a log without it has lost it.
 	if isStateUnreadable || s.state.current.stateCounter == 0 && s.log.Tip().Index > 0 {
 		return raft.FreshnessLost, nil
@@ -52,7 +54,21 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	if err != nil || !isCovered || recovery.HasMissingSegment {
 		return raft.FreshnessLost, err
 	}
-	return raft.FreshnessProven, nil
+	return raft.FreshnessProven, s.discardLostBatches()
+}
+
+// discardLostBatches runs once the voter is verified. Left on the disk, the damage would count as
+// a new loss after the next reboot, and beside two true losses it would stop the cluster.
+func (s *Store) discardLostBatches() error {
+	if !s.hasLostBatches {
+		return nil
+	}
+	s.hasLostBatches = false
+	// On a full disk the next Append does it.
+	if err := s.log.DiscardLostBatches(); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil
 }
 
 // isMarkerCovered compares counters, because term and index can both look new in an old image:

@@ -110,7 +110,7 @@ func TestTruncationDirectlyAfterDamage(t *testing.T) {
 	}
 }
 
-func TestUncommittedDamageEndsTheLogButStaysOnDisk(t *testing.T) {
+func TestUncommittedDamageEndsTheLogAndStaysOnDiskUntilVerified(t *testing.T) {
 	old := ExtendLog(nil, 1, 30, 15)
 	original, _ := startVoter(t, old)
 	for keptCount := 14; keptCount < 29; keptCount++ {
@@ -123,10 +123,11 @@ func TestUncommittedDamageEndsTheLogButStaysOnDisk(t *testing.T) {
 		}
 		RequireNoError(t, store.Apply([]raft.DiskWrite{{State: newState(4)}}))
 		host.clone().openStore(t, raft.FreshnessLost)
-		applyVerified(t, store, nil, nil)
 		if !slices.Equal(ReadFile(t, host.disk, path), contents) {
-			t.Fatalf("%s changed before the first batch write", path)
+			t.Fatalf("%s changed before the voter was verified", path)
 		}
+		applyVerified(t, store, nil, nil)
+		host.cloneAfterPowerLoss(2).openStore(t, raft.FreshnessUnknown)
 		host.setFaultHook(func(vfs.Operation, string) error {
 			host.clone().openStore(t, raft.FreshnessProven)
 			return nil

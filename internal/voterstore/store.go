@@ -65,6 +65,8 @@ type Store struct {
 	failure error
 	// retrySequence is the first write that a full disk left incomplete, or 0.
 	retrySequence raft.WriteSequence
+	// hasLostBatches is true while the damage that ended the log at Open is still on the disk.
+	hasLostBatches bool
 }
 
 // ReadBootID returns the ID that the kernel draws at each boot.
