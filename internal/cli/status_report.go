@@ -47,29 +47,46 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 	if err != nil {
 		return clusterReport{}, err
 	}
-	var voters []voterReport
+	var endpoints []service.Endpoint
 	for _, member := range members {
 		if member.Role == service.RoleVoter {
-			voters = append(voters, voterReport{Name: member.Name, Address: member.Address})
+			endpoints = append(endpoints, service.Endpoint{Name: member.Name, Address: member.Address})
 		}
 	}
-	statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
-	defer cancel()
-	var group sync.WaitGroup
-	for index := range voters {
-		group.Go(func() { voters[index].fetchStatus(statusCtx, cluster) })
-	}
-	group.Wait()
+	voters := collectVoters(endpoints, func(voter *voterReport) {
+		statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
+		defer cancel()
+		voter.fetchStatus(statusCtx, cluster)
+	})
 	return buildReport(members, voters), ctx.Err()
 }
 
-func appendUnlistedVoters(voters []voterReport, voterSet []service.Endpoint) []voterReport {
-	for _, endpoint := range voterSet {
-		if !slices.ContainsFunc(voters, func(voter voterReport) bool { return voter.Name == endpoint.Name }) {
-			voters = append(voters, voterReport{Name: endpoint.Name, Address: endpoint.Address, Error: "no running member has heard from it"})
+// collectVoters also tries the addresses that the answering voters know. One member's gossip view
+// may lack a voter, or have the address of the machine that it replaced.
+func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport)) []voterReport {
+	isTried, votersByName := map[service.Endpoint]bool{}, map[string]voterReport{}
+	for len(endpoints) > 0 {
+		var attempts []*voterReport
+		var group sync.WaitGroup
+		for _, endpoint := range endpoints {
+			if !isTried[endpoint] && votersByName[endpoint.Name].Status == nil {
+				attempt := &voterReport{Name: endpoint.Name, Address: endpoint.Address}
+				isTried[endpoint], attempts = true, append(attempts, attempt)
+				group.Go(func() { fetchStatus(attempt) })
+			}
+		}
+		group.Wait()
+		endpoints = nil
+		for _, attempt := range attempts {
+			if votersByName[attempt.Name].Status == nil {
+				votersByName[attempt.Name] = *attempt
+			}
+			if attempt.Status != nil {
+				endpoints = append(endpoints, attempt.Voters...)
+			}
 		}
 	}
-	return voters
+	return slices.Collect(maps.Values(votersByName))
 }
 
 func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
@@ -91,8 +108,6 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 			continue
 		}
 		report.Term, report.EndOffset = max(report.Term, voter.Term), max(report.EndOffset, voter.EndOffset)
-		// Gossip does not know a voter that has been down or cut off since the others started.
-		report.Voters = appendUnlistedVoters(report.Voters, voter.Voters)
 		report.WaitingFor = append(report.WaitingFor, voter.WaitingFor...)
 		if voter.HasQuorum && voter.Leader != nil {
 			if quorumCount++; voter.Term >= leaderTerm {

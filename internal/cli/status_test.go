@@ -32,9 +32,6 @@ func TestReport(t *testing.T) {
 		{"one voter's claim is not a quorum", "No quorum", []voterReport{
 			newVoterWithLeader("a", "a", 1), {Name: "b", Error: "refused"}, {Name: "c", Error: "refused"},
 		}},
-		{"a voter that gossip does not know is listed", "warning: b is unreachable", []voterReport{
-			{Name: "a", Status: &service.Status{Voters: []service.Endpoint{{Name: "a"}, {Name: "b"}}}},
-		}},
 		{"voters share a host", "warning: a, c share the host 192.0.2.1", []voterReport{
 			{Name: "a", Address: "192.0.2.1:1"}, {Name: "b", Address: "192.0.2.2:1"}, {Name: "c", Address: "192.0.2.1:2"},
 		}},
@@ -47,6 +44,19 @@ func TestReport(t *testing.T) {
 		if output := formatReport(t, test.voters...); !strings.Contains(output, test.expected) {
 			t.Errorf("%s: expected %q in:\n%s", test.name, test.expected, output)
 		}
+	}
+}
+
+func TestReportFindsVotersThatOneGossipViewLacks(t *testing.T) {
+	statuses := map[string]*service.Status{
+		"a:1":     {Voters: []service.Endpoint{{Name: "b", Address: "new-b:1"}, {Name: "c", Address: "c:1"}}},
+		"new-b:1": {},
+	}
+	voters := collectVoters([]service.Endpoint{{Name: "a", Address: "a:1"}, {Name: "b", Address: "old-b:1"}},
+		func(voter *voterReport) { voter.Status = statuses[voter.Address] })
+	output := formatReport(t, voters...)
+	if !strings.Contains(output, "new-b:1") || strings.Contains(output, "old-b:1") || !strings.Contains(output, "warning: c is unreachable") {
+		t.Errorf("expected b at its new address and c unreachable in:\n%s", output)
 	}
 }
 
