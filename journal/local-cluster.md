@@ -34,4 +34,4 @@ Single runs on a 32-core machine with a load average of 40 to 150 from other wor
 | 635 members, stop | 1.6 s |
 
 The split of CPUs (5/16 voters, 4/16 followers, 7/16 gateways) and the thread counts of voters and followers are estimates. They have not
-been compared with alternatives under load.
+been compared with alternatives under load. [peak-load.md](peak-load.md) has the later split.

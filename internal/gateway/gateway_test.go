@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
@@ -23,7 +24,7 @@ type manualLeader struct {
 	callbacks chan service.AppendCallback
 }
 
-func (l manualLeader) Append(_ event.Append, _ time.Time, callback service.AppendCallback) {
+func (l manualLeader) AppendLinked(_ event.Append, _ chain.Link, _ time.Time, callback service.AppendCallback) {
 	l.callbacks <- callback
 }
 

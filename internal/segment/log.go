@@ -50,7 +50,7 @@ type Log struct {
 }
 
 // OpenLog opens or creates a log. It changes no segment: whatever lies beyond the recovered tip
-// stays on the disk until the first Append or Truncate. The caller holds the directory's lock.
+// stays on the disk until Append, Truncate or DiscardLostBatches. The caller holds the directory's lock.
 func OpenLog(config LogConfig) (*Log, Recovery, error) {
 	segmentBytes := cmp.Or(config.SegmentBytes, DefaultSegmentBytes)
 	log := &Log{
