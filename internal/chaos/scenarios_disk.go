@@ -75,6 +75,15 @@ var diskScenarios = []Scenario{{
 		healMembers(allVoters), expectProgress,
 	},
 }, {
+	Name:           "wipe-on-full-disk",
+	Description:    "A wiped voter starts on a full disk, and recovers once there is free space.",
+	Targets:        []Target{noFailedAppend},
+	hasMemoryDisks: true,
+	steps: []step{
+		injectFor(0, wipeDisk, selectVoters("B")), injectFault(fillDisk, selectVoters("B")), sleepFor(2 * time.Second),
+		healMembers(selectVoters("B")), expectStatus(isRecovered, selectVoters("B")),
+	},
+}, {
 	Name:            "fsync-error",
 	Description:     "Appends continue when the leader's fsync fails, and none is acknowledged when that of three voters does.",
 	Targets:         []Target{noFailedAppend},

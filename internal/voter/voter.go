@@ -7,12 +7,14 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/intake"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -38,7 +40,7 @@ func Run(ctx context.Context, config member.Config) error {
 		names = append(names, voter.Name)
 	}
 	slices.Sort(names)
-	store, image, err := openStore(config, names)
+	store, image, err := openStore(ctx, config, names)
 	if err != nil {
 		return err
 	}
@@ -84,15 +86,28 @@ func Run(ctx context.Context, config member.Config) error {
 	return err
 }
 
-func openStore(config member.Config, names []string) (*voterstore.Store, raft.DiskImage, error) {
+// openStore waits for free space if it needs any, as a running voter does.
+func openStore(ctx context.Context, config member.Config, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
 	bootID, err := voterstore.ReadBootID()
 	if err != nil {
 		return nil, raft.DiskImage{}, err
 	}
-	return voterstore.Open(voterstore.Config{
+	storeConfig := voterstore.Config{
 		FS: vfs.OS, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: bootID, Name: config.Name, VoterNames: names,
-	})
+	}
+	for attempt := 0; ; attempt++ {
+		// The index needs no other space to open.
+		if err = vfs.OS.MkdirAll(filepath.Join(config.DataDirectory, dedup.DirectoryName)); err == nil {
+			store, image, err = voterstore.Open(storeConfig)
+		}
+		if !errors.Is(err, syscall.ENOSPC) || !notify.Sleep(ctx, fullDiskRetryDelay) {
+			return store, image, err
+		}
+		if attempt == 0 {
+			config.Logger.Warn("the disk is full; the voter starts once it has free space", "error", err)
+		}
+	}
 }
 
 func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
