@@ -135,7 +135,7 @@ func (l *links) dialVoter(ctx context.Context, id raft.VoterID, address string) 
 	}
 	if name := conn.Peer().Name; name != l.consensus.names[id] {
 		err = fmt.Errorf("%w: the member at %s is %q", errVoterSetMismatch, address, name)
-	} else if err = l.compareVoterSets(conn); err == nil {
+	} else if err = l.compareVoterSets(conn, id); err == nil {
 		err = transport.SetSocketOption(conn.SyscallConn(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	}
 	if err != nil {

@@ -17,8 +17,8 @@ import (
 
 // The frames of transport.ChannelRaft.
 const (
-	// frameVoterSet is each side's first frame: the sorted voter names, joined by commas.
-	// Messages name voters by their index in that list, so both sides must have the same one.
+	// frameVoterSet is each side's first frame: the sorted voter names joined by commas, a space,
+	// and the sender's advertised address. Messages name voters by their index in that list, so both sides must have the same one.
 	frameVoterSet transport.Kind = iota + 1
 	// frameMessage is a raft.Message followed by its batches.
 	frameMessage
@@ -55,6 +55,8 @@ type link struct {
 	// inbound is the connection on which that voter last sent as the leader. Replies use it, so
 	// that they carry TCP's acknowledgements and follow the leader's redials.
 	inbound *transport.Conn
+	// statedAddress is from the latest connection. Gossip learns of a new machine only seconds later.
+	statedAddress string
 	// mismatch is why that voter cannot be part of this cluster, or nil.
 	mismatch error
 }
@@ -138,22 +140,27 @@ func (l *links) serveConn(conn *transport.Conn) {
 		l.peers[id][lane].redial.Notify()
 	}
 	// The dialing side reports errors, and redials.
-	if l.compareVoterSets(conn) == nil {
+	if l.compareVoterSets(conn, id) == nil {
 		_ = l.receiveMessages(conn, id)
 	}
 }
 
-func (l *links) compareVoterSets(conn *transport.Conn) error {
-	if err := conn.Send(frameVoterSet, []byte(l.voterSet)); err != nil {
+func (l *links) compareVoterSets(conn *transport.Conn, id raft.VoterID) error {
+	if err := conn.Send(frameVoterSet, []byte(l.voterSet+" "+l.host.Config.AdvertiseAddress)); err != nil {
 		return err
 	}
 	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetReceiveDeadline(time.Time{})
 	frame, err := conn.Receive()
-	if err == nil && (frame.Kind != frameVoterSet || string(frame.Payload) != l.voterSet) {
-		return fmt.Errorf("%w: it has %.400q, and this voter has %q", errVoterSetMismatch, frame.Payload, l.voterSet)
+	if err != nil {
+		return err
 	}
-	return err
+	voterSet, address, _ := strings.Cut(string(frame.Payload), " ")
+	if frame.Kind != frameVoterSet || voterSet != l.voterSet {
+		return fmt.Errorf("%w: it has %.400q, and this voter has %q", errVoterSetMismatch, voterSet, l.voterSet)
+	}
+	l.updateLink(id, laneControl, func(route *link) { route.statedAddress = address })
+	return nil
 }
 
 // receiveMessages receives from voter id until the connection fails.

@@ -1,7 +1,9 @@
 package voter
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -35,7 +37,7 @@ var remedies = map[raft.Obstacle]remedy{
 	},
 	raft.ObstacleLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it"},
-	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; start or reconnect MISSING"},
+	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, cut off or recovering: MISSING"},
 	raft.ObstacleRetired:    {text: "another machine has taken over this voter's name; stop this process"},
 }
 
@@ -54,7 +56,7 @@ func (r *statusReporter) getStatus() service.Status {
 	if leadership.HasQuorum {
 		status.Leader = &leadership.Leader
 	}
-	status.Voters = r.host.ListEndpoints(service.RoleVoter)
+	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
 	r.addReplicaStatus(&status)
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
@@ -92,6 +94,8 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(status.WaitingFor, ", ")))
 	}
 	for id, name := range c.names {
+		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
+		listed.Address = cmp.Or(c.links.peers[id][laneControl].statedAddress, listed.Address)
 		if mismatch := c.links.peers[id][laneControl].mismatch; mismatch != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
 		}
