@@ -41,7 +41,7 @@ func TestAtMostTwoDisksAreLost(t *testing.T) {
 }
 
 func TestOutageLastsWhileThreeVotersAreDisabled(t *testing.T) {
-	r := &run{voterNames: strings.Fields("a b c d e")}
+	r := &run{openOutageIndexes: map[uint]int{}, voterNames: strings.Fields("a b c d e")}
 	for _, active := range []*activeFault{{fault: kill, names: []string{"a", "gateway"}}, {fault: isolate, names: []string{"a", "b"}}, {fault: fillDisk, names: []string{"c"}}} {
 		r.activeFaults = append(r.activeFaults, active)
 		r.updateOutage()
@@ -75,7 +75,7 @@ func TestCorruptionHitsWrittenBytesUntilRepaired(t *testing.T) {
 }
 
 func TestPanicInALogFailsTheRun(t *testing.T) {
-	r := &run{directory: t.TempDir()}
+	r := &run{openOutageIndexes: map[uint]int{}, directory: t.TempDir()}
 	for log, isCrash := range map[string]bool{"level=INFO msg=\"no panic: here\"\n": false, "started\npanic: index 3\n\nrestarted\n": true} {
 		if err := errors.Join(os.MkdirAll(r.getLogDirectory(), 0o700), os.WriteFile(filepath.Join(r.getLogDirectory(), "voter-1.log"), []byte(log), 0o600)); err != nil {
 			t.Fatal(err)

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -117,20 +118,29 @@ func (r *run) hasFault(name string, isMatch func(fault) bool) bool {
 	})
 }
 
-// updateOutage records the intervals in which a majority of the voters is disabled. It must run
-// after a fault takes effect, and before one ends.
+// updateOutage records the intervals in which one majority of the voters stays disabled. If the
+// disabled voters change, a majority may sync an append one after another, and so commit it.
+// It must run after a fault takes effect, and before one ends.
 func (r *run) updateOutage() {
-	disabled := filterNames(r.voterNames, func(name string) bool {
-		return name != r.replacedName && r.hasFault(name, func(f fault) bool { return f.isDisabling })
-	})
-	openIndex := slices.IndexFunc(r.outages, func(outage history.Outage) bool { return outage.End == clock.Never })
-	if isOutage := len(disabled) > voterCount/2; isOutage && openIndex < 0 {
-		start := clock.Now()
-		for _, active := range r.activeFaults {
-			start = max(start, active.startTime.Add(active.onsetDelay))
+	var disabledSet uint
+	for bit, name := range slices.Sorted(slices.Values(r.voterNames)) {
+		if name != r.replacedName && r.hasFault(name, func(f fault) bool { return f.isDisabling }) {
+			disabledSet |= 1 << bit
 		}
-		r.outages = append(r.outages, history.Outage{Start: start, End: clock.Never})
-	} else if !isOutage && openIndex >= 0 {
-		r.outages[openIndex].End = clock.Now()
+	}
+	start := clock.Now()
+	for _, active := range r.activeFaults {
+		start = max(start, active.startTime.Add(active.onsetDelay))
+	}
+	for voterSet := range uint(1 << voterCount) {
+		index, isOpen := r.openOutageIndexes[voterSet]
+		switch isDisabledMajority := bits.OnesCount(voterSet) == voterCount/2+1 && voterSet&^disabledSet == 0; {
+		case isDisabledMajority && !isOpen:
+			r.openOutageIndexes[voterSet] = len(r.outages)
+			r.outages = append(r.outages, history.Outage{Start: start, End: clock.Never})
+		case !isDisabledMajority && isOpen:
+			r.outages[index].End = clock.Now()
+			delete(r.openOutageIndexes, voterSet)
+		}
 	}
 }

@@ -71,8 +71,10 @@ type run struct {
 	// voterNames starts with the voter that led when the first step ran.
 	voterNames []string
 
-	activeFaults      []*activeFault
-	outages           []history.Outage
+	activeFaults []*activeFault
+	outages      []history.Outage
+	// openOutageIndexes maps a bit set of disabled voters to its element of outages.
+	openOutageIndexes map[uint]int
 	permittedExitPIDs sync.Map
 	// linkBytesPerSecond is the cap that capVoterLinks chose.
 	linkBytesPerSecond float64
@@ -89,7 +91,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	if scenario.maxRate > 0 {
 		config.Rate = min(config.Rate, scenario.maxRate)
 	}
-	r := &run{config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}}
+	r := &run{config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}}
 	r.result = Result{
 		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
 		Figures: map[string]Figure{},

@@ -84,6 +84,14 @@ var diskScenarios = []Scenario{{
 		healMembers(selectVoters("B")), expectStatus(isRecovered, selectVoters("B")),
 	},
 }, {
+	Name:        "fsync-stall-overlap",
+	Description: "Three voters are always disabled, but not the same three, so appends commit on disks that sync in turn.",
+	steps: []step{
+		injectFault(kill, selectVoters("E")), injectFault(stallFsync, selectVoters("BC")), sleepFor(2 * time.Second),
+		injectFault(reboot, selectVoters("D")), healMembers(selectVoters("B")), sleepFor(60 * time.Millisecond),
+		healMembers(allVoters), expectProgress,
+	},
+}, {
 	Name:            "fsync-error",
 	Description:     "Appends continue when the leader's fsync fails, and none is acknowledged when that of three voters does.",
 	Targets:         []Target{noFailedAppend},
