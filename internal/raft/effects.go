@@ -72,6 +72,7 @@ func (r *Replica) stamp(to VoterID, message Message) Message {
 	message.Flags |= flagIf(r.state.IsEstablished, FlagEstablished) |
 		flagIf(r.isTrusted(), FlagTrusted) |
 		flagIf(r.state.HasLostData, FlagLostData) |
+		flagIf(r.wasProvisional(), FlagProvisional) |
 		flagIf(r.canLead() && !r.health.IsStorageFull, FlagCanLead) |
 		flagIf(r.isBacklogged(), FlagBacklogged) |
 		flagIf(r.health.IsStorageFull, FlagStorageFull)

@@ -45,6 +45,8 @@ const (
 	// FlagTrusted means that the sender has forgotten nothing: it is verified, or attested.
 	FlagTrusted
 	FlagLostData
+	// FlagProvisional means that the sender gave up a provisional cluster ID for this cluster's.
+	FlagProvisional
 	// FlagCanLead means that the sender would accept a leadership transfer.
 	FlagCanLead
 	// FlagBacklogged means that the sender's disk queue is full.

@@ -157,9 +157,14 @@ func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 	return count >= r.majority
 }
 
+func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].Nonce == 0 }
+
+// hasLostMajority counts a provisional ID as a loss if the cluster has a batch: it has then had
+// an election, and no bootstrap follows one.
 func (r *Replica) hasLostMajority(reports *[MaxVoters]report) bool {
-	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagLostData) })
-	if r.state.HasLostData {
+	hasBatch := r.log.getLastIndex() > 0 || r.countPeers(func(id VoterID) bool { return reports[id].last.Index > 0 }) > 0
+	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagLostData | flagIf(hasBatch, FlagProvisional)) })
+	if r.state.HasLostData || hasBatch && r.wasProvisional() {
 		count++
 	}
 	return count >= r.majority

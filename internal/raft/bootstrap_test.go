@@ -1,0 +1,28 @@
+package raft
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+func TestProvisionalIDIsALossOnlyBesideAClusterWithBatches(t *testing.T) {
+	config := Config{VoterCount: 5, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
+	for lastIndex, expected := range []Phase{PhaseFencing, PhaseAsking} {
+		replica := NewReplica(config, 0, DiskImage{State: HardState{ClusterID: event.ClusterID{1}, Vector: Vector{{Number: 1, Nonce: 1, Address: "a:1"}}}})
+		for from := VoterID(1); from < MaxVoters; from++ {
+			reply := Message{
+				Kind: KindAskReply, From: from, Nonce: 1, Round: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2},
+				Flags: FlagEstablished | FlagProvisional, Vector: Vector{{Number: 1, Nonce: 3, Address: "a:1"}},
+			}
+			if from == 1 {
+				reply.Flags, reply.Last.Index = FlagEstablished, event.Index(lastIndex)
+			}
+			replica.Step(0, &reply)
+		}
+		if replica.phase != expected {
+			t.Errorf("beside %d batches the phase is %s, expected %s", lastIndex, replica.phase, expected)
+		}
+	}
+}
