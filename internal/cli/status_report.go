@@ -65,11 +65,12 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 // may lack a voter, or have the address of the machine that it replaced.
 func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport)) []voterReport {
 	isTried, votersByName := map[service.Endpoint]bool{}, map[string]voterReport{}
+	isReady := func(voter voterReport) bool { return voter.Status != nil && voter.IsReady }
 	for len(endpoints) > 0 {
 		var attempts []*voterReport
 		var group sync.WaitGroup
 		for _, endpoint := range endpoints {
-			if !isTried[endpoint] && votersByName[endpoint.Name].Status == nil {
+			if !isTried[endpoint] && !isReady(votersByName[endpoint.Name]) {
 				attempt := &voterReport{Name: endpoint.Name, Address: endpoint.Address}
 				isTried[endpoint], attempts = true, append(attempts, attempt)
 				group.Go(func() { fetchStatus(attempt) })
@@ -78,7 +79,7 @@ func collectVoters(endpoints []service.Endpoint, fetchStatus func(*voterReport))
 		group.Wait()
 		endpoints = nil
 		for _, attempt := range attempts {
-			if votersByName[attempt.Name].Status == nil {
+			if votersByName[attempt.Name].Status == nil || isReady(*attempt) {
 				votersByName[attempt.Name] = *attempt
 			}
 			if attempt.Status != nil {
