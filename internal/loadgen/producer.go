@@ -19,10 +19,13 @@ type producer struct {
 	conn        appendConn
 	serverIndex int
 	inFlight    map[native.CorrelationID]operation
+	// withheldSlots lowers maxInFlight after a connection has failed, and each prompt acknowledgement
+	// returns one. A backlog that was resent at once would time out in the socket again, for ever.
+	withheldSlots int
 }
 
 func (p *producer) isAvailable() bool {
-	return p.conn != nil && len(p.inFlight) < p.shard.generator.protocol.maxInFlight
+	return p.conn != nil && len(p.inFlight)+p.withheldSlots < p.shard.generator.protocol.maxInFlight
 }
 
 // run keeps a connection open until ctx ends, and calls onConnect whenever one opens.
@@ -67,7 +70,7 @@ func (p *producer) detachConn(cause error) {
 	for _, unanswered := range p.inFlight {
 		p.shard.finishAttempt(unanswered, appendReply{err: cause}, now)
 	}
-	p.conn, p.inFlight = nil, nil
+	p.conn, p.inFlight, p.withheldSlots = nil, nil, p.shard.generator.protocol.maxInFlight-1
 }
 
 func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err error) {
@@ -81,6 +84,9 @@ func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err err
 		for _, reply := range replies {
 			if answered, isInFlight := p.inFlight[reply.id]; isInFlight {
 				delete(p.inFlight, reply.id)
+				if reply.err == nil && now.Sub(answered.attemptStart) < p.shard.generator.protocol.serverTimeout/4 {
+					p.withheldSlots = max(0, p.withheldSlots-1)
+				}
 				p.shard.finishAttempt(answered, reply, now)
 			}
 		}
