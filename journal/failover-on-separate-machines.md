@@ -56,7 +56,7 @@ append, and a slowest append of 3.7 to 5.3 s, against 2.0 and 3.9 s before. In t
 10,961 appends timed out. With the same leader and 500 ms it had fallen to 17,114/s, with a slowest append of 21 s.
 Twelve scenarios passed three times each on one machine with the new value; their worst gap with flapping links was 1,419 ms.
 
-The gap of 2,205 ms has a second cause, which remains. The leader resigned while it had no connection, and delayed messages
+The gap of 2,205 ms has a second cause, since fixed by repeating the resignation. The leader resigned while it had no connection, and delayed messages
 made the others recognize it again. They then declined its own pre-vote for another 1.1 s.
 
 ## Catch-up and replay

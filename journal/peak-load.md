@@ -59,3 +59,8 @@ With that limit and the lighter generator, on an otherwise idle machine:
 - Six hundred processes that each wake for one packet looked like a problem of TLB misses, but huge pages moved the gateways only from 9.3 to 9.1 cores.
 - Spacing the feed's frames was expected to halve the followers' CPU. By itself it moved them from 3.5 to 3.4 cores. The trial that it shares with
   the CPU split does not show which of the two gained the latency.
+
+## Against the baseline
+
+Three alternating 30 s runs on an idle machine: p99 was 117, 130 and 121 ms at `baseline`, and 27, 16 and 17 ms at `5efe097`. That includes the changes
+to the load generator and the limit on the followers' cache writes, so it is not a gain of the commit path. The 463 ms above was measured beside other jobs.
