@@ -23,3 +23,24 @@ No promise was violated, and the checker caught seven doctored records. It found
 | The docs lacked the replacement procedure, and misdescribed `after` on a conflicting line | Rewritten |
 
 With three disks lost there is still no way to continue from the other two. That is deliberate: the log could be shorter than what was acknowledged.
+
+## Repeats
+
+| Commit | Simulator seeds | Random faults with 10 and with 635 members | Independent checker |
+|---|---|---|---|
+| `18f3fef` | 2 of 100,000 failed; see `simulator.md` | 90 and 35 minutes; 1 of 42 runs failed | 4.0 million appends, no violation |
+| `5efe097` | 100,000 passed | 144 and 48 minutes; 4 of 64 runs failed | 2.3 million appends, no violation |
+| `4e35c18` | 100,000 passed | Those four seeds passed | 8 more power losses, no violation |
+
+Each of the first two repeated the 22 power losses and the schedule in which events commit on exactly three voters.
+
+| Finding | Fix |
+|---|---|
+| A wiped voter that started on a full disk exited | It waits; scenario `wipe-on-full-disk` |
+| After power losses, benchmarks got no acknowledgement for a minute | Gateways bound their queue by delay; see `uplink.md` |
+| At twice the rate that happened again, while other clients progressed | The load generator resent up to 4,096 appends into each new socket, where they timed out again. It now reopens its window gradually. |
+| The fix for seed 92560 let one stale disk resume a cluster whose five disks had been wiped | A provisional cluster ID counts as a loss when any voter has a batch. A first version, in which each voter judged only itself, failed under partial connectivity. |
+| Four runs reported commits without a majority | The check was wrong. It kept one outage open while the disabled voters changed, but disks that sync in turn commit rightly. |
+
+A second model reviewed the corrected check against the four fault timelines, and confirmed that it fails a build that commits on two disks.
+A client that floods its own connection, as the load generator did, can still starve itself.
