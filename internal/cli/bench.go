@@ -21,6 +21,7 @@ func newBenchCommand() *cobra.Command {
 Events of 200 to 4,096 bytes arrive as a Poisson process, and 1% are resent as duplicates.
 They stay in the log. Latency counts from the intended send time and includes retries; an
 append that has not succeeded after --timeout fails, and counts as infinitely slow (null).
+Producers connect to the gateways, or to the leader if there are none.
 Several instances can run at once. The exit code is 0 only if the log was verified and no
 append failed.`,
 		Args: cobra.NoArgs,
@@ -33,6 +34,8 @@ append failed.`,
 	flags.IntVar(&config.Readers, "readers", 0, "tailing readers in all (default one on each follower)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
 	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, or http with one request at a time on each connection")
+	var eventSize byteSize
+	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
 	isJSON := flags.Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		switch {
@@ -48,7 +51,7 @@ append failed.`,
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}
-		config.Timeout, config.Progress = connection.timeout, command.ErrOrStderr()
+		config.EventBytes, config.Timeout, config.Progress = int(eventSize), connection.timeout, command.ErrOrStderr()
 		loadgen.LimitThreads()
 		result, err := loadgen.Run(command.Context(), config)
 		switch {

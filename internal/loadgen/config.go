@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 // Payload selects the content of events.
@@ -37,6 +39,7 @@ const (
 	NoReaders = -1
 
 	minDefaultProducers = 16
+	minEventBytes       = 200
 	maxRate             = 10_000_000
 	defaultTimeout      = 30 * time.Second
 	// maxAppendCount keeps history.AppendNumber from overflowing.
@@ -58,6 +61,8 @@ type Config struct {
 	// Payload defaults to PayloadJSON, and Protocol to ProtocolNative.
 	Payload  Payload
 	Protocol Protocol
+	// EventBytes, unless 0, is the size of every event. The default is a mix with a mean of MeanEventBytes.
+	EventBytes int
 	// Timeout bounds the retries of one append, and every other wait for progress.
 	Timeout time.Duration
 	// Seed determines request IDs and contents, and defaults to a random value. Two runs on one
@@ -100,6 +105,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("payload is %q; use %q or %q", c.Payload, PayloadJSON, PayloadRandom)
 	case c.Protocol != ProtocolNative && c.Protocol != ProtocolHTTP:
 		return fmt.Errorf("protocol is %q; use %q or %q", c.Protocol, ProtocolNative, ProtocolHTTP)
+	case c.EventBytes != 0 && (c.EventBytes < minEventBytes || c.EventBytes > event.MaxEventBytes):
+		return fmt.Errorf("event size is %d; use %d to %d bytes", c.EventBytes, minEventBytes, event.MaxEventBytes)
 	case c.Timeout < 0:
 		return fmt.Errorf("timeout is %v; use a positive duration", c.Timeout)
 	}

@@ -35,12 +35,14 @@ type Generator struct {
 	protocol appendProtocol
 	topology topology
 	// servers are the members that producers connect to.
-	servers     []service.Member
-	shards      []*shard
-	streams     []*stream
-	dialSlots   chan struct{}
-	firstOffset event.Offset
-	startTime   clock.Instant
+	servers []service.Member
+	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
+	fallbackServerCount int
+	shards              []*shard
+	streams             []*stream
+	dialSlots           chan struct{}
+	firstOffset         event.Offset
+	startTime           clock.Instant
 	// heapBallast is never accessed. It spaces out garbage collections; see allocateBallast.
 	heapBallast []byte
 
@@ -79,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	}
 	g := &Generator{
 		config:    config,
-		workload:  workload{seed: config.Seed, payload: config.Payload, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
+		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
 		protocol:  newNativeProtocol(config.getAttemptTimeout()),
 		dialSlots: make(chan struct{}, maxConcurrentDials),
 	}
@@ -89,12 +91,10 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	if g.topology, err = discoverTopology(ctx, config.Servers, config.getAttemptTimeout()); err != nil {
 		return nil, err
 	}
-	if g.servers = g.topology[service.RoleGateway]; config.AppendsToVoters || len(g.servers) == 0 {
-		g.servers = g.topology.listMembers(service.RoleGateway, service.RoleVoter)
-	}
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {
 		return nil, err
 	}
+	g.selectServers(ctx)
 	g.shards = newShards(g)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	for _, voter := range g.topology[service.RoleVoter] {

@@ -152,6 +152,7 @@ func TestInvalidConfigNamesTheParameter(t *testing.T) {
 		"producers is -1":    {Rate: 1, Producers: -1},
 		`payload is "xml"`:   {Rate: 1, Payload: "xml"},
 		`protocol is "grpc"`: {Rate: 1, Protocol: "grpc"},
+		"event size is 10":   {Rate: 1, EventBytes: 10},
 		"ulimit -n":          {Rate: 1, Producers: 1 << 40},
 	} {
 		config.Servers = []string{"unused"}

@@ -45,16 +45,14 @@ func newNativeProtocol(timeout time.Duration) appendProtocol {
 }
 
 type nativeConn struct {
-	conn    *transport.Conn
-	timeout time.Duration
-	buffer  []byte
+	conn            *transport.Conn
+	timeout         time.Duration
+	payload, buffer []byte
 }
 
 func (c *nativeConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event) {
-	encoded, err := event.NewAppend(requestID, "", events...)
-	if err != nil {
-		panic(err) // The workload stays within every limit.
-	}
+	c.payload = event.AppendPayload(c.payload[:0], events)
+	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: c.payload}
 	request := native.Request{Kind: native.KindAppend, ID: id, Timeout: c.timeout, Append: encoded}
 	c.buffer = request.Encode(c.buffer[:0])
 	if c.conn.Queue(request.Kind, c.buffer) != nil {

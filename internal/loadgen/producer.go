@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
 )
 
 // producer is one connection of a shard, which is redialled whenever it fails.
@@ -18,14 +17,14 @@ type producer struct {
 	// The shard's mutex guards the fields below. conn is nil while disconnected.
 	conn        appendConn
 	serverIndex int
-	inFlight    map[native.CorrelationID]operation
+	inFlight    attemptWindow
 	// withheldSlots lowers maxInFlight after a connection has failed, and each prompt acknowledgement
 	// returns one. A backlog that was resent at once would time out in the socket again, for ever.
 	withheldSlots int
 }
 
 func (p *producer) isAvailable() bool {
-	return p.conn != nil && len(p.inFlight)+p.withheldSlots < p.shard.generator.protocol.maxInFlight
+	return p.conn != nil && p.inFlight.unansweredCount+p.withheldSlots < p.shard.generator.protocol.maxInFlight
 }
 
 // run keeps a connection open until ctx ends, and calls onConnect whenever one opens.
@@ -59,7 +58,7 @@ func (p *producer) run(ctx context.Context, onConnect func()) {
 func (p *producer) attachConn(conn appendConn, serverIndex int) {
 	p.shard.mutex.Lock()
 	defer p.shard.mutex.Unlock()
-	p.conn, p.serverIndex, p.inFlight = conn, serverIndex, map[native.CorrelationID]operation{}
+	p.conn, p.serverIndex = conn, serverIndex
 }
 
 // detachConn ends every attempt in flight as unanswered.
@@ -67,10 +66,11 @@ func (p *producer) detachConn(cause error) {
 	p.shard.mutex.Lock()
 	defer p.shard.mutex.Unlock()
 	now := clock.Now()
-	for _, unanswered := range p.inFlight {
+	for p.inFlight.unansweredCount > 0 {
+		unanswered, _ := p.inFlight.removeAttempt(p.inFlight.oldestID)
 		p.shard.finishAttempt(unanswered, appendReply{err: cause}, now)
 	}
-	p.conn, p.inFlight, p.withheldSlots = nil, nil, p.shard.generator.protocol.maxInFlight-1
+	p.conn, p.withheldSlots = nil, p.shard.generator.protocol.maxInFlight-1
 }
 
 func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err error) {
@@ -82,8 +82,7 @@ func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err err
 		now := clock.Now()
 		p.shard.mutex.Lock()
 		for _, reply := range replies {
-			if answered, isInFlight := p.inFlight[reply.id]; isInFlight {
-				delete(p.inFlight, reply.id)
+			if answered, isInFlight := p.inFlight.removeAttempt(reply.id); isInFlight {
 				if reply.err == nil && now.Sub(answered.attemptStart) < p.shard.generator.protocol.serverTimeout/4 {
 					p.withheldSlots = max(0, p.withheldSlots-1)
 				}
@@ -97,10 +96,7 @@ func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err err
 
 // closeIfHung closes the connection if an attempt that started before cutoff is unanswered.
 func (p *producer) closeIfHung(cutoff clock.Instant) {
-	for _, unanswered := range p.inFlight {
-		if unanswered.attemptStart < cutoff {
-			p.conn.close()
-			return
-		}
+	if p.inFlight.unansweredCount > 0 && p.inFlight.getSlot(p.inFlight.oldestID).attemptStart < cutoff {
+		p.conn.close()
 	}
 }

@@ -44,7 +44,8 @@ type shard struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	nextArrival clock.Instant
-	lastID      native.CorrelationID
+	// lastNumber is the last one used of the shard's block of append numbers.
+	lastNumber, blockEnd history.AppendNumber
 	// backlog holds due operations in order. Config.Timeout bounds its length.
 	backlog []operation
 	delayed operationHeap
@@ -76,14 +77,15 @@ func newShards(g *Generator) []*shard {
 	for rank := range config.Producers {
 		totalWeight += math.Pow(float64(rank+1), -zipfExponent)
 	}
-	serverIndex := int(config.Seed % uint64(len(g.servers)))
+	homeServerCount := len(g.servers) - g.fallbackServerCount
+	serverIndex := int(config.Seed % uint64(homeServerCount))
 	for i, s := range shards {
 		rate := 0.0
 		for rank := i; rank < config.Producers; rank += len(shards) {
 			rate += float64(config.Rate) * math.Pow(float64(rank+1), -zipfExponent) / totalWeight
 			s.cumulativeRates = append(s.cumulativeRates, rate)
 			s.producers = append(s.producers, &producer{shard: s, homeServerIndex: serverIndex})
-			serverIndex = (serverIndex + 1) % len(g.servers)
+			serverIndex = (serverIndex + 1) % homeServerCount
 		}
 	}
 	return shards
@@ -131,13 +133,24 @@ func (s *shard) advanceArrival() {
 	s.nextArrival = s.nextArrival.Add(time.Duration(s.random.ExpFloat64() / s.getRate() * float64(time.Second)))
 }
 
+// allocateNumber takes numbers in blocks, so that the shards do not contend for one counter.
+func (s *shard) allocateNumber() history.AppendNumber {
+	const blockLength = 256
+	if s.lastNumber == s.blockEnd {
+		s.blockEnd = history.AppendNumber(s.generator.lastNumber.Add(blockLength))
+		s.lastNumber = s.blockEnd - blockLength
+	}
+	s.lastNumber++
+	return s.lastNumber
+}
+
 func (s *shard) admitDueOperations(now, endTime clock.Instant) {
 	for len(s.delayed) > 0 && s.delayed[0].attemptStart <= now {
 		s.backlog = append(s.backlog, heap.Pop(&s.delayed).(operation))
 	}
 	for ; s.nextArrival < min(now, endTime); s.advanceArrival() {
 		producerIndex, _ := slices.BinarySearch(s.cumulativeRates, s.random.Float64()*s.getRate())
-		arrival := operation{intendedTime: s.nextArrival, number: s.generator.allocateNumber(), producerIndex: int32(producerIndex)}
+		arrival := operation{intendedTime: s.nextArrival, number: s.allocateNumber(), producerIndex: int32(producerIndex)}
 		s.backlog = append(s.backlog, arrival)
 		s.openCount++
 		if s.random.Float64() < duplicateShare {
@@ -168,9 +181,7 @@ func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) [
 		}
 		current.attemptStart = now
 		current.attemptCount++
-		s.lastID++
-		selected.inFlight[s.lastID] = current
-		transmissions = append(transmissions, transmission{selected.conn, s.lastID, current})
+		transmissions = append(transmissions, transmission{selected.conn, selected.inFlight.addAttempt(current), current})
 	}
 	return transmissions
 }

@@ -56,3 +56,25 @@ func (t topology) listAddresses(role service.Role, firstIndex int) []string {
 	}
 	return addresses
 }
+
+// selectServers sends the producers to the gateways, or to the leader of a cluster that has none.
+func (g *Generator) selectServers(ctx context.Context) {
+	g.servers = g.topology.listMembers(service.RoleGateway)
+	if len(g.servers) > 0 && !g.config.AppendsToVoters {
+		return
+	}
+	g.servers = append(g.servers, g.topology[service.RoleVoter]...)
+	if g.config.AppendsToVoters {
+		return
+	}
+	source := g.newVoterSession(0)
+	defer source.close()
+	for index, voter := range g.servers {
+		source.selectAddress(index)
+		var status service.Status
+		if source.fetchDocument(ctx, native.KindStatus, &status) == nil && status.Leader != nil && *status.Leader == voter.Name {
+			g.servers[0], g.servers[index], g.fallbackServerCount = voter, g.servers[0], len(g.servers)-1
+			return
+		}
+	}
+}

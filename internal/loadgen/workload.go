@@ -38,8 +38,10 @@ func (s *splitMix) drawInt(low, high int) int {
 // workload derives each append's request ID and events from its number, so nothing that was
 // sent has to be kept in order to verify it.
 type workload struct {
-	seed              uint64
-	payload           Payload
+	seed    uint64
+	payload Payload
+	// eventBytes, unless 0, replaces the standard size mix.
+	eventBytes        int
 	hasMultipleEvents bool
 }
 
@@ -96,7 +98,7 @@ func (w *workload) generateEvents(number history.AppendNumber, buffer *eventBuff
 	buffer.events, buffer.data = buffer.events[:0], buffer.data[:0]
 	for index := range eventCount {
 		start := len(buffer.data)
-		if size := drawSize(&random); w.payload == PayloadJSON {
+		if size := w.drawSize(&random); w.payload == PayloadJSON {
 			buffer.data = appendParcelEvent(buffer.data, size, &random)
 		} else {
 			buffer.data = appendRandomBytes(buffer.data, size, &random)
@@ -114,10 +116,13 @@ func (w *workload) generateEvents(number history.AppendNumber, buffer *eventBuff
 // MeanEventBytes is the mean of the standard size mix.
 const MeanEventBytes = 522
 
-func drawSize(random *splitMix) int {
+func (w *workload) drawSize(random *splitMix) int {
+	if w.eventBytes > 0 {
+		return w.eventBytes
+	}
 	switch percentile := random.drawInt(0, 100); {
 	case percentile < 80:
-		return random.drawInt(200, 400)
+		return random.drawInt(minEventBytes, 400)
 	case percentile < 95:
 		return random.drawInt(400, 1500)
 	default:

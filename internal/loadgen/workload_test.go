@@ -2,12 +2,14 @@ package loadgen
 
 import (
 	"encoding/json"
+	"hash/crc32"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -101,5 +103,27 @@ func BenchmarkGenerateAppend(b *testing.B) {
 				contents.generateEvents(number, &buffer)
 			}
 		})
+	}
+}
+
+// Figures of different commits are comparable only while the events stay the same.
+func TestEventContentsAreStable(t *testing.T) {
+	contents := workload{seed: 1, payload: PayloadJSON}
+	var buffer eventBuffer
+	checksum := crc32.NewIEEE()
+	for number := range history.AppendNumber(50_000) {
+		checksum.Write(contents.generateEvents(number, &buffer)[0].Data)
+	}
+	if expected := uint32(0x50535fca); checksum.Sum32() != expected {
+		t.Errorf("the events have checksum %#x, expected %#x", checksum.Sum32(), expected)
+	}
+}
+
+func TestEventsHaveTheFixedSize(t *testing.T) {
+	for _, size := range []int{minEventBytes, 4096, event.MaxEventBytes} {
+		contents := workload{seed: 1, payload: PayloadJSON, eventBytes: size}
+		if data := contents.generateEvents(1, new(eventBuffer))[0].Data; len(data) != size || !json.Valid(data) {
+			t.Errorf("the event has %d bytes, expected %d bytes of JSON", len(data), size)
+		}
 	}
 }
