@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -14,7 +15,7 @@ const DefaultReadLimit = 1000
 
 // Page is a run of consecutive committed events.
 type Page struct {
-	// Records belong to the caller. Their byte slices share one allocation of up to 8 MiB, so
+	// Records belong to the caller. Their byte slices share allocations of up to 9 MiB, so
 	// copy those that outlive the rest.
 	Records []Record
 	// NextOffset is where to continue.
@@ -75,10 +76,11 @@ func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) e
 
 func decodePage(received service.Page) (page Page, err error) {
 	records := make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))
-	for _, batch := range received.Batches {
-		if records, err = batch.AppendRecords(records, received.From, received.NextOffset); err != nil {
+	for record, err := range event.IterateRecords(received.Batches, received.From, received.NextOffset) {
+		if err != nil {
 			return Page{}, err
 		}
+		records = append(records, record)
 	}
 	return Page{Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead}, nil
 }

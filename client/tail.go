@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -25,14 +26,12 @@ var errIterationStopped = errors.New("the consumer stopped the iteration")
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		err := c.runTail(ctx, from, func(received service.Page) error {
-			for _, batch := range received.Batches {
-				for record, err := range batch.Records(received.From, received.NextOffset) {
-					if err != nil {
-						return err
-					}
-					if !yield(record, nil) {
-						return errIterationStopped
-					}
+			for record, err := range event.IterateRecords(received.Batches, received.From, received.NextOffset) {
+				if err != nil {
+					return err
+				}
+				if !yield(record, nil) {
+					return errIterationStopped
 				}
 			}
 			return nil

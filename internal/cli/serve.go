@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/follower"
 	"github.com/quorlog/quorlog/internal/gateway"
 	"github.com/quorlog/quorlog/internal/localcluster"
@@ -74,6 +75,9 @@ func newServeCommand() *cobra.Command {
 	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
 	flags.Var((*byteSize)(&config.IndexMemoryBytes), "index-memory", "memory for a voter's request ID index")
+	// s2 and none save CPU time at the leader and at readers. They are not the default because they need
+	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
+	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")

@@ -9,9 +9,9 @@ import (
 )
 
 // Batch is one Raft entry in its only encoding, used on disk and on every connection.
-// It is immutable, and valid if it came from BuildBatch or ParseBatch.
+// It is immutable, and valid if it came from UnchainedBatch.ChainTo or ParseBatch.
 //
-//	 0 version u8 | 3 zero bytes | total length u32
+//	 0 version u8 | Codec u8 | 2 zero bytes | total length u32
 //	 8 index u64
 //	16 term u64
 //	24 first offset u64
@@ -23,7 +23,7 @@ import (
 //	72 checksum u64            XXH3 of bytes 0 to 71
 //	80 directory               for each append: request ID bytes, event count uvarint,
 //	                           payload length uvarint, content hash u64
-//	   payloads                in directory order
+//	   payload block           the payloads in directory order, as Codec encodes them
 //
 // The directory lets voters index request IDs without decoding events. A batch with no
 // appends starts each term and takes no offset.
@@ -32,11 +32,13 @@ type Batch []byte
 const (
 	// BatchHeaderBytes is the length of the fixed part of a batch.
 	BatchHeaderBytes = 80
-	// MaxBatchBytes bounds a batch. It leaves room for the largest append.
+	// MaxBatchBytes bounds a batch, also uncompressed. It leaves room for the largest append.
 	MaxBatchBytes = 5 << 20
 
 	batchVersion = 1
 
+	versionField          = 0
+	codecField            = 1
 	lengthField           = 4
 	indexField            = 8
 	termField             = 16
@@ -53,38 +55,6 @@ const (
 // ErrCorruptBatch is wrapped by every error about a batch's bytes.
 var ErrCorruptBatch = errors.New("corrupt batch")
 
-// BuildBatch encodes the batch that follows previous. The timestamp is raised to previous's
-// if it is lower. The sizes of appends must total at most MaxBatchBytes-BatchHeaderBytes.
-func BuildBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, appends []Append) Batch {
-	capacity, eventCount := BatchHeaderBytes, 0
-	for i := range appends {
-		capacity += appends[i].Size()
-		eventCount += appends[i].EventCount
-	}
-	if capacity > MaxBatchBytes {
-		panic(fmt.Sprintf("event: batch of %d bytes exceeds MaxBatchBytes", capacity))
-	}
-	batch := appendDirectory(make([]byte, BatchHeaderBytes, capacity), appends)
-	directoryLength := len(batch) - BatchHeaderBytes
-	for i := range appends {
-		batch = append(batch, appends[i].Payload...)
-	}
-	order := binary.LittleEndian
-	order.PutUint32(batch, batchVersion)
-	order.PutUint32(batch[lengthField:], uint32(len(batch)))
-	order.PutUint64(batch[indexField:], uint64(previous.Index+1))
-	order.PutUint64(batch[termField:], uint64(term))
-	order.PutUint64(batch[firstOffsetField:], uint64(previous.EndOffset))
-	order.PutUint64(batch[timestampField:], uint64(max(timestamp, previous.Timestamp)))
-	order.PutUint64(batch[commitIndexField:], uint64(commitIndex))
-	order.PutUint32(batch[eventCountField:], uint32(eventCount))
-	order.PutUint32(batch[directoryLengthField:], uint32(directoryLength))
-	order.PutUint64(batch[previousChecksumField:], uint64(previous.Checksum))
-	order.PutUint64(batch[bodyChecksumField:], xxh3.Hash(batch[BatchHeaderBytes:]))
-	order.PutUint64(batch[checksumField:], xxh3.Hash(batch[:checksumField]))
-	return batch
-}
-
 // ParseBatchLength verifies the batch header at the start of buffer and returns the length of
 // the whole batch.
 func ParseBatchLength(buffer []byte) (int, error) {
@@ -95,8 +65,11 @@ func ParseBatchLength(buffer []byte) (int, error) {
 	if header.Checksum() != Checksum(xxh3.Hash(buffer[:checksumField])) {
 		return 0, fmt.Errorf("%w: header checksum mismatch", ErrCorruptBatch)
 	}
-	if version := header.readUint32(0); version != batchVersion {
+	if version := header[versionField]; version != batchVersion {
 		return 0, fmt.Errorf("%w: format version is %d, expected %d", ErrCorruptBatch, version, batchVersion)
+	}
+	if header.Codec() > CodecZstd {
+		return 0, fmt.Errorf("%w: batch %d has unknown codec %d", ErrCorruptBatch, header.Index(), header[codecField])
 	}
 	length := header.readUint32(lengthField)
 	if length > MaxBatchBytes || length < BatchHeaderBytes+header.readUint32(directoryLengthField) {
@@ -117,6 +90,9 @@ func ParseBatch(buffer []byte) (Batch, error) {
 	batch := Batch(buffer[:length:length])
 	if batch.readUint64(bodyChecksumField) != xxh3.Hash(batch[BatchHeaderBytes:]) {
 		return nil, fmt.Errorf("%w: body checksum mismatch in batch %d", ErrCorruptBatch, batch.Index())
+	}
+	if batch.Codec() != CodecNone && (len(batch.getPayloadBlock()) < blockPrefixBytes || batch.UncompressedLength() > MaxBatchBytes) {
+		return nil, fmt.Errorf("%w: the payload block of batch %d has an invalid uncompressed length", ErrCorruptBatch, batch.Index())
 	}
 	return batch, nil
 }
@@ -139,6 +115,24 @@ func ParseBatches(buffer []byte) ([]Batch, error) {
 
 func (b Batch) readUint32(field int) int    { return int(binary.LittleEndian.Uint32(b[field:])) }
 func (b Batch) readUint64(field int) uint64 { return binary.LittleEndian.Uint64(b[field:]) }
+
+func (b Batch) getPayloadBlock() []byte { return b[b.getDirectoryEnd():] }
+
+// getPayloadBytes returns the uncompressed length of the payload block.
+func (b Batch) getPayloadBytes() int {
+	if b.Codec() == CodecNone {
+		return len(b.getPayloadBlock())
+	}
+	return int(binary.LittleEndian.Uint32(b.getPayloadBlock()))
+}
+
+// UncompressedLength returns the length that the batch would have with CodecNone.
+func (b Batch) UncompressedLength() int {
+	return len(b) - len(b.getPayloadBlock()) + b.getPayloadBytes()
+}
+
+// Codec returns the compression of the payload block.
+func (b Batch) Codec() Codec { return Codec(b[codecField]) }
 
 // Index returns the batch's Raft index.
 func (b Batch) Index() Index { return Index(b.readUint64(indexField)) }

@@ -45,7 +45,8 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 				offset++
 			}
 		}
-		batch, err := ParseBatch(BuildBatch(previous, 2, 3, previous.Timestamp-1, appends))
+		draft := Draft{Term: 2, CommitIndex: 3, Timestamp: previous.Timestamp - 1, Appends: appends}
+		batch, err := ParseBatch(draft.Encode(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))).ChainTo(previous))
 		if err != nil || !batch.Follows(previous) || batch.EndOffset() != offset || batch.CommitIndex() != 3 || !previous.IsBehind(batch.Tip()) {
 			t.Fatalf("batch %x has an unexpected header, error %v", batch, err)
 		}
@@ -79,15 +80,23 @@ func TestParseBatchesVerifiesTheChain(t *testing.T) {
 	}
 }
 
+// recomputeChecksums returns a copy of input that passes both checksums.
+func recomputeChecksums(input []byte) []byte {
+	if input = slices.Clone(input); len(input) >= BatchHeaderBytes {
+		binary.LittleEndian.PutUint64(input[bodyChecksumField:], xxh3.Hash(input[BatchHeaderBytes:]))
+		binary.LittleEndian.PutUint64(input[checksumField:], xxh3.Hash(input[:checksumField]))
+	}
+	return input
+}
+
 // The checksums are recomputed, so that mutations reach the directory and the events.
 func FuzzParseBatch(f *testing.F) {
 	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(f), newSampleAppend(f)})), uint64(1))
+	for _, codec := range []Codec{CodecS2, CodecZstd} {
+		f.Add([]byte(encodeData(f, Tip{}, codec, slices.Repeat([]byte("repeated text"), 100))), uint64(0))
+	}
 	f.Fuzz(func(t *testing.T, input []byte, from uint64) {
-		if input = slices.Clone(input); len(input) >= BatchHeaderBytes {
-			binary.LittleEndian.PutUint64(input[bodyChecksumField:], xxh3.Hash(input[BatchHeaderBytes:]))
-			binary.LittleEndian.PutUint64(input[checksumField:], xxh3.Hash(input[:checksumField]))
-		}
-		batches, _ := ParseBatches(input)
+		batches, _ := ParseBatches(recomputeChecksums(input))
 		for _, batch := range batches {
 			records, err := batch.AppendRecords(nil, Offset(from), math.MaxUint64)
 			first := min(max(Offset(from), batch.FirstOffset()), batch.EndOffset())

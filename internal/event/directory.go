@@ -1,7 +1,6 @@
 package event
 
 import (
-	"fmt"
 	"iter"
 
 	"github.com/quorlog/quorlog/internal/wire"
@@ -50,52 +49,4 @@ func (b Batch) Directory() iter.Seq[DirectoryEntry] {
 			offset += Offset(entry.EventCount)
 		}
 	}
-}
-
-// Records iterates over the events with offsets in [from, end). Their byte slices alias the
-// batch. An error ends the iteration.
-func (b Batch) Records(from, end Offset) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		next, end := max(from, b.FirstOffset()), min(end, b.EndOffset())
-		payloads := wire.NewDecoder(b[b.getDirectoryEnd():])
-		for entry := range b.Directory() {
-			if next >= end {
-				return
-			}
-			events := wire.NewDecoder(payloads.ReadRaw(entry.payloadLength))
-			entryEnd := min(end, entry.Offset+Offset(entry.EventCount))
-			if entryEnd <= next {
-				continue
-			}
-			requestID := string(entry.RequestID)
-			for offset := entry.Offset; offset < entryEnd; offset++ {
-				decoded := decodeEvent(events)
-				if err := events.Err(); err != nil {
-					yield(Record{}, fmt.Errorf("%w: event at offset %d: %w", ErrCorruptBatch, offset, err))
-					return
-				}
-				if offset != next {
-					continue
-				}
-				if !yield(Record{Event: decoded, Offset: offset, RequestID: requestID, Timestamp: b.Timestamp()}, nil) {
-					return
-				}
-				next++
-			}
-		}
-		if next < end {
-			yield(Record{}, fmt.Errorf("%w: the directory of batch %d lacks offset %d", ErrCorruptBatch, b.Index(), next))
-		}
-	}
-}
-
-// AppendRecords appends what Records yields to records.
-func (b Batch) AppendRecords(records []Record, from, end Offset) ([]Record, error) {
-	for record, err := range b.Records(from, end) {
-		if err != nil {
-			return nil, err
-		}
-		records = append(records, record)
-	}
-	return records, nil
 }

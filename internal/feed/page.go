@@ -10,6 +10,8 @@ import (
 const (
 	// pageBytes bounds a page. Its last batch may exceed it, which still fits a transport frame.
 	pageBytes = 1 << 20
+	// uncompressedPageBytes bounds what a reader decompresses at once, in the same way.
+	uncompressedPageBytes = 4 * pageBytes
 	// fullPageBytes ends a page, because the remainder is not worth another query.
 	fullPageBytes = pageBytes * 7 / 8
 	// assumedEventBytes sizes a page's first query, so that a read of one event does not read pageBytes.
@@ -27,6 +29,7 @@ func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip ev
 	if err != nil {
 		return nil, 0, err
 	}
+	batches = event.LimitUncompressedBytes(batches, uncompressedPageBytes)
 	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
 	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
 	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.isHistory(next.from) {

@@ -12,8 +12,9 @@ import (
 // driver is the state of the sequencing goroutine, the only one that calls the sequencer.
 type driver struct {
 	*Pipeline
-	// current is nil unless the voter leads.
+	// current and proposer are nil unless the voter leads.
 	current   *sequencer.Sequencer
+	proposer  *proposer
 	admission Admission
 	isStopped bool
 	arrived   inputs
@@ -53,6 +54,9 @@ func (d *driver) applyInputs(includesRequests bool) {
 	for _, received := range arrived.controls {
 		d.applyControl(received)
 	}
+	if d.current != nil && d.proposer.hasRejection() {
+		d.endTerm()
+	}
 	if d.current == nil {
 		for i := range arrived.requests {
 			arrived.requests[i].Callback(event.Receipt{}, sequencer.ErrNotLeader)
@@ -64,7 +68,6 @@ func (d *driver) applyInputs(includesRequests bool) {
 			d.current.CompleteLookup(lookup.requestID, lookup.result, lookup.err)
 		}
 	}
-	// Acknowledgements leave before Propose, which can wait for the Raft mutex.
 	d.current.DeliverReplies()
 	now := clock.Now()
 	for i := range arrived.requests {
@@ -80,6 +83,7 @@ func (d *driver) applyControl(received control) {
 	case controlLead:
 		d.endTerm()
 		d.current = sequencer.New(sequencer.GetDefaultLimits(), received.tip)
+		d.proposer = newProposer(&d.config, d.inbox.wakeup, received.tip)
 		d.index.CheckLeaderTip(received.tip)
 		d.indexer.requestMaintenanceIfDue()
 	case controlCommit:
@@ -99,9 +103,9 @@ func (d *driver) applyControl(received control) {
 
 func (d *driver) endTerm() {
 	if d.current != nil {
-		d.current.StepDown()
+		d.current.StepDown(d.proposer.finishProposals())
 		d.current.DeliverReplies()
-		d.current = nil
+		d.current, d.proposer = nil, nil
 	}
 }
 
@@ -110,15 +114,13 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 	d.indexedOffset = d.index.GetIndexedOffset()
 	d.current.SetIndexedOffset(d.indexedOffset)
 	now := time.Now()
-	batch := d.current.NextBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
-	if batch != nil && !d.config.Propose(batch) {
-		d.current.RejectBatch()
-		d.endTerm()
-		return false
+	draft := d.current.NextBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
+	if draft != nil {
+		d.proposer.startProposal(draft)
 	}
 	d.startLookups()
 	d.current.DeliverReplies()
-	return batch != nil
+	return draft != nil
 }
 
 func (d *driver) startLookups() {

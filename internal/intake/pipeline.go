@@ -1,7 +1,7 @@
 // Package intake runs a voter's exactly-once path. On every voter it keeps the request ID index
 // current. On the leader it drives the sequencer:
 //
-//	Append (probes the index) -> inbox -> sequencing goroutine -> Propose
+//	Append (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
 //	Commit                    -> inbox -> sequencing goroutine -> callbacks
 //
 // Lookups that need the disk or the log leave that path for a pool of workers.
@@ -62,6 +62,8 @@ type Config struct {
 	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
 	IndexMemoryBytes int64
 	Log              Log
+	// Codec compresses the batches that this voter builds.
+	Codec event.Codec
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
@@ -134,6 +136,7 @@ func (p *Pipeline) Append(request event.Append, deadline time.Time, callback ser
 func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
 	err := p.inbox.addRequest(&sequencer.Request{
 		Append:       request,
+		ContentHash:  request.HashContent(),
 		Link:         link,
 		Deadline:     clock.FromTime(deadline),
 		AbsentBefore: p.index.Probe(request.RequestID),
@@ -155,7 +158,7 @@ func (p *Pipeline) Commit(tip event.Tip) { p.inbox.addControl(control{kind: cont
 // problem.NotLeader.
 func (p *Pipeline) StepDown() { p.inbox.addControl(control{kind: controlStepDown}) }
 
-// SetAdmission sets the admission state, which persists across terms. One batch that is being
+// SetAdmission sets the admission state, which persists across terms. Batches that are being
 // built during the call may still be proposed.
 func (p *Pipeline) SetAdmission(admission Admission) {
 	p.inbox.addControl(control{kind: controlAdmission, admission: admission})

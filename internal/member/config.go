@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	CacheBytesPerSecond int64
 	// IndexMemoryBytes bounds the memory of a voter's request ID index.
 	IndexMemoryBytes int64
+	// Codec compresses the batches that a voter builds as the leader.
+	Codec event.Codec
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger

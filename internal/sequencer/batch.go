@@ -6,37 +6,30 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// NextBatch answers expired attempts, and returns the next batch to propose or nil. If the log
-// does not take the batch, the driver must call RejectBatch before any other method.
-func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) event.Batch {
+// NextBatch answers expired attempts, and returns the next batch to encode and propose, or nil.
+func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
 	s.expireAttempts(now)
 	s.routeReleasedAttempts()
 	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
 		return nil
 	}
-	states := s.orderReadyAttempts()
+	states, batchBytes := s.orderReadyAttempts()
 	if len(states) == 0 {
 		return nil
 	}
-	batch := event.BuildBatch(s.tip, s.tip.Term, s.commitIndex, timestamp, s.batchAppends)
-	clear(s.batchAppends)
-	s.batchAppends = s.batchAppends[:0]
-
-	position := 0
-	for stored := range batch.Directory() {
-		states[position].original = dedup.NewOriginal(stored)
-		position++
-	}
-	s.tip = batch.Tip()
-	s.window.add(states, len(batch))
-	return batch
+	draft := &event.Draft{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
+	s.batchAppends = nil
+	s.lastIndex++
+	s.window.add(states, batchBytes)
+	return draft
 }
 
 // orderReadyAttempts moves one batch of appends from ready to batchAppends, and returns their
 // states. `after` is checked here and not on arrival: a queued predecessor can still expire.
-func (s *Sequencer) orderReadyAttempts() []*idState {
-	states := make([]*idState, 0, min(s.ready.count, s.limits.BatchBytes/attemptOverheadBytes))
-	for batchBytes := 0; s.ready.first != nil; {
+func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
+	states = make([]*idState, 0, min(s.ready.count, s.limits.BatchBytes/attemptOverheadBytes))
+	s.batchAppends = make([]event.Append, 0, cap(states))
+	for s.ready.first != nil {
 		size := s.ready.first.Append.Size()
 		if batchBytes > 0 && batchBytes+size > s.limits.BatchBytes {
 			break
@@ -55,7 +48,7 @@ func (s *Sequencer) orderReadyAttempts() []*idState {
 		}
 		s.routeReleasedAttempts()
 	}
-	return states
+	return states, batchBytes
 }
 
 func (s *Sequencer) orderAttempt(current *attempt) {
@@ -63,6 +56,8 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 	current.isOriginal, current.Append.Payload = true, nil
 	state := current.state
 	state.status = statusOrdered
+	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentHash: current.ContentHash}
+	s.endOffset += event.Offset(current.Append.EventCount)
 	state.referenceCount++
 	// The waiters of an absent ID are its successors, which have already passed through ready.
 	for state.waiters.last != nil {

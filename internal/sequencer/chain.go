@@ -113,14 +113,14 @@ func (s *Sequencer) settleDuplicate(current *attempt) (isRouted bool) {
 		s.holdInChain(current)
 		return true
 	}
-	if !current.Link.SkipsConflict && !hasSameContent(&current.Append, current.state.original) {
+	if !current.Link.SkipsConflict && !hasSameContent(&current.Request, current.state.original) {
 		if current.state.status == statusCommitted {
 			s.RefuseSuccessors(current.Link)
 		}
 		return false
 	}
 	s.settleAttempt(current)
-	if current.requiredCommitIndex = s.tip.Index; len(s.batchAppends) > 0 {
+	if current.requiredCommitIndex = s.lastIndex; len(s.batchAppends) > 0 {
 		current.requiredCommitIndex++
 	}
 	if current.Link.SettledCount == current.Link.Sequence || current.requiredCommitIndex <= s.commitIndex {

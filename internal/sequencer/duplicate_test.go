@@ -100,7 +100,7 @@ func TestStepDownSeparatesUnknownFromNotLeader(t *testing.T) {
 	rejected := h.prepareCall(newAppend("z", "", "z"), testTimeout)
 	h.Submit(h.now, rejected.request)
 	h.NextBatch(h.now, 0)
-	h.RejectBatch()
+	h.StepDown(1)
 	late := h.submitAppend("late", "")
 	h.finishLookups()
 	h.requireError(problem.OutcomeUnknown, original, duplicate, conflict)

@@ -87,6 +87,7 @@ func (h *harness) prepareCall(request event.Append, timeout time.Duration) *call
 }
 
 func (h *harness) submitCall(prepared *call) *call {
+	prepared.request.ContentHash = prepared.request.Append.HashContent()
 	h.Submit(h.now, prepared.request)
 	h.drainOutputs()
 	return prepared
@@ -99,8 +100,9 @@ func (h *harness) submitAppend(requestID, after string) *call {
 
 func (h *harness) drainOutputs() {
 	h.SetIndexedOffset(h.indexedOffset)
-	for batch := h.NextBatch(h.now, 0); batch != nil; batch = h.NextBatch(h.now, 0) {
-		if !batch.Follows(h.getLogTip()) || batch.Term() != h.committed.Term || batch.CommitIndex() != h.committed.Index {
+	for draft := h.NextBatch(h.now, 0); draft != nil; draft = h.NextBatch(h.now, 0) {
+		batch := draft.Encode(event.CodecNone).ChainTo(h.getLogTip())
+		if batch.Index() != h.lastIndex || batch.EndOffset() != h.endOffset || batch.Term() != h.committed.Term || batch.CommitIndex() != h.committed.Index {
 			h.t.Fatalf("batch %+v does not extend %+v with commit index %d", batch.Tip(), h.getLogTip(), h.committed.Index)
 		}
 		h.batches = append(h.batches, batch)

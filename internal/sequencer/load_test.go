@@ -86,8 +86,8 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 			s.Submit(now, request)
 		}
 		for batch := s.NextBatch(now, 0); batch != nil; batch = s.NextBatch(now, 0) {
-			busyUntil = max(busyUntil, now).Add(time.Duration(batch.EventCount()) * scenario.appendCost)
-			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), tip: batch.Tip()})
+			busyUntil = max(busyUntil, now).Add(time.Duration(len(batch.Appends)) * scenario.appendCost)
+			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), tip: event.Tip{Index: s.lastIndex, EndOffset: s.endOffset}})
 			result.batchCount++
 		}
 		s.DeliverReplies()

@@ -77,7 +77,7 @@ func (r *randomSchedule) advanceLookup(t *rapid.T) {
 }
 
 func (r *randomSchedule) changeTerm(t *rapid.T) {
-	r.StepDown()
+	r.StepDown(0)
 	r.drainOutputs()
 	r.batches = r.batches[:rapid.IntRange(int(r.committed.Index), len(r.batches)).Draw(t, "retainedBatches")]
 	clear(r.lookupResults)

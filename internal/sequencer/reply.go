@@ -45,13 +45,13 @@ func (s *Sequencer) addReceipt(callback service.AppendCallback, original dedup.O
 	s.replies = append(s.replies, reply{callback: callback, receipt: receipt})
 }
 
-func hasSameContent(request *event.Append, original dedup.Original) bool {
-	return request.EventCount == original.EventCount && request.HashContent() == original.ContentHash
+func hasSameContent(request *Request, original dedup.Original) bool {
+	return request.Append.EventCount == original.EventCount && request.ContentHash == original.ContentHash
 }
 
 // addDuplicateReply answers a request whose ID another copy has committed.
 func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original) {
-	if hasSameContent(&request.Append, original) {
+	if hasSameContent(request, original) {
 		s.addReceipt(request.Callback, original, true)
 		return
 	}

@@ -28,9 +28,11 @@ const (
 
 // Request is one copy of an append that has reached the leader.
 type Request struct {
-	Append   event.Append
-	Link     chain.Link
-	Deadline clock.Instant
+	Append event.Append
+	// ContentHash is Append.HashContent(). The Sequencer itself reads no payload.
+	ContentHash event.ContentHash
+	Link        chain.Link
+	Deadline    clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
 	// Callback is called exactly once, by DeliverReplies.
@@ -42,8 +44,10 @@ type Sequencer struct {
 	limits         Limits
 	admission      Admission
 	hasSteppedDown bool
-	// tip is the last built batch. Invariant: commitIndex <= tip.Index.
-	tip         event.Tip
+	term           event.Term
+	// lastIndex and endOffset describe the last built batch. Invariant: commitIndex <= lastIndex.
+	lastIndex   event.Index
+	endOffset   event.Offset
 	commitIndex event.Index
 
 	ids     idTable
@@ -72,7 +76,9 @@ type Sequencer struct {
 func New(limits Limits, tip event.Tip) *Sequencer {
 	return &Sequencer{
 		limits:      limits,
-		tip:         tip,
+		term:        tip.Term,
+		lastIndex:   tip.Index,
+		endOffset:   tip.EndOffset,
 		commitIndex: tip.Index,
 		ids:         idTable{states: newIDMap(), firstOffset: tip.EndOffset},
 		nextExpiry:  clock.Never,
@@ -179,7 +185,13 @@ func (s *Sequencer) Commit(tip event.Tip) {
 
 // StepDown ends the term. Attempts whose request ID is in an uncommitted batch end as
 // problem.OutcomeUnknown; the others, and all later ones, as problem.NotLeader.
-func (s *Sequencer) StepDown() {
+// The newest rejectedCount batches entered no log, so they count as never built.
+func (s *Sequencer) StepDown(rejectedCount int) {
+	for _, rejected := range s.window.getNewest(rejectedCount) {
+		for _, state := range rejected.states {
+			state.status = statusAbsent
+		}
+	}
 	s.hasSteppedDown, s.nextExpiry = true, clock.Never
 	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
 		if current.state.status == statusOrdered {
@@ -189,12 +201,4 @@ func (s *Sequencer) StepDown() {
 		}
 		s.removeAttempt(current)
 	}
-}
-
-// RejectBatch is StepDown for when the batch that NextBatch has just returned entered no log.
-func (s *Sequencer) RejectBatch() {
-	for _, state := range s.window.getNewest() {
-		state.status = statusAbsent
-	}
-	s.StepDown()
 }

@@ -25,7 +25,7 @@ func (w *window) removeOldest() []*idState {
 	return oldest.states
 }
 
-func (w *window) getNewest() []*idState { return w.batches[len(w.batches)-1].states }
+func (w *window) getNewest(count int) []inflightBatch { return w.batches[len(w.batches)-count:] }
 
 // admitsBatch reports whether a batch should be built from ready now.
 //

@@ -21,10 +21,11 @@ var notLeaderOutcome = forward.Outcome{Problem: problem.Convert(sequencer.ErrNot
 // intake is a voter process's request ID index, and its work as the leader.
 type intake struct {
 	index *dedup.Index
-	// sequencer is nil unless the voter is serving in term.
+	// sequencer is nil unless the voter is serving in tip.Term.
 	sequencer *sequencer.Sequencer
-	term      event.Term
-	reads     []pendingRead
+	// tip is the last batch that the sequencer built.
+	tip   event.Tip
+	reads []pendingRead
 }
 
 type pendingRead struct {
@@ -69,16 +70,16 @@ func (v *voter) maintainIndex() {
 // updateIntake follows a change of the replica's summary.
 func (v *voter) updateIntake() {
 	in, summary := &v.intake, &v.summary
-	if in.sequencer != nil && summary.Commit.Term == in.term {
+	if in.sequencer != nil && summary.Commit.Term == in.tip.Term {
 		in.sequencer.Commit(summary.Commit)
 	}
 	switch {
 	case in.sequencer != nil && !summary.IsServing:
-		in.sequencer.StepDown()
+		in.sequencer.StepDown(0)
 		in.sequencer.DeliverReplies()
 		in.sequencer = nil
 	case in.sequencer == nil && summary.IsServing:
-		in.sequencer, in.term = sequencer.New(v.cluster.sequencerLimits, summary.Commit), summary.Term
+		in.sequencer, in.tip = sequencer.New(v.cluster.sequencerLimits, summary.Commit), summary.Commit
 		in.index.CheckLeaderTip(summary.Commit)
 	case in.sequencer != nil:
 		v.schedule(0, v.advanceSequencer)
@@ -104,7 +105,9 @@ func (v *voter) advanceSequencer() {
 	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsTransferring || v.summary.IsBacklogged))
 	current.SetIndexedOffset(v.intake.index.GetIndexedOffset())
 	timestamp := event.Timestamp(v.getTime().Add(time.Hour + v.wallClockError))
-	for batch := current.NextBatch(v.getTime(), timestamp); batch != nil; batch = current.NextBatch(v.getTime(), timestamp) {
+	for draft := current.NextBatch(v.getTime(), timestamp); draft != nil; draft = current.NextBatch(v.getTime(), timestamp) {
+		batch := draft.Encode(event.CodecNone).ChainTo(v.intake.tip)
+		v.intake.tip = batch.Tip()
 		v.step(func(now clock.Instant) { v.replica.Propose(now, batch) })
 	}
 	for requestID, exists := current.NextLookup(); exists; requestID, exists = current.NextLookup() {
@@ -140,7 +143,8 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 		reply(notLeaderOutcome)
 	default:
 		v.intake.sequencer.Submit(v.getTime(), sequencer.Request{
-			Append: request.Append, Deadline: v.getTime().Add(request.Timeout), AbsentBefore: v.intake.index.Probe(request.Append.RequestID),
+			Append: request.Append, ContentHash: request.Append.HashContent(),
+			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: v.intake.index.Probe(request.Append.RequestID),
 			Callback: func(receipt event.Receipt, err error) {
 				outcome := forward.Outcome{Receipt: receipt}
 				if err != nil {

@@ -116,7 +116,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.log = host.NewFeed(store.Log(), image.Committed)
 	c.pipeline, err = intake.New(intake.Config{
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
-		Log: c.log, Propose: c.propose, Logger: config.Logger,
+		Log: c.log, Codec: config.Codec, Propose: c.propose, Logger: config.Logger,
 	})
 	c.links = newLinks(host, c)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
