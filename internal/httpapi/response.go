@@ -25,6 +25,7 @@ var jsonContentType = []string{"application/json"}
 var statusCodes = map[problem.Code]int{
 	problem.InvalidRequest:     http.StatusBadRequest,
 	problem.TooLarge:           http.StatusRequestEntityTooLarge,
+	problem.Unauthenticated:    http.StatusUnauthorized,
 	problem.Forbidden:          http.StatusForbidden,
 	problem.NotFound:           http.StatusNotFound,
 	problem.PredecessorMissing: http.StatusPreconditionFailed,

@@ -16,6 +16,7 @@ type Code string
 const (
 	InvalidRequest     Code = "invalid_request"
 	TooLarge           Code = "too_large"
+	Unauthenticated    Code = "unauthenticated"
 	Forbidden          Code = "forbidden"
 	NotFound           Code = "not_found"
 	PredecessorMissing Code = "predecessor_missing"

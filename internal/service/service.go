@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 )
 
@@ -20,6 +21,8 @@ type Backend struct {
 	Inspector
 	ElectionReporter
 	Recoverer
+	// Authenticator is nil on a member without credentials.
+	Authenticator *auth.Authenticator
 }
 
 // AppendCallback receives the result of an append, exactly once. It may run on any goroutine,

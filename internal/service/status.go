@@ -48,6 +48,8 @@ type Status struct {
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
 	// CatchUp is set while the member copies history.
 	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
+	// Credentials is nil on a member without credentials.
+	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }
 
 // CatchUpProgress describes a running copy of history.

@@ -1,0 +1,103 @@
+package auth
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+// StartupTimeout is how long a new process holds requests while it fetches the revoked token IDs.
+const StartupTimeout = 3 * time.Second
+
+var errUnconfirmed = problem.Errorf(problem.NoQuorum, "this member has not reached a quorum since it started, so it cannot check the token for revocation; retry later or through another member")
+
+// latch is a condition that becomes true once.
+type latch struct {
+	channel chan struct{}
+	set     func()
+}
+
+func newLatch() latch {
+	channel := make(chan struct{})
+	return latch{channel: channel, set: sync.OnceFunc(func() { close(channel) })}
+}
+
+func (l latch) isSet() bool {
+	select {
+	case <-l.channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntil reports whether the latch was set by deadline.
+func (l latch) waitUntil(deadline time.Time) bool {
+	if l.isSet() {
+		return true
+	}
+	select {
+	case <-l.channel:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
+	}
+}
+
+// revocationState is what a member knows of revoked tokens. The set only grows, so lists from
+// several voters merge in any order, and no message can undo a revocation.
+//
+// A gateway stores nothing, and would accept a revoked token after each restart. Events are
+// therefore served only once a quorum has confirmed a list. Other requests must work without a
+// quorum, and use the list of any voter.
+type revocationState struct {
+	// ids is guarded by Authenticator.mutex.
+	ids                 map[TokenID]struct{}
+	received, confirmed latch
+	startupDeadline     time.Time
+}
+
+func (r *revocationState) waitUntilConfirmed() error {
+	if !r.confirmed.waitUntil(r.startupDeadline) {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// AddRevocations ends the grants of ids. isConfirmed states that ids includes every revocation
+// that committed before this process started.
+func (a *Authenticator) AddRevocations(ids []TokenID, isConfirmed bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	previousCount := len(a.revocations.ids)
+	for _, id := range ids {
+		a.revocations.ids[id] = struct{}{}
+	}
+	if len(a.revocations.ids) > previousCount {
+		a.cancelInvalidGrantsLocked()
+	}
+	a.revocations.received.set()
+	if isConfirmed {
+		a.revocations.confirmed.set()
+	}
+}
+
+// ListRevocations returns the revoked IDs in any order.
+func (a *Authenticator) ListRevocations() []TokenID {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Collect(maps.Keys(a.revocations.ids))
+}
+
+// CountRevocations returns the number of revoked IDs.
+func (a *Authenticator) CountRevocations() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.revocations.ids)
+}
+
+// HasConfirmedRevocations reports whether appends and reads can be authorized.
+func (a *Authenticator) HasConfirmedRevocations() bool { return a.revocations.confirmed.isSet() }

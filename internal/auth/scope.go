@@ -1,0 +1,40 @@
+// Package auth decides what a client may do. Tokens are signed, so every member verifies them
+// with public keys alone, also without a quorum, and no member can create one.
+package auth
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Scope is a permission that a token has, or that a request needs.
+type Scope string
+
+// The scopes of tokens.
+const (
+	ScopeAppend Scope = "append"
+	// ScopeRead covers reads, tails and cursors.
+	ScopeRead Scope = "read"
+	// ScopeAdmin includes every other scope. A request that declares no scope needs it.
+	ScopeAdmin Scope = "admin"
+)
+
+// The scopes that only requests declare.
+const (
+	// ScopeAny accepts every valid token.
+	ScopeAny Scope = "any"
+	// ScopePublic needs no token.
+	ScopePublic Scope = "public"
+)
+
+// ParseScopes validates and sorts the scopes of a new token.
+func ParseScopes(names []string) (scopes []Scope, err error) {
+	for _, name := range names {
+		if !slices.Contains([]Scope{ScopeAppend, ScopeRead, ScopeAdmin}, Scope(name)) {
+			return nil, fmt.Errorf("scope is %q; use append, read or admin", name)
+		}
+		scopes = append(scopes, Scope(name))
+	}
+	slices.Sort(scopes)
+	return slices.Compact(scopes), nil
+}

@@ -1,0 +1,54 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"time"
+)
+
+// newNativeConfig returns what both sides of the native port share.
+func newNativeConfig() *tls.Config {
+	// A resumed session would outlive the certificate that authenticated it.
+	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
+}
+
+func (v verifier) newDialConfig() *tls.Config {
+	config := newNativeConfig()
+	// VerifyConnection replaces the default verification, which requires a host name.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return v.verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth, time.Now())
+	}
+	return config
+}
+
+// NewDialConfig returns the configuration of a connection to another member.
+func (m *Member) NewDialConfig() *tls.Config {
+	files := m.current.Load()
+	config := files.newDialConfig()
+	config.Certificates = []tls.Certificate{files.certificate}
+	return config
+}
+
+// NewMemberAcceptConfig returns the configuration of a connection from another member.
+func (m *Member) NewMemberAcceptConfig() *tls.Config {
+	files, config := m.current.Load(), m.NewClientAcceptConfig()
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return files.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth, time.Now())
+	}
+	return config
+}
+
+// NewClientAcceptConfig returns the configuration of a connection from a client, which has no certificate.
+func (m *Member) NewClientAcceptConfig() *tls.Config {
+	config := newNativeConfig()
+	config.Certificates = []tls.Certificate{m.current.Load().certificate}
+	return config
+}
+
+// IsStillTrusted reports whether a chain that was verified at handshakeTime leads to a current
+// CA certificate. Expiry alone does not end a connection.
+func (m *Member) IsStillTrusted(chain []*x509.Certificate, handshakeTime time.Time) bool {
+	return m.current.Load().verifyChain(chain, x509.ExtKeyUsageAny, handshakeTime) == nil
+}
