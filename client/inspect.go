@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
@@ -48,6 +49,22 @@ func (c *Client) Attest(ctx context.Context, address string, attestation Attesta
 		_, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindAttest, Attestation: attestation})
 		return err
 	})
+}
+
+// TransferLeadership asks the leader at address to hand over to the voter named successor, or to
+// the best one if successor is empty. It returns the new leader's name, and does not retry.
+func (c *Client) TransferLeadership(ctx context.Context, address, successor string) (leader string, err error) {
+	if err := validateAddress(address); err != nil {
+		return "", err
+	}
+	err = c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
+		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindTransfer, Successor: successor})
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(reply.Document, &leader)
+	})
+	return leader, err
 }
 
 func (c *Client) inspectServer(ctx context.Context, address string, inspect func(context.Context, *session) error) error {

@@ -71,7 +71,7 @@ func runServer() {
 	backend, identity := servicetest.NewLog().NewBackend(), new(transport.Identity)
 	backend.Reader = copyingReader{backend.Reader}
 	_ = identity.AdoptClusterID(event.ClusterID{1})
-	go func() { _ = httpapi.Serve(ctx, httpListener, backend, logger) }()
+	go func() { _ = httpapi.Serve(ctx, httpListener, backend, nil, logger) }()
 	go transport.Serve(ctx, nativeListener, identity, transport.Handlers{
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,
 		transport.ChannelRaft: func(conn *transport.Conn) {

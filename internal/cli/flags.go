@@ -82,3 +82,15 @@ func (c *choice) Set(text string) error {
 func (c *choice) String() string { return c.value }
 
 func (c *choice) Type() string { return strings.Join(c.options, "|") }
+
+// registerChoiceCompletions lets shells complete the choice flags of command and its subcommands.
+func registerChoiceCompletions(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if value, isChoice := flag.Value.(*choice); isChoice {
+			cobra.CheckErr(command.RegisterFlagCompletionFunc(flag.Name, cobra.FixedCompletions(value.options, cobra.ShellCompDirectiveNoFileComp)))
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		registerChoiceCompletions(subcommand)
+	}
+}

@@ -17,6 +17,7 @@ const (
 // It drops records while its queue is full, and then logs their count.
 type logWriter struct {
 	output io.Writer
+	isJSON bool
 
 	mutex        sync.Mutex
 	queue        []byte
@@ -53,7 +54,7 @@ func (w *logWriter) takeRecords() []byte {
 	defer w.mutex.Unlock()
 	records := bytes.NewBuffer(w.queue)
 	if w.droppedCount > 0 {
-		newLogger(records, slog.LevelWarn).Warn("the log's output is too slow, so records were dropped", "dropped_count", w.droppedCount)
+		newLogger(records, slog.LevelWarn, w.isJSON).Warn("the log's output is too slow, so records were dropped", "dropped_count", w.droppedCount)
 	}
 	w.queue, w.droppedCount = nil, 0
 	if records.Len() == 0 {
@@ -76,6 +77,9 @@ func (w *logWriter) flush() {
 	}
 }
 
-func newLogger(output io.Writer, level slog.Level) *slog.Logger {
+func newLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger {
+	if isJSON {
+		return slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level}))
+	}
 	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level}))
 }

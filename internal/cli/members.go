@@ -44,7 +44,7 @@ PHI is the failure detector's suspicion level, for the members that this server 
 func printMembers(output io.Writer, members []service.Member) error {
 	// Comparing lengths first puts gateway-2 before gateway-10.
 	slices.SortFunc(members, func(a, b service.Member) int {
-		return cmp.Or(slices.Index(roles, a.Role)-slices.Index(roles, b.Role), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+		return cmp.Or(slices.Index(service.Roles, a.Role)-slices.Index(service.Roles, b.Role), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 	})
 	rows := [][]string{{"NAME", "ROLE", "STATE", "PHI", "ADDRESS", "ACCUSED BY"}}
 	for _, member := range members {

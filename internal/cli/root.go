@@ -62,9 +62,12 @@ QUORLOG_DATA_DIR sets --data-dir, and so on.`,
 		newStatusCommand(),
 		newMembersCommand(),
 		newElectionsCommand(),
+		newTransferLeaderCommand(),
 		newRecoverCommand(),
 		newVerifyCommand(),
 		newBenchCommand(),
+		newVersionCommand(),
 	)
+	registerChoiceCompletions(root)
 	return root
 }

@@ -43,6 +43,7 @@ type serveOptions struct {
 	threadCount uint16
 	cpuList     string
 	logLevel    slog.Level
+	logFormat   choice
 }
 
 func newServeCommand() *cobra.Command {
@@ -80,6 +81,8 @@ func newServeCommand() *cobra.Command {
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
+	options.logFormat = choice{value: "text", options: []string{"text", "json"}}
+	flags.Var(&options.logFormat, "log-format", "write each log record as key=value pairs, or as a JSON object")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command
 }
@@ -97,9 +100,9 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	runtime.GOMAXPROCS(int(o.threadCount))
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)
-	logOutput := &logWriter{output: command.ErrOrStderr()}
+	logOutput := &logWriter{output: command.ErrOrStderr(), isJSON: o.logFormat.value == "json"}
 	defer logOutput.flush()
-	config.Logger = newLogger(logOutput, o.logLevel)
+	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
 	return roleImplementations[config.Role].run(command.Context(), config)
 }
 

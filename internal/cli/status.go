@@ -16,9 +16,6 @@ import (
 // errNoQuorum selects exitNoQuorum.
 var errNoQuorum = errors.New("the cluster has no quorum and refuses appends; start the missing voters, or see `quorlog recover`")
 
-// roles lists the roles in the order of tables.
-var roles = []service.Role{service.RoleVoter, service.RoleFollower, service.RoleGateway}
-
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
@@ -65,9 +62,9 @@ func printReport(output io.Writer, report clusterReport) error {
 		return err
 	}
 	roleRows := [][]string{{}, {"ROLE", "ALIVE", "SUSPECT", "DEAD", "LEFT"}}
-	for _, role := range roles {
+	for _, role := range service.Roles {
 		row := []string{string(role)}
-		for _, state := range []service.Liveness{service.Alive, service.Suspect, service.Dead, service.Left} {
+		for _, state := range service.LivenessStates {
 			row = append(row, fmt.Sprint(report.MemberCounts[role][state]))
 		}
 		roleRows = append(roleRows, row)

@@ -102,7 +102,7 @@ func (v *voterReport) fetchStatus(ctx context.Context, cluster *client.Client) {
 }
 
 func buildReport(members []service.Member, voters []voterReport) clusterReport {
-	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: countMembers(members)}
+	report := clusterReport{Voters: voters, WaitingFor: []string{}, Warnings: []string{}, MemberCounts: service.CountMembers(members)}
 	quorumCount, leaderTerm := 0, event.Term(0)
 	for _, voter := range voters {
 		if voter.Status == nil {
@@ -143,17 +143,6 @@ func (v *voterReport) listWarnings() (warnings []string) {
 		warnings = append(warnings, v.Name+": "+warning)
 	}
 	return warnings
-}
-
-func countMembers(members []service.Member) map[service.Role]map[service.Liveness]int {
-	counts := map[service.Role]map[service.Liveness]int{}
-	for _, member := range members {
-		if counts[member.Role] == nil {
-			counts[member.Role] = map[service.Liveness]int{}
-		}
-		counts[member.Role][member.State]++
-	}
-	return counts
 }
 
 // listSharedHostWarnings ignores loopback addresses, which only a development cluster uses.

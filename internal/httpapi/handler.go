@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/dashboard"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -20,6 +21,7 @@ const (
 
 type handler struct {
 	backend service.Backend
+	metrics http.Handler
 	// serving ends when the server starts to shut down.
 	serving    context.Context
 	isLoopback bool
@@ -50,12 +52,18 @@ var routes = map[string]*route{
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},
 	"/v1/elections":   {get: endpoint{serve: (*handler).serveElections}},
+	"/v1/replicas":    {get: endpoint{serve: (*handler).serveReplicas}},
+	"/metrics":        {get: endpoint{serve: (*handler).serveMetrics}},
+	profilePathPrefix: {get: endpoint{(*handler).serveProfile, []string{"seconds", "debug", "gc"}}},
 	"/healthz":        {get: endpoint{serve: (*handler).serveHealth}},
 	"/readyz":         {get: endpoint{serve: (*handler).serveReadiness}},
+
+	"/":                       {get: endpoint{serve: (*handler).serveDashboard}},
+	dashboard.AssetPathPrefix: {get: endpoint{serve: (*handler).serveDashboard}},
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, requestPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}

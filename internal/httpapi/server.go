@@ -27,12 +27,12 @@ const (
 
 // Serve answers requests until ctx ends or listener fails. It then closes listener, ends tails
 // and long polls, and waits for other requests to finish.
-func Serve(ctx context.Context, listener net.Listener, backend service.Backend, logger *slog.Logger) error {
+func Serve(ctx context.Context, listener net.Listener, backend service.Backend, metrics http.Handler, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	address, isTCP := listener.Addr().(*net.TCPAddr)
 	var connections connectionTracker
 	server := &http.Server{
-		Handler:                      &handler{backend: backend, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger},
+		Handler:                      &handler{backend: backend, metrics: metrics, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger},
 		DisableGeneralOptionsHandler: true,
 		MaxHeaderBytes:               maxHeaderBytes,
 		ReadTimeout:                  readTimeout,

@@ -35,7 +35,7 @@ func startServer(t testing.TB, backend service.Backend) *testServer {
 	ctx, stop := context.WithCancel(t.Context())
 	server := &testServer{t: t, address: listener.Addr().String(), stop: stop}
 	server.serving.Go(func() {
-		if err := Serve(ctx, listener, backend, slog.New(slog.DiscardHandler)); err != nil {
+		if err := Serve(ctx, listener, backend, nil, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -55,7 +55,7 @@ func startAPIs(t *testing.T) (cluster *client.Client, httpAddress string) {
 	backend.Appender, backend.RequestFinder = unreliablePath{pipeline}, pipeline
 	nativeListener, httpListener, identity := openListener(t), openListener(t), new(transport.Identity)
 	requireNoError(t, identity.AdoptClusterID(event.ClusterID{1}))
-	servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, logger) })
+	servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, nil, logger) })
 	servers.Go(func() {
 		transport.Serve(t.Context(), nativeListener, identity, transport.Handlers{transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn})
 	})

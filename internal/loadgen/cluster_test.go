@@ -62,7 +62,7 @@ func (c *fakeCluster) startServers(t *testing.T) Config {
 			t.Fatal(err)
 		}
 		servers.Go(func() { transport.Serve(t.Context(), nativeListener, identity, handlers) })
-		servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, logger) })
+		servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, nil, logger) })
 	}
 	return Config{Servers: []string{c.members[0].Address}, Rate: 2000, Producers: 16, Duration: 500 * time.Millisecond, Seed: 1}
 }

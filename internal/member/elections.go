@@ -1,11 +1,6 @@
 package member
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -13,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // electionHistoryTimeout outlasts a pause that the voters tolerate.
@@ -41,46 +35,19 @@ func (r *electionReporter) ListElections() service.ElectionReport {
 }
 
 func (r *electionReporter) collectReport() service.ElectionReport {
-	ctx, cancel := context.WithTimeout(context.Background(), electionHistoryTimeout)
-	defer cancel()
 	voters := r.host.ListEndpoints(service.RoleVoter)
-	histories, failures := make([][]service.ElectionEvent, len(voters)), make([]error, len(voters))
-	var group sync.WaitGroup
-	for i, voter := range voters {
-		if voter.Name == r.host.Config.Name {
-			histories[i] = r.ListElectionEvents()
+	report := service.ElectionReport{UnreachableVoters: []string{}}
+	var events []service.ElectionEvent
+	for i, history := range collectDocuments(r.host, voters, native.KindElectionEvents, electionHistoryTimeout, r.ListElectionEvents) {
+		if history == nil {
+			report.UnreachableVoters = append(report.UnreachableVoters, voters[i].Name)
 		} else {
-			group.Go(func() { histories[i], failures[i] = r.fetchEvents(ctx, voter.Address) })
+			events = append(events, *history...)
 		}
 	}
-	group.Wait()
-	report := service.ElectionReport{Elections: election.MergeEvents(slices.Concat(histories...)), UnreachableVoters: []string{}}
-	for i, err := range failures {
-		if err != nil {
-			report.UnreachableVoters = append(report.UnreachableVoters, voters[i].Name)
-		}
+	report.Elections = election.MergeEvents(events)
+	for i, episode := range report.Elections {
+		report.Elections[i].Explanation = election.ExplainEpisode(episode)
 	}
 	return report
-}
-
-func (r *electionReporter) fetchEvents(ctx context.Context, address string) (events []service.ElectionEvent, err error) {
-	conn, err := r.host.Dialer.Dial(ctx, address, transport.ChannelClient)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Close)()
-	request := native.Request{Kind: native.KindElectionEvents, ID: 1}
-	if err := conn.Send(request.Kind, request.Encode(nil)); err != nil {
-		return nil, err
-	}
-	frame, err := conn.Receive()
-	if err != nil {
-		return nil, err
-	}
-	reply, err := native.DecodeReply(frame)
-	if err = errors.Join(err, reply.Err()); err == nil {
-		err = json.Unmarshal(reply.Document, &events)
-	}
-	return events, err
 }

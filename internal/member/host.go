@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/membership"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
@@ -21,6 +22,7 @@ type Host struct {
 	Dialer     transport.Dialer
 	Membership *membership.Service
 	Uplink     *uplink.Client
+	Metrics    metrics.Registry
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 	// LeaveGossip gives up this member's name for the rest of the process's life. It never blocks.
@@ -41,6 +43,7 @@ func Open(config Config) (*Host, error) {
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: &transport.Identity{Name: config.Name}, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
+	h.Metrics = metrics.NewRegistry()
 	h.gossipContext, h.LeaveGossip = context.WithCancel(context.Background())
 	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
 
@@ -104,7 +107,7 @@ func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{
-		Name: h.Config.Name, Role: h.Config.Role, State: service.StateServing, Term: leadership.Term,
+		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing, Term: leadership.Term,
 		EndOffset: h.Uplink.GetEndOffset(), HasQuorum: leadership.HasQuorum, IsReady: leadership.HasQuorum, WaitingFor: []string{},
 	}
 	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -27,6 +28,8 @@ type Role struct {
 	GetStatus func() service.Status
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
+	// Transferrer is nil except on voters.
+	Transferrer service.LeadershipTransferrer
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
 	// Handlers serve the role's channels. The Host adds those of clients and gossip.
@@ -37,6 +40,10 @@ type Role struct {
 // fails. It then answers the requests in flight, and only afterwards stops the rest.
 func (h *Host) Serve(ctx context.Context, role Role) error {
 	backend := h.newBackend(role)
+	h.Metrics.RegisterStatus(backend)
+	if h.Config.DataDirectory != "" {
+		h.Metrics.RegisterDisk(h.Config.DataDirectory)
+	}
 	nativeServer := nativeapi.NewServer(backend, h.Config.Logger)
 	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.Membership.ServeConn}
 	maps.Copy(handlers, role.Handlers)
@@ -49,7 +56,9 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
 	apis, serving := errgroup.WithContext(ctx)
-	apis.Go(func() error { return httpapi.Serve(serving, h.sockets.http, backend, h.Config.Logger) })
+	apis.Go(func() error {
+		return httpapi.Serve(serving, h.sockets.http, backend, h.Metrics.NewHandler(), h.Config.Logger)
+	})
 	<-serving.Done()
 	draining, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
@@ -81,8 +90,10 @@ func StartComponent(run func(context.Context)) (stop func()) {
 
 func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
-	backend := service.Backend{Appender: h.Uplink, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	backend := service.Backend{Appender: h.Metrics.InstrumentAppender(h.Uplink), Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
+	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
+	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
 	}
@@ -109,4 +120,8 @@ func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.Append
 
 func (a roleAdapter) Attest(service.Attestation) error {
 	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) TransferLeadership(context.Context, string) (string, error) {
+	return "", problem.Errorf(problem.InvalidRequest, "%s is a %s; send the transfer to the leader", a.host.Config.Name, a.host.Config.Role)
 }

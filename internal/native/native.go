@@ -37,6 +37,7 @@ const (
 	KindPing                                     // KindDone
 	KindElections                                // KindDocument: service.ElectionReport
 	KindElectionEvents                           // KindDocument: []service.ElectionEvent
+	KindTransfer                                 // KindDocument: the new leader's name
 )
 
 // The kinds of reply. Any request may be answered with KindProblem.

@@ -22,6 +22,7 @@ import (
 //	KindTail    from uvarint
 //	KindFind    request ID bytes
 //	KindAttest  attestation bytes
+//	KindTransfer  successor bytes
 //	other kinds have an empty body
 type Request struct {
 	Kind transport.Kind
@@ -37,6 +38,7 @@ type Request struct {
 	// RequestID is the subject of KindFind.
 	RequestID   string
 	Attestation service.Attestation
+	Successor   string
 }
 
 // Encode appends the frame payload to buffer.
@@ -54,6 +56,8 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutUvarint(uint64(r.Read.From))
 	case KindFind:
 		encoder.PutString(r.RequestID)
+	case KindTransfer:
+		encoder.PutString(r.Successor)
 	case KindAttest:
 		encoder.PutString(string(r.Attestation))
 	}
@@ -80,6 +84,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindFind:
 		request.RequestID = decoder.ReadString()
 		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindTransfer:
+		request.Successor = decoder.ReadString()
 	case KindAttest:
 		request.Attestation = service.Attestation(decoder.ReadString())
 		if request.Attestation != service.AttestNotRestored && request.Attestation != service.AttestTakeover {

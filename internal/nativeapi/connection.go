@@ -79,7 +79,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	switch request.Kind {
 	case native.KindAppend:
 		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
-	case native.KindRead, native.KindTail, native.KindFind, native.KindElections:
+	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)
 		}

@@ -38,6 +38,8 @@ func (r *queryRunner) startQuery(request native.Request) {
 		serve = r.serveTail
 	case native.KindElections:
 		serve = r.serveElections
+	case native.KindTransfer:
+		serve = r.serveTransfer
 	case native.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -67,6 +69,14 @@ func (r *queryRunner) serveFind(request *native.Request) error {
 func (r *queryRunner) serveElections(request *native.Request) error {
 	r.sendDocument(request.ID, r.server.backend.ListElections())
 	return nil
+}
+
+func (r *queryRunner) serveTransfer(request *native.Request) error {
+	leader, err := r.server.backend.TransferLeadership(r.ctx, request.Successor)
+	if err == nil {
+		r.sendDocument(request.ID, leader)
+	}
+	return err
 }
 
 func (r *queryRunner) serveRead(request *native.Request) error {

@@ -25,21 +25,23 @@ const (
 // outcome is left unknown. The driver proposes nothing while Summary.IsTransferring is true.
 type transfer struct {
 	isActive bool
-	deadline clock.Instant
-	retryAt  clock.Instant
+	// successor is NoVoter unless an operator named one.
+	successor VoterID
+	deadline  clock.Instant
+	retryAt   clock.Instant
 	// fitAt is when the leader was last fit to lead.
 	fitAt clock.Instant
 }
 
-// StartTransfer begins a transfer. It returns false if this voter does not lead, or if no other
-// voter could take over.
-func (r *Replica) StartTransfer(now clock.Instant) bool {
+// StartTransfer begins a transfer to successor, which is another voter, or to the best one if it
+// is NoVoter. It returns false if this voter does not lead, or if no such voter could take over.
+func (r *Replica) StartTransfer(now clock.Instant, successor VoterID) bool {
 	r.advanceTime(now)
-	if r.leading == nil || r.countPeers(r.canSucceed) == 0 {
+	if r.leading == nil || r.countPeers(r.canSucceed) == 0 || successor != NoVoter && !r.canSucceed(successor) {
 		return false
 	}
 	t := &r.leading.transfer
-	t.isActive, t.deadline, t.retryAt = true, now.Add(TransferTimeout), now.Add(transferRetryDelay)
+	t.isActive, t.successor, t.deadline, t.retryAt = true, successor, now.Add(TransferTimeout), now.Add(transferRetryDelay)
 	r.finishTransfer()
 	return true
 }
@@ -81,11 +83,11 @@ func (r *Replica) tickTransfer() {
 		// This voter cannot make its vote durable, so the successor needs a majority without it.
 		if r.countPeers(r.canVote) >= r.majority {
 			r.addNotice(NoticeDiskStalled, NoVoter)
-			r.StartTransfer(r.now)
+			r.StartTransfer(r.now, NoVoter)
 		}
 	case r.now.Sub(t.fitAt) >= maxLeaderUnfitDuration && r.isMajorityWithSelf(r.canVote):
 		r.addNotice(NoticeUnfitToLead, NoVoter)
-		r.StartTransfer(r.now)
+		r.StartTransfer(r.now, NoVoter)
 	}
 }
 
@@ -93,7 +95,11 @@ func (r *Replica) finishTransfer() {
 	if !r.leading.transfer.isActive || r.log.commitIndex < r.log.getLastIndex() {
 		return
 	}
-	if successor := r.rankSuccessors()[0]; r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
+	successor := r.leading.transfer.successor
+	if successor == NoVoter {
+		successor = r.rankSuccessors()[0]
+	}
+	if r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
 		r.addNotice(NoticeTransferred, successor)
 		r.resign(successor)
 	}

@@ -53,6 +53,8 @@ type Election struct {
 	Winner  string     `json:"winner,omitempty"`
 	// CommitGapMilliseconds is the winner's ElectionEvent.CommitGapMilliseconds, or else another voter's.
 	CommitGapMilliseconds float64 `json:"commit_gap_ms,omitempty"`
+	// Explanation describes Events in English, one step a line.
+	Explanation []string `json:"explanation"`
 	// Events are ordered by time.
 	Events []ElectionEvent `json:"events"`
 }

@@ -20,7 +20,9 @@ type Backend struct {
 	RequestFinder
 	Inspector
 	ElectionReporter
+	ReplicaReporter
 	Recoverer
+	LeadershipTransferrer
 	// Authenticator is nil on a member without credentials.
 	Authenticator *auth.Authenticator
 }

@@ -29,6 +29,8 @@ type Status struct {
 	Name  string `json:"name"`
 	Role  Role   `json:"role"`
 	State State  `json:"state"`
+	// Version is that of the member's binary.
+	Version string `json:"version"`
 	// Leader is nil while the member knows no leader.
 	Leader    *string      `json:"leader"`
 	Term      event.Term   `json:"term"`
@@ -46,6 +48,8 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// AcceptedAttestation is the attestation that this waiting voter would act on, if any.
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
+	// CommitLatency is set on a leader that committed batches in the last 2 s.
+	CommitLatency *LatencySummary `json:"commit_latency,omitempty"`
 	// CatchUp is set while the member copies history.
 	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
 	// Credentials is nil on a member without credentials.

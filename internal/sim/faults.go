@@ -231,6 +231,6 @@ func (v *voter) suspectLeader() {
 
 func (f *faultInjector) transferLeadership() {
 	for _, target := range f.voters {
-		target.execute(func() { target.step(func(now clock.Instant) { target.replica.StartTransfer(now) }) })
+		target.execute(func() { target.step(func(now clock.Instant) { target.replica.StartTransfer(now, raft.NoVoter) }) })
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/intake"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/sequencer"
@@ -44,10 +45,11 @@ type consensus struct {
 	mutex   sync.Mutex
 	replica *raft.Replica
 	// summary is the replica's state after the last input.
-	summary   raft.Summary
-	writes    []raft.DiskWrite
-	waiters   []*waiter
-	elections *election.Recorder
+	summary     raft.Summary
+	writes      []raft.DiskWrite
+	waiters     []*waiter
+	elections   *election.Recorder
+	commitTimer *metrics.CommitTimer
 }
 
 // waiter is a goroutine that waits for a condition on the summary.
@@ -59,7 +61,7 @@ type waiter struct {
 func newConsensus(host *member.Host, names []string, image raft.DiskImage) *consensus {
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
-		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(),
+		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
 		summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
 	}
 	c.replica = raft.NewReplica(raft.Config{
@@ -90,6 +92,7 @@ func (c *consensus) step(input func(now clock.Instant)) {
 	}
 	c.applySummary(c.replica.GetSummary())
 	if len(effects.Committed) > 0 {
+		c.commitTimer.RecordCommit(now, c.summary.Commit)
 		c.elections.RecordCommit(now, c.summary.Commit.Term, c.summary.Term)
 	}
 	c.mutex.Unlock()
@@ -217,7 +220,11 @@ func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
 }
 
 func (c *consensus) propose(batch event.Batch) (isAccepted bool) {
-	c.step(func(now clock.Instant) { isAccepted = c.replica.Propose(now, batch) })
+	c.step(func(now clock.Instant) {
+		if isAccepted = c.replica.Propose(now, batch); isAccepted {
+			c.commitTimer.RecordProposal(now, batch.Tip())
+		}
+	})
 	return isAccepted
 }
 
@@ -234,17 +241,4 @@ func (c *consensus) listElectionEvents() []service.ElectionEvent {
 func (c *consensus) recordNotice(notice raft.Notice) {
 	c.elections.RecordNotice(notice, c.getName(notice.Peer))
 	c.logger.Info("election event", "event", notice.Kind, "term", notice.Term, "peer", c.getName(notice.Peer))
-}
-
-// transferLeadership returns once another voter leads, or when none can take over.
-func (c *consensus) transferLeadership(ctx context.Context) {
-	hasStarted := false
-	c.step(func(now clock.Instant) { hasStarted = c.replica.StartTransfer(now) })
-	if hasStarted {
-		ctx, cancel := context.WithTimeout(ctx, 2*raft.TransferTimeout)
-		defer cancel()
-		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.Leader != c.self && s.Leader != raft.NoVoter }); err != nil {
-			c.logger.Warn("stopping without a successor; the other voters will hold an election", "error", err)
-		}
-	}
 }

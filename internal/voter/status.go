@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
@@ -58,6 +60,7 @@ func (r *statusReporter) getStatus() service.Status {
 	}
 	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
 	r.addReplicaStatus(&status)
+	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
@@ -69,6 +72,12 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
 	}
 	return status
+}
+
+func (c *consensus) listCommitDurations() []time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.commitTimer.ListRecentDurations(clock.Now())
 }
 
 func (r *statusReporter) addReplicaStatus(status *service.Status) {

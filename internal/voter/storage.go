@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -32,7 +34,8 @@ type storage struct {
 	// fail stops the voter.
 	fail func(error)
 	// isFull is true while the disk lacks its reserve of free space.
-	isFull atomic.Bool
+	isFull       atomic.Bool
+	syncDuration prometheus.Observer
 }
 
 func (s *storage) run(ctx context.Context) {
@@ -56,7 +59,9 @@ func (s *storage) applyWrites(ctx context.Context) error {
 		if group = c.takeWrites(group[:0]); len(group) == 0 {
 			continue
 		}
+		startTime := time.Now()
 		err := s.store.Apply(group)
+		s.syncDuration.Observe(time.Since(startTime).Seconds())
 		for ; errors.Is(err, syscall.ENOSPC); err = s.store.Apply(group) {
 			if !notify.Sleep(ctx, fullDiskRetryDelay) {
 				return nil

@@ -52,7 +52,7 @@ func Run(ctx context.Context, config member.Config) error {
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
 	defer context.AfterFunc(ctx, func() {
-		c.transferLeadership(serving)
+		c.transferBeforeStop(serving)
 		stopServing(nil)
 	})()
 	// Members find the leader's address through gossip, so a retired voter must not keep the name.
@@ -65,13 +65,14 @@ func Run(ctx context.Context, config member.Config) error {
 		host.LeaveGossip()
 	}
 	storage := &storage{store: store, consensus: c, fail: stopServing}
+	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp} {
 		defer member.StartComponent(run)()
 	}
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
-		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter, ListElectionEvents: c.listElectionEvents,
+		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,

@@ -1,0 +1,57 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// collectDocuments asks all endpoints in parallel, and calls getOwn for this member. The result
+// is nil for each one that did not answer within timeout.
+func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transport.Kind, timeout time.Duration, getOwn func() T) []*T {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	documents := make([]*T, len(endpoints))
+	var group sync.WaitGroup
+	for i, endpoint := range endpoints {
+		if endpoint.Name == h.Config.Name {
+			documents[i] = new(getOwn())
+			continue
+		}
+		group.Go(func() {
+			if document := new(T); h.fetchDocument(ctx, endpoint, kind, document) == nil {
+				documents[i] = document
+			}
+		})
+	}
+	group.Wait()
+	return documents
+}
+
+func (h *Host) fetchDocument(ctx context.Context, endpoint service.Endpoint, kind transport.Kind, document any) error {
+	conn, err := h.Dialer.Dial(ctx, endpoint.Address, transport.ChannelClient)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	request := native.Request{Kind: kind, ID: 1}
+	if err := conn.Send(request.Kind, request.Encode(nil)); err != nil {
+		return err
+	}
+	frame, err := conn.Receive()
+	if err != nil {
+		return err
+	}
+	reply, err := native.DecodeReply(frame)
+	if err = errors.Join(err, reply.Err()); err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Document, document)
+}

@@ -1,0 +1,69 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// statusCollector derives gauges from the member's status at each scrape.
+type statusCollector struct {
+	inspector service.Inspector
+}
+
+// RegisterStatus adds the gauges that come from inspector.
+func (r Registry) RegisterStatus(inspector service.Inspector) {
+	r.registry.MustRegister(statusCollector{inspector})
+}
+
+// Describe declares nothing, because the set of gauges depends on the member's state.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	gaugeWriter(output).writeStatus(c.inspector.GetStatus())
+	gaugeWriter(output).writeMembers(c.inspector.ListMembers())
+}
+
+type gaugeWriter chan<- prometheus.Metric
+
+func (w gaugeWriter) writeGauge(name, help string, value float64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (w gaugeWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value, nil)
+}
+
+func (w gaugeWriter) writeStatus(status service.Status) {
+	w.writeGauge("quorlog_member_info", "This member's name, role and version.", 1,
+		prometheus.Labels{"name": status.Name, "role": string(status.Role), "version": status.Version})
+	w.writeFlag("quorlog_ready", "1 if this member can serve the requests of its role.", status.IsReady)
+	w.writeFlag("quorlog_has_quorum", "1 if this member knows a leader that reaches a majority.", status.HasQuorum)
+	w.writeFlag("quorlog_is_leader", "1 on the leader.", status.State == service.StateLeader)
+	w.writeGauge("quorlog_term", "The highest term that this member knows.", float64(status.Term), nil)
+	w.writeGauge("quorlog_end_offset", "The end of this member's committed log.", float64(status.EndOffset), nil)
+	w.writeGauge("quorlog_warnings", "The number of warnings in this member's status.", float64(len(status.Warnings)), nil)
+	if progress := status.CatchUp; progress != nil {
+		w.writeGauge("quorlog_catch_up_bytes_per_second", "The rate of the running catch-up.", progress.BytesPerSecond, nil)
+		w.writeGauge("quorlog_catch_up_remaining_seconds", "The estimated time until the running catch-up ends.", progress.RemainingSeconds, nil)
+	}
+}
+
+func (w gaugeWriter) writeMembers(members []service.Member) {
+	counts := service.CountMembers(members)
+	for _, role := range service.Roles {
+		for _, state := range service.LivenessStates {
+			w.writeGauge("quorlog_members", "Members in this member's gossip view.", float64(counts[role][state]),
+				prometheus.Labels{"role": string(role), "state": string(state)})
+		}
+	}
+	for _, member := range members {
+		if member.Phi != nil {
+			w.writeGauge("quorlog_phi", "The suspicion level of each member that this one observes.", *member.Phi, prometheus.Labels{"member": member.Name})
+		}
+	}
+}
