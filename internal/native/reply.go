@@ -48,7 +48,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindRead || requestKind == KindTail
 	case KindDocument:
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
-			requestKind == KindElections || requestKind == KindElectionEvents
+			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindPing
 	}
