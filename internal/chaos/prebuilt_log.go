@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/loadgen"
 	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
@@ -158,6 +159,9 @@ func (l *PrebuiltLog) installState(voter localcluster.Member, voterAddresses []s
 // installLog gives the whole log to a voter that has none.
 func (l *PrebuiltLog) installLog(voter localcluster.Member, voterAddresses []string) error {
 	if err := linkDataDirectory(l.getDataDirectory(), voter.DataDirectory); err != nil {
+		return err
+	}
+	if err := logstate.WriteCheckpoint(vfs.OS, voter.DataDirectory, l.state.ClusterID, logstate.NewMachine(l.tip)); err != nil {
 		return err
 	}
 	return l.installState(voter, voterAddresses)

@@ -11,7 +11,7 @@ import (
 // Batch is one Raft entry in its only encoding, used on disk and on every connection.
 // It is immutable, and valid if it came from UnchainedBatch.ChainTo or ParseBatch.
 //
-//	 0 version u8 | Codec u8 | 2 zero bytes | total length u32
+//	 0 version u8 | Codec u8 | flags u8 (see appendControlRecords) | zero u8 | total length u32
 //	 8 index u64
 //	16 term u64
 //	24 first offset u64

@@ -16,6 +16,8 @@ type Draft struct {
 	Timestamp   Timestamp
 	// The sizes of Appends total at most MaxBatchBytes-BatchHeaderBytes.
 	Appends []Append
+	// ControlRecords are an alternative to Appends, with the same bound.
+	ControlRecords []ControlRecord
 }
 
 // UnchainedBatch is an encoded batch that lacks the header fields which depend on its predecessor.
@@ -52,6 +54,7 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	buffers := encodeBufferPool.Get().(*encodeBuffers)
 	defer encodeBufferPool.Put(buffers)
 	buffers.prefix = appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), d.Appends)
+	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
 	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends) {
 		buffers.parts = append(buffers.parts, buffers.block)

@@ -16,12 +16,14 @@ const (
 	KindAppend Kind = iota + 1
 	KindFindRequest
 	KindConfirmCommit
+	// KindState is a call of package logstate. It is idempotent, and so is resent like a query.
+	KindState
 )
 
 // Operation is work that only the leader can do.
 type Operation struct {
 	Kind Kind
-	// Append is complete for KindAppend. KindFindRequest uses only its RequestID.
+	// Append is complete for KindAppend. KindFindRequest uses only its RequestID, and KindState its Payload.
 	Append event.Append
 	// Link is used only by KindAppend.
 	Link chain.Link
@@ -33,6 +35,8 @@ type Outcome struct {
 	Receipt event.Receipt
 	// Commit answers KindConfirmCommit.
 	Commit event.Tip
+	// Document answers KindState.
+	Document string
 	// Problem is nil on success.
 	Problem *problem.Error
 }

@@ -114,7 +114,7 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 	d.indexedOffset = d.index.GetIndexedOffset()
 	d.current.SetIndexedOffset(d.indexedOffset)
 	now := time.Now()
-	draft := d.current.NextBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
+	draft := d.buildBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
 	if draft != nil {
 		d.proposer.startProposal(draft)
 	}

@@ -80,6 +80,7 @@ type Pipeline struct {
 	inbox   *inbox
 	indexer *indexer
 	lookups *lookupPool
+	records controlRecords
 	// findSlots keeps FindRequest from occupying all lookup workers.
 	findSlots *semaphore.Weighted
 	stopped   chan struct{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/membership"
 	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/service"
@@ -23,6 +24,7 @@ type Host struct {
 	Membership *membership.Service
 	Uplink     *uplink.Client
 	Metrics    metrics.Registry
+	State      *logstate.Client
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 	// LeaveGossip gives up this member's name for the rest of the process's life. It never blocks.
@@ -66,6 +68,7 @@ func Open(config Config) (*Host, error) {
 		ListVoters: func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
 		Logger:     config.Logger,
 	})
+	h.State = logstate.NewClient(h.Uplink)
 	h.Membership.Subscribe(func(changed service.Member) {
 		if changed.Role == service.RoleVoter {
 			h.Uplink.RefreshVoters()

@@ -91,6 +91,7 @@ func StartComponent(run func(context.Context)) (stop func()) {
 func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
 	backend := service.Backend{Appender: h.Metrics.InstrumentAppender(h.Uplink), Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	backend.StateStore = h.State
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)

@@ -25,6 +25,9 @@ const (
 	NoQuorum           Code = "no_quorum"
 	Lagging            Code = "lagging"
 	StorageFull        Code = "storage_full"
+	VersionConflict    Code = "version_conflict"
+	// StaleTicket never reaches a user: the holder of an event.WriteTicket retries with a new one.
+	StaleTicket Code = "stale_ticket"
 	// OutcomeUnknown is the only code after which the append attempt may still be stored.
 	OutcomeUnknown Code = "outcome_unknown"
 	// NotLeader passes only between members: the receiver did not order this copy of the

@@ -18,6 +18,7 @@ type Backend struct {
 	Appender
 	Reader
 	RequestFinder
+	StateStore
 	Inspector
 	ElectionReporter
 	ReplicaReporter

@@ -20,10 +20,10 @@ import (
 //	to the voter    ping          (empty; answered by an announcement)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip
-//	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip or problem
+//	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip, problem or document bytes
 //
 // The argument is an append and an optional chain.Link for forward.KindAppend, request ID bytes for
-// forward.KindFindRequest, and empty for forward.KindConfirmCommit.
+// forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
 const (
 	kindPing transport.Kind = iota + 1
 	kindRequest
@@ -36,6 +36,7 @@ const (
 	outcomeReceipt = iota
 	outcomeCommit
 	outcomeProblem
+	outcomeDocument
 )
 
 // maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
@@ -85,6 +86,8 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 		request.Link.Encode(encoder)
 	case forward.KindFindRequest:
 		encoder.PutString(request.Append.RequestID)
+	case forward.KindState:
+		encoder.PutBytes(request.Append.Payload)
 	}
 }
 
@@ -101,6 +104,8 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 		request.Link = chain.DecodeLink(decoder)
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
+	case forward.KindState:
+		request.Append.Payload = []byte(decoder.ReadString())
 	case forward.KindConfirmCommit:
 	default:
 		decoder.Failf("unknown operation %d", request.Kind)
@@ -114,6 +119,9 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	case reply.Problem != nil:
 		encoder.PutUint8(outcomeProblem)
 		reply.Problem.Encode(encoder)
+	case reply.Document != "":
+		encoder.PutUint8(outcomeDocument)
+		encoder.PutString(reply.Document)
 	case reply.Commit != event.Tip{}:
 		encoder.PutUint8(outcomeCommit)
 		reply.Commit.Encode(encoder)
@@ -131,6 +139,8 @@ func decodeReply(payload []byte) (forward.Reply, error) {
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:
 		reply.Commit = event.DecodeTip(decoder)
+	case outcomeDocument:
+		reply.Document = decoder.ReadString()
 	case outcomeProblem:
 		reply.Problem = problem.Decode(decoder)
 	default:

@@ -28,6 +28,8 @@ type Leader interface {
 	chain.Appender
 	service.RequestFinder
 	service.CommitConfirmer
+	// CallState is logstate.Caller.
+	CallState(ctx context.Context, request []byte) (reply []byte, err error)
 }
 
 // ServerConfig holds a Server's dependencies. All are required.
@@ -124,9 +126,14 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 		defer cancel()
 		var outcome forward.Outcome
 		var err error
-		if request.Kind == forward.KindFindRequest {
+		switch request.Kind {
+		case forward.KindFindRequest:
 			outcome.Receipt, err = s.config.Leader.FindRequest(ctx, request.Append.RequestID)
-		} else {
+		case forward.KindState:
+			var reply []byte
+			reply, err = s.config.Leader.CallState(ctx, request.Append.Payload)
+			outcome.Document = string(reply)
+		default:
 			outcome.Commit, err = s.config.Leader.ConfirmCommit(ctx)
 		}
 		outcome.Problem = convertError(err, problem.NoQuorum)

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/intake"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -36,6 +37,7 @@ type consensus struct {
 
 	log       *feed.Log
 	pipeline  *intake.Pipeline
+	state     *logstate.Replica
 	links     *links
 	watcher   *witness.Watcher
 	announcer *uplink.Server

@@ -119,6 +119,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.propose, Logger: config.Logger,
 	})
+	c.state = openState(host, c.log)
 	c.links = newLinks(host, c)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
 	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -94,6 +95,9 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
 		return Report{}, err
+	}
+	if clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID); !clusterID.IsZero() {
+		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
 	}
 	for i := range copies {
 		switch {

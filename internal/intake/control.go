@@ -1,0 +1,37 @@
+package intake
+
+import (
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/sequencer"
+)
+
+// controlRecords passes state writes to the driver.
+type controlRecords struct {
+	mutex sync.Mutex
+	queue sequencer.ControlQueue
+}
+
+// SubmitControlRecord never blocks. An accepted record may still be lost with the term.
+func (p *Pipeline) SubmitControlRecord(record event.ControlRecord) error {
+	if !p.inbox.isLeader() {
+		return sequencer.ErrNotLeader
+	}
+	defer p.inbox.wakeup.Notify()
+	p.records.mutex.Lock()
+	defer p.records.mutex.Unlock()
+	return p.records.queue.Add(record)
+}
+
+// buildBatch returns the next batch of control records or else of appends, or nil.
+func (d *driver) buildBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
+	d.records.mutex.Lock()
+	batch := d.current.NextControlBatch(&d.records.queue, timestamp)
+	d.records.mutex.Unlock()
+	if batch != nil {
+		return batch
+	}
+	return d.current.NextBatch(now, timestamp)
+}

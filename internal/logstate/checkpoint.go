@@ -1,0 +1,48 @@
+package logstate
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// CheckpointFileName is the checkpoint's name in a voter's data directory.
+const CheckpointFileName = "logstate"
+
+// WriteCheckpoint atomically replaces the checkpoint with a checksummed file of:
+//
+//	cluster ID 16 bytes | snapshot, which has the version
+func WriteCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, machine *Machine) error {
+	return writeSnapshot(fileSystem, dataDirectory, clusterID, machine.Encode())
+}
+
+func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, snapshot []byte) error {
+	return vfs.WriteChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName), append(clusterID[:], snapshot...))
+}
+
+// readCheckpoint returns the state of the empty log if there is no checkpoint.
+func readCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
+	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return NewMachine(event.Tip{}), nil
+	} else if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(payload)
+	if storedID := event.DecodeClusterID(decoder); storedID != clusterID {
+		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
+	}
+	return Decode(decoder.ReadRaw(decoder.Len()))
+}
+
+// Verify calls addDamage if a voter of clusterID would discard the checkpoint in dataDirectory.
+func Verify(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, addDamage func(path, detail string)) {
+	if _, err := readCheckpoint(fileSystem, dataDirectory, clusterID); err != nil {
+		addDamage(filepath.Join(dataDirectory, CheckpointFileName), fmt.Sprintf("%v; the voter rebuilds this file", err))
+	}
+}

@@ -1,0 +1,59 @@
+package logstate
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+// The key prefixes. Each has its own quota, so that cursors cannot displace the archive's records.
+const (
+	ArchivePrefix = "archive/"
+	CursorPrefix  = "cursor/"
+	KafkaPrefix   = "kafka/"
+	TokenPrefix   = "token/"
+)
+
+// The limits. They decide which records take effect, so all voters must agree on them. They also
+// keep a snapshot within one transport frame.
+const (
+	MaxKeyBytes       = 512
+	MaxValueBytes     = 64 << 10
+	MaxNamespaceKeys  = 10_000
+	MaxNamespaceBytes = 1 << 20
+
+	// entryOverheadBytes covers an encoded entry's length prefixes and version.
+	entryOverheadBytes = 16
+)
+
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix}
+
+// findNamespace returns the index of key's prefix in namespaces, or -1.
+func findNamespace(key string) int {
+	return slices.IndexFunc(namespaces[:], func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// usage is what one namespace holds.
+type usage struct{ keyCount, byteCount int }
+
+// add returns the usage with count more copies of an entry. A nil value is no entry.
+func (u usage) add(count int, key string, value []byte) usage {
+	if value == nil {
+		return u
+	}
+	return usage{u.keyCount + count, u.byteCount + count*(len(key)+len(value)+entryOverheadBytes)}
+}
+
+func validateWrite(write event.StateWrite) error {
+	switch keyBytes := max(len(write.Key), len(write.Condition.Key)); {
+	case keyBytes > MaxKeyBytes:
+		return problem.Errorf(problem.TooLarge, "the key has %d bytes and the limit is %d; use a shorter one", keyBytes, MaxKeyBytes)
+	case findNamespace(write.Key) < 0:
+		return problem.Errorf(problem.InvalidRequest, "key %q has an unknown prefix; use one of %q", write.Key, namespaces)
+	case len(write.Value) > MaxValueBytes:
+		return problem.Errorf(problem.TooLarge, "the value of %q has %d bytes and the limit is %d; use a smaller one", write.Key, len(write.Value), MaxValueBytes)
+	}
+	return nil
+}

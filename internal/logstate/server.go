@@ -1,0 +1,117 @@
+package logstate
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// The calls from a Client to the Server. The uplink's handshake has the version.
+//
+//	request                                 reply
+//	operationWrite u8 | control record      version uvarint
+//	operationGet u8 | key bytes             entries (0 or 1)
+//	operationList u8 | prefix bytes         entries
+//	operationSnapshot u8 | empty bytes      snapshot
+const (
+	operationWrite uint8 = iota + 1
+	operationGet
+	operationList
+	operationSnapshot
+)
+
+// Caller executes encoded calls on the leader.
+type Caller interface {
+	// CallState may execute request several times, also after it has returned.
+	CallState(ctx context.Context, request []byte) (reply []byte, err error)
+}
+
+// Server is a voter's Caller. It fails with problem.NotLeader while the voter does not lead.
+type Server struct {
+	Replica   *Replica
+	Confirmer service.CommitConfirmer
+	// Submit queues a record for the log.
+	Submit func(event.ControlRecord) error
+}
+
+// CallState implements Caller.
+func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
+	decoder := wire.NewDecoder(request)
+	var record event.ControlRecord
+	operation := decoder.ReadUint8()
+	switch operation {
+	case operationWrite:
+		record = event.DecodeControlRecord(decoder)
+	case operationGet, operationList, operationSnapshot:
+		record.Key = decoder.ReadString()
+	default:
+		decoder.Failf("unknown state operation %d", operation)
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, problem.Convert(err, problem.InvalidRequest)
+	}
+	if operation == operationWrite {
+		return s.serveWrite(ctx, record)
+	}
+	return s.serveRead(ctx, operation, record.Key)
+}
+
+func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]byte, error) {
+	if err := validateWrite(record.StateWrite); err != nil {
+		return nil, err
+	}
+	if err := s.Submit(record); err != nil {
+		return nil, err
+	}
+	var version event.Index
+	var refusal error
+	err := s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
+		if !machine.IsDecided(record.Ticket) {
+			return false
+		}
+		version, refusal = machine.GetResult(record)
+		return true
+	})
+	if err != nil {
+		return nil, problem.Errorf(problem.NoQuorum, "the leader did not commit the write in time")
+	}
+	var reply wire.Encoder
+	reply.PutUvarint(uint64(version))
+	return reply.Buffer, refusal
+}
+
+func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]byte, error) {
+	commit, err := s.Confirmer.ConfirmCommit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var reply []byte
+	err = s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
+		if machine.Tip() == commit || machine.Tip().Index > commit.Index {
+			reply = encodeReadReply(machine, operation, key)
+		}
+		return reply != nil
+	})
+	if err != nil {
+		return nil, problem.Errorf(problem.Lagging, "the leader's replicated state has not reached batch %d yet; retry later", commit.Index)
+	}
+	return reply, nil
+}
+
+func encodeReadReply(machine *Machine, operation uint8, key string) []byte {
+	if operation == operationSnapshot {
+		return machine.Encode()
+	}
+	var entries []service.StateEntry
+	if operation == operationList {
+		entries = machine.List(key)
+	} else if entry, exists := machine.Get(key); exists {
+		entries = append(entries, entry)
+	}
+	var reply wire.Encoder
+	encodeEntries(&reply, entries)
+	return reply.Buffer
+}
