@@ -36,6 +36,8 @@ append failed.`,
 	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, or http with one request at a time on each connection")
 	var eventSize byteSize
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
+	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
+	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
 	isJSON := flags.Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		switch {

@@ -74,6 +74,10 @@ type Config struct {
 	IsMixed bool
 	// AppendsToVoters spreads the producers over the voters as well as the gateways.
 	AppendsToVoters bool
+	// ConnectsUnderLoad starts the load before the producers have connected, as after an outage of their network.
+	ConnectsUnderLoad bool
+	// SkipsRetries fails an append after one attempt, so that the cluster is offered exactly Rate.
+	SkipsRetries bool
 	// Progress receives the line "measuring" when the load starts, and then a line each second.
 	Progress io.Writer
 }
@@ -114,7 +118,8 @@ func (c *Config) validate() error {
 }
 
 func (c *Config) checkDescriptorLimit() error {
-	const reservedDescriptors = 128
+	// A connection has two descriptors while it moves to its shard.
+	reservedDescriptors := uint64(128 + min(c.Producers, maxConcurrentDials))
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the file descriptor limit: %w", err)

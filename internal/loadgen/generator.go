@@ -43,6 +43,9 @@ type Generator struct {
 	dialSlots           chan struct{}
 	firstOffset         event.Offset
 	startTime           clock.Instant
+	digests             digestCache
+	// connectDuration is the time that all producers took to connect. It is final once clients have ended.
+	connectDuration time.Duration
 	// heapBallast is never accessed. It spaces out garbage collections; see allocateBallast.
 	heapBallast []byte
 
@@ -71,8 +74,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return g.Finish()
 }
 
-// Start returns once all producers are connected and the load has begun. ctx has no effect
-// afterwards. The caller must call Finish.
+// Start returns once the load has begun. ctx has no effect afterwards.
+// The caller must call Finish.
 func Start(ctx context.Context, config Config) (*Generator, error) {
 	config.applyDefaults()
 	err := config.validate()
@@ -96,13 +99,24 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	}
 	g.selectServers(ctx)
 	g.shards = newShards(g)
+	for i, s := range g.shards {
+		if err := s.poller.open(); err != nil {
+			closeShards(g.shards[:i])
+			return nil, err
+		}
+	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	for _, voter := range g.topology[service.RoleVoter] {
 		g.clients.Go(func() { g.watchVoter(voter.Address) })
 	}
 	g.allocateBallast()
 	g.startTails()
-	if err := g.connectProducers(ctx); err != nil {
+	if config.ConnectsUnderLoad {
+		g.startLoad()
+		g.startDials()
+		return g, nil
+	}
+	if err := g.waitForProducers(ctx, g.startDials()); err != nil {
 		g.stopClients()
 		return nil, err
 	}
@@ -110,13 +124,25 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	return g, nil
 }
 
-func (g *Generator) connectProducers(ctx context.Context) error {
-	connected := make(chan struct{}, g.config.Producers)
-	for _, s := range g.shards {
-		for _, current := range s.producers {
-			g.clients.Go(func() { current.run(g.ctx, sync.OnceFunc(func() { connected <- struct{}{} })) })
-		}
+// startDials returns a channel that gets an element for each producer's first connection.
+func (g *Generator) startDials() <-chan struct{} {
+	connected, start := make(chan struct{}, g.config.Producers), clock.Now()
+	g.connectDuration = infiniteLatency
+	var connectedCount atomic.Int64
+	for rank := range g.config.Producers {
+		current := g.shards[rank%len(g.shards)].producers[rank/len(g.shards)]
+		g.clients.Go(func() {
+			current.connect(current.homeServerIndex, 0)
+			if g.ctx.Err() == nil && int(connectedCount.Add(1)) == g.config.Producers {
+				g.connectDuration = clock.Now().Sub(start)
+			}
+			connected <- struct{}{}
+		})
 	}
+	return connected
+}
+
+func (g *Generator) waitForProducers(ctx context.Context, connected <-chan struct{}) error {
 	for connectedCount := range g.config.Producers {
 		select {
 		case <-connected:
@@ -212,6 +238,13 @@ func (g *Generator) HasProgressSince(instant clock.Instant) (hasProgress bool) {
 func (g *Generator) stopClients() {
 	g.cancel()
 	g.clients.Wait()
+	closeShards(g.shards)
+}
+
+func closeShards(shards []*shard) {
+	for _, s := range shards {
+		s.close()
+	}
 }
 
 func (g *Generator) collectRecord() *history.Record {

@@ -2,14 +2,16 @@ package loadgen
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
@@ -18,8 +20,9 @@ import (
 )
 
 const (
-	httpReadBufferBytes = 1 << 10
-	maxHTTPBodyBytes    = 64 << 10
+	minHTTPReadBytes     = 256
+	minSendBufferBytes   = 8 << 10
+	maxHTTPResponseBytes = 64 << 10
 )
 
 // httpProtocol does not pipeline, because an HTTP/1.1 server handles one request at a time.
@@ -28,44 +31,77 @@ var httpProtocol = appendProtocol{dial: dialHTTP, maxInFlight: 1, serverTimeout:
 // httpConn writes each request on the scheduler's goroutine. http.Client passes it through a
 // pool and two more goroutines, and runs late at peak load.
 type httpConn struct {
-	socket     net.Conn
-	host       string
-	reader     *bufio.Reader
-	request    []byte
-	inFlightID atomic.Uint64
+	stream  polledStream
+	host    string
+	request []byte
+	// received holds the incomplete response.
+	received   []byte
+	inFlightID native.CorrelationID
 }
 
 func dialHTTP(ctx context.Context, server service.Member) (appendConn, error) {
-	host := strings.TrimPrefix(server.HTTPURL, "http://")
+	conn := &httpConn{host: strings.TrimPrefix(server.HTTPURL, "http://")}
 	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", host)
-	return &httpConn{socket: socket, host: host, reader: bufio.NewReaderSize(socket, httpReadBufferBytes)}, err
+	socket, err := dialer.DialContext(ctx, "tcp", conn.host)
+	if err == nil {
+		_, err = conn.stream.socket.adoptSocket(socket.(*net.TCPConn))
+	}
+	return conn, err
 }
 
-func (c *httpConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event) {
-	c.inFlightID.Store(uint64(id))
+func (c *httpConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, _ *connBuffers) {
+	c.inFlightID = id
 	body := events[0].Data
 	c.request = fmt.Appendf(c.request[:0], "POST /v1/events HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
 		c.host, requestID, len(body), body)
 }
 
-// flush does not block, because the one request in flight fits the socket's buffer.
+// flush leaves a request that may exceed the socket's empty buffer to another goroutine.
 func (c *httpConn) flush() {
-	if _, err := c.socket.Write(c.request); err != nil {
-		c.close()
+	if len(c.request) <= minSendBufferBytes {
+		c.writeRequest(c.request)
+		return
+	}
+	go c.writeRequest(c.request)
+	c.request = nil
+}
+
+func (c *httpConn) writeRequest(request []byte) {
+	if _, err := c.stream.Write(request); err != nil {
+		c.getSocket().shutDown()
 	}
 }
 
-func (c *httpConn) close() { _ = c.socket.Close() }
+func (c *httpConn) getSocket() *polledSocket { return &c.stream.socket }
 
-func (c *httpConn) receiveReplies(replies []appendReply) ([]appendReply, error) {
-	response, err := http.ReadResponse(c.reader, nil)
-	if err != nil {
-		return replies, err
+func (c *httpConn) receiveReply(buffers *connBuffers) (appendReply, error) {
+	for len(c.received) < maxHTTPResponseBytes {
+		c.received = slices.Grow(c.received, minHTTPReadBytes)
+		count, err := c.stream.Read(c.received[len(c.received):cap(c.received)])
+		if count == 0 {
+			return appendReply{}, err
+		}
+		if c.received = c.received[:len(c.received)+count]; !bytes.Contains(c.received, []byte("\r\n\r\n")) {
+			continue
+		}
+		buffers.response.Reset(bytes.NewReader(c.received))
+		if reply, err := c.parseResponse(&buffers.response); !errors.Is(err, io.ErrUnexpectedEOF) {
+			c.received = c.received[:0]
+			return reply, err
+		}
 	}
-	encoded, err := io.ReadAll(io.LimitReader(response.Body, maxHTTPBodyBytes))
+	return appendReply{}, fmt.Errorf("the response exceeds %d bytes", maxHTTPResponseBytes)
+}
+
+func (c *httpConn) parseResponse(reader *bufio.Reader) (appendReply, error) {
+	reply := appendReply{id: c.inFlightID}
+	response, err := http.ReadResponse(reader, nil)
 	if err != nil {
-		return replies, err
+		return reply, err
+	}
+	encoded, err := io.ReadAll(response.Body)
+	if err != nil {
+		return reply, err
 	}
 	var body struct {
 		Offset    event.Offset `json:"offset"`
@@ -74,13 +110,12 @@ func (c *httpConn) receiveReplies(replies []appendReply) ([]appendReply, error) 
 		Detail    string       `json:"detail"`
 	}
 	if err := json.Unmarshal(encoded, &body); err != nil {
-		return replies, fmt.Errorf("response with status %d: %w", response.StatusCode, err)
+		return reply, fmt.Errorf("response with status %d: %w", response.StatusCode, err)
 	}
-	reply := appendReply{id: native.CorrelationID(c.inFlightID.Load())}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated {
 		reply.receipt = event.Receipt{Offset: body.Offset, Count: 1, Duplicate: body.Duplicate}
 	} else {
 		reply.err = &problem.Error{Code: body.Code, Detail: body.Detail}
 	}
-	return append(replies, reply), nil
+	return reply, nil
 }

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -32,6 +33,12 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 		return []byte("null"), nil
 	}
 	return strconv.AppendFloat(nil, float64(m), 'f', 3, 64), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(encoded []byte) error {
+	*m = Milliseconds(math.NaN())
+	return json.Unmarshal(encoded, (*float64)(m))
 }
 
 func (m Milliseconds) String() string {

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"bufio"
 	"context"
 	"time"
 
@@ -10,14 +11,22 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// appendConn is a producer's connection. One goroutine sends, and another receives.
+// appendConn is a producer's connection. Only its shard's goroutine uses it, and no method blocks.
 type appendConn interface {
-	// queueAppend does not block or retain events. A failure closes the connection.
-	queueAppend(id native.CorrelationID, requestID string, events []event.Event)
+	// queueAppend does not retain events. After a failure, receiveReply fails too.
+	queueAppend(id native.CorrelationID, requestID string, events []event.Event, buffers *connBuffers)
 	flush()
-	// receiveReplies blocks, and appends all replies that have arrived to replies.
-	receiveReplies(replies []appendReply) ([]appendReply, error)
-	close()
+	// receiveReply returns syscall.EAGAIN until another reply is complete.
+	receiveReply(buffers *connBuffers) (appendReply, error)
+	getSocket() *polledSocket
+}
+
+// connBuffers is temporary memory. The connections of a shard share it, so it stays in the CPU's cache.
+type connBuffers struct {
+	events           eventBuffer
+	payload, request []byte
+	replies          []appendReply
+	response         bufio.Reader
 }
 
 type appendReply struct {
@@ -39,46 +48,42 @@ type appendProtocol struct {
 func newNativeProtocol(timeout time.Duration) appendProtocol {
 	dial := func(ctx context.Context, server service.Member) (appendConn, error) {
 		conn, err := dialNative(ctx, server.Address)
-		return &nativeConn{conn: conn, timeout: timeout}, err
+		if err != nil {
+			return nil, err
+		}
+		dialed := &nativeConn{conn: conn, timeout: timeout}
+		return dialed, conn.DetachSocket(dialed.socket.adoptSocket)
 	}
 	return appendProtocol{dial: dial, maxInFlight: 4096, serverTimeout: timeout}
 }
 
 type nativeConn struct {
-	conn            *transport.Conn
-	timeout         time.Duration
-	payload, buffer []byte
+	conn    *transport.Conn
+	socket  polledSocket
+	timeout time.Duration
 }
 
-func (c *nativeConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event) {
-	c.payload = event.AppendPayload(c.payload[:0], events)
-	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: c.payload}
+func (c *nativeConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, buffers *connBuffers) {
+	buffers.payload = event.AppendPayload(buffers.payload[:0], events)
+	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: buffers.payload}
 	request := native.Request{Kind: native.KindAppend, ID: id, Timeout: c.timeout, Append: encoded}
-	c.buffer = request.Encode(c.buffer[:0])
-	if c.conn.Queue(request.Kind, c.buffer) != nil {
-		c.close()
+	buffers.request = request.Encode(buffers.request[:0])
+	if c.conn.Queue(request.Kind, buffers.request) != nil {
+		c.socket.shutDown()
 	}
-	if !transport.IsCopied(c.buffer) {
-		c.buffer = nil
+	if !transport.IsCopied(buffers.request) {
+		buffers.request = nil
 	}
 }
 
-func (c *nativeConn) flush() { c.conn.Flush() }
-func (c *nativeConn) close() { c.conn.Close() }
+func (c *nativeConn) flush()                   { c.conn.Flush() }
+func (c *nativeConn) getSocket() *polledSocket { return &c.socket }
 
-func (c *nativeConn) receiveReplies(replies []appendReply) ([]appendReply, error) {
-	for {
-		frame, err := c.conn.Receive()
-		if err != nil {
-			return replies, err
-		}
-		reply, err := native.DecodeReply(frame)
-		if err != nil {
-			return replies, err
-		}
-		replies = append(replies, appendReply{id: reply.ID, receipt: reply.Receipt, err: reply.Err()})
-		if !c.conn.HasBufferedFrame() {
-			return replies, nil
-		}
+func (c *nativeConn) receiveReply(*connBuffers) (appendReply, error) {
+	frame, err := c.conn.Receive()
+	if err != nil {
+		return appendReply{}, err
 	}
+	reply, err := native.DecodeReply(frame)
+	return appendReply{id: reply.ID, receipt: reply.Receipt, err: reply.Err()}, err
 }

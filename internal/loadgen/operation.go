@@ -40,7 +40,7 @@ type operation struct {
 	number        history.AppendNumber
 	producerIndex int32
 	attemptCount  int32
-	// The server indexes are valid once attemptCount is positive.
+	// Until the first attempt, firstServerIndex is the producer's home server.
 	firstServerIndex, lastServerIndex uint16
 	kind                              operationKind
 }
@@ -107,6 +107,9 @@ func (s *shard) finishAttempt(current operation, reply appendReply, now clock.In
 	case outcome == history.Refused && isMixedOriginal && current.attemptCount == 1 && s.random.Float64() < abandonShare:
 		s.openCount--
 		s.abandonedCount++
+	case s.generator.config.SkipsRetries:
+		s.generator.noteError(reply.err)
+		s.completeOperation(current, infiniteLatency)
 	default:
 		s.generator.noteError(reply.err)
 		current.attemptStart = now.Add(drawBackoff(int(current.attemptCount) - 1))

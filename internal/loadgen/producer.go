@@ -1,23 +1,30 @@
 package loadgen
 
 import (
-	"context"
+	"errors"
 	"math/rand/v2"
-	"time"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// producer is one connection of a shard, which is redialled whenever it fails.
+var errConnectionHung = errors.New("the server did not answer an append within its timeout")
+
+// producer is one connection of a shard, which is redialled whenever it fails. It has a goroutine
+// only while it dials.
 type producer struct {
 	shard *shard
+	// index is the producer's index in shard.producers.
+	index int
 	// homeServerIndex and serverIndex are indexes in Generator.servers.
 	homeServerIndex int
 
 	// The shard's mutex guards the fields below. conn is nil while disconnected.
-	conn        appendConn
-	serverIndex int
-	inFlight    attemptWindow
+	conn         appendConn
+	serverIndex  int
+	connectTime  clock.Instant
+	failureCount int
+	inFlight     attemptWindow
 	// withheldSlots lowers maxInFlight after a connection has failed, and each prompt acknowledgement
 	// returns one. A backlog that was resent at once would time out in the socket again, for ever.
 	withheldSlots int
@@ -27,76 +34,90 @@ func (p *producer) isAvailable() bool {
 	return p.conn != nil && p.inFlight.unansweredCount+p.withheldSlots < p.shard.generator.protocol.maxInFlight
 }
 
-// run keeps a connection open until ctx ends, and calls onConnect whenever one opens.
-func (p *producer) run(ctx context.Context, onConnect func()) {
-	g := p.shard.generator
-	serverIndex := p.homeServerIndex
-	for failureCount := 0; ctx.Err() == nil; failureCount++ {
+// connect dials until it has a connection or the generator stops.
+func (p *producer) connect(serverIndex, failureCount int) {
+	for g := p.shard.generator; ; failureCount++ {
+		if failureCount > 0 {
+			serverIndex = p.selectServerAfter(serverIndex)
+			if !sleepFor(g.ctx, drawBackoff(failureCount-1)) {
+				return
+			}
+		}
 		g.dialSlots <- struct{}{}
-		conn, err := g.protocol.dial(ctx, g.servers[serverIndex])
+		conn, err := g.protocol.dial(g.ctx, g.servers[serverIndex])
 		<-g.dialSlots
 		if err == nil {
-			connectTime := time.Now()
-			p.attachConn(conn, serverIndex)
-			onConnect()
-			err = p.receiveReplies(ctx, conn)
-			p.detachConn(err)
-			if time.Since(connectTime) > maxBackoff {
-				failureCount = 0
+			if err = p.attachConn(conn, serverIndex, failureCount); err == nil {
+				return
 			}
 		}
 		g.noteError(err)
-		if serverIndex != p.homeServerIndex {
-			serverIndex = p.homeServerIndex
-		} else if serverCount := len(g.servers); serverCount > 1 {
-			serverIndex = (serverIndex + 1 + rand.IntN(serverCount-1)) % serverCount
-		}
-		sleepFor(ctx, drawBackoff(failureCount))
 	}
 }
 
-func (p *producer) attachConn(conn appendConn, serverIndex int) {
-	p.shard.mutex.Lock()
-	defer p.shard.mutex.Unlock()
-	p.conn, p.serverIndex = conn, serverIndex
+// selectServerAfter alternates between the home server and a random other one.
+func (p *producer) selectServerAfter(failedIndex int) int {
+	if serverCount := len(p.shard.generator.servers); failedIndex == p.homeServerIndex && serverCount > 1 {
+		return (failedIndex + 1 + rand.IntN(serverCount-1)) % serverCount
+	}
+	return p.homeServerIndex
 }
 
-// detachConn ends every attempt in flight as unanswered.
-func (p *producer) detachConn(cause error) {
+func (p *producer) attachConn(conn appendConn, serverIndex, failureCount int) error {
 	p.shard.mutex.Lock()
 	defer p.shard.mutex.Unlock()
+	if err := p.shard.poller.addSocket(conn.getSocket(), p.index); err != nil {
+		conn.getSocket().close()
+		return err
+	}
+	p.conn, p.serverIndex, p.connectTime, p.failureCount = conn, serverIndex, clock.Now(), failureCount
+	return nil
+}
+
+// reconnect ends every attempt in flight as unanswered, and dials in the background.
+func (p *producer) reconnect(cause error) {
+	g := p.shard.generator
+	g.noteError(cause)
+	p.shard.poller.removeSocket(p.conn.getSocket())
+	p.conn.getSocket().close()
 	now := clock.Now()
 	for p.inFlight.unansweredCount > 0 {
 		unanswered, _ := p.inFlight.removeAttempt(p.inFlight.oldestID)
 		p.shard.finishAttempt(unanswered, appendReply{err: cause}, now)
 	}
-	p.conn, p.withheldSlots = nil, p.shard.generator.protocol.maxInFlight-1
-}
-
-func (p *producer) receiveReplies(ctx context.Context, conn appendConn) (err error) {
-	defer conn.close()
-	defer context.AfterFunc(ctx, conn.close)()
-	var replies []appendReply
-	for err == nil {
-		replies, err = conn.receiveReplies(replies[:0])
-		now := clock.Now()
-		p.shard.mutex.Lock()
-		for _, reply := range replies {
-			if answered, isInFlight := p.inFlight.removeAttempt(reply.id); isInFlight {
-				if reply.err == nil && now.Sub(answered.attemptStart) < p.shard.generator.protocol.serverTimeout/4 {
-					p.withheldSlots = max(0, p.withheldSlots-1)
-				}
-				p.shard.finishAttempt(answered, reply, now)
-			}
-		}
-		p.shard.mutex.Unlock()
+	p.conn, p.withheldSlots = nil, g.protocol.maxInFlight-1
+	serverIndex, failureCount := p.serverIndex, p.failureCount+1
+	if now.Sub(p.connectTime) > maxBackoff {
+		failureCount = 1
 	}
-	return err
+	g.clients.Go(func() { p.connect(serverIndex, failureCount) })
 }
 
-// closeIfHung closes the connection if an attempt that started before cutoff is unanswered.
-func (p *producer) closeIfHung(cutoff clock.Instant) {
+// receiveReplies reads the socket once, and records the complete replies.
+func (p *producer) receiveReplies(buffers *connBuffers) {
+	p.conn.getSocket().isReadable = true
+	buffers.replies = buffers.replies[:0]
+	reply, err := p.conn.receiveReply(buffers)
+	for ; err == nil; reply, err = p.conn.receiveReply(buffers) {
+		buffers.replies = append(buffers.replies, reply)
+	}
+	now := clock.Now()
+	for _, reply := range buffers.replies {
+		if answered, isInFlight := p.inFlight.removeAttempt(reply.id); isInFlight {
+			if reply.err == nil && now.Sub(answered.attemptStart) < p.shard.generator.protocol.serverTimeout/4 {
+				p.withheldSlots = max(0, p.withheldSlots-1)
+			}
+			p.shard.finishAttempt(answered, reply, now)
+		}
+	}
+	if !errors.Is(err, syscall.EAGAIN) {
+		p.reconnect(err)
+	}
+}
+
+// reconnectIfHung calls reconnect if an attempt that started before cutoff is unanswered.
+func (p *producer) reconnectIfHung(cutoff clock.Instant) {
 	if p.inFlight.unansweredCount > 0 && p.inFlight.getSlot(p.inFlight.oldestID).attemptStart < cutoff {
-		p.conn.close()
+		p.reconnect(errConnectionHung)
 	}
 }

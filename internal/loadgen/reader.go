@@ -44,12 +44,13 @@ type reader struct {
 	view       history.View
 	nextOffset atomic.Uint64
 	records    []event.Record
+	digests    *digestCache
 }
 
 func (g *Generator) addReader(kind readerKind, addresses []string) *reader {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	added := &reader{kind: kind, source: session{addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
+	added := &reader{kind: kind, digests: &g.digests, source: session{addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
 	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), kind, addresses[0])
 	added.nextOffset.Store(uint64(g.firstOffset))
 	g.readers = append(g.readers, added)
@@ -146,11 +147,7 @@ func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead
 		read.EndOffset = page.EndOffset
 	}
 	for _, batch := range page.Batches {
-		// An undecodable batch yields no records, which the checker reports as a wrong digest.
-		r.records, _ = batch.AppendRecords(r.records[:0], page.From, page.NextOffset)
-		for i := range r.records {
-			read.Digest += history.DigestRecord(&r.records[i])
-		}
+		read.Digest += r.digests.digestBatch(batch, page.From, page.NextOffset, &r.records)
 	}
 	r.view.Reads.Add(read)
 	r.nextOffset.Store(uint64(max(read.NextOffset, read.EndOffset)))

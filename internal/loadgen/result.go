@@ -39,6 +39,14 @@ type Result struct {
 	FollowerLagP99 Milliseconds `json:"follower_lag_p99_ms"`
 	// SendDelayP99 is the part of the latency that passed before the generator could send.
 	SendDelayP99 Milliseconds `json:"send_delay_p99_ms"`
+	// RefusalP99 counts from the transmission of an attempt to its refusal.
+	RefusalP99 Milliseconds `json:"refusal_p99_ms"`
+	// ConnectTime is the time that all producers took to connect.
+	ConnectTime Milliseconds `json:"connect_ms"`
+	// DrainTime counts from the end of the load to the last acknowledgement.
+	DrainTime Milliseconds `json:"drain_ms"`
+	// MinServerAcknowledgedPercent is the lowest share of its appends that any server got acknowledged.
+	MinServerAcknowledgedPercent float64 `json:"min_server_acknowledged_percent"`
 	// LeaderChangeCount counts the terms after the first in which a voter reported a leader.
 	LeaderChangeCount int `json:"leader_change_count"`
 
@@ -72,14 +80,17 @@ func (g *Generator) buildResult(record *history.Record) Result {
 	timeline := g.buildTimeline()
 	result := Result{
 		Rate: g.config.Rate, ProducerCount: g.config.Producers, Payload: g.config.Payload, Protocol: g.config.Protocol,
-		DurationSeconds:       timeline.Duration.Seconds(),
-		AcknowledgedPerSecond: math.Round(10*timeline.MeasureThroughput(0, timeline.Duration)) / 10,
-		AcknowledgedCount:     len(timeline.acknowledgementTimes),
-		Latency:               timeline.MeasureLatency(0, timeline.Duration),
-		MaxAckGap:             ToMilliseconds(timeline.FindLongestGap(0, timeline.Duration).Length),
-		LeaderChangeCount:     max(0, len(record.Leaderships)-1),
-		OrderedAppendCount:    len(record.Predecessors),
-		Timeline:              timeline,
+		DurationSeconds:              timeline.Duration.Seconds(),
+		AcknowledgedPerSecond:        math.Round(10*timeline.MeasureThroughput(0, timeline.Duration)) / 10,
+		AcknowledgedCount:            len(timeline.acknowledgementTimes),
+		Latency:                      timeline.MeasureLatency(0, timeline.Duration),
+		MaxAckGap:                    ToMilliseconds(timeline.FindLongestGap(0, timeline.Duration).Length),
+		ConnectTime:                  ToMilliseconds(g.connectDuration),
+		DrainTime:                    ToMilliseconds(timeline.measureDrainTime()),
+		MinServerAcknowledgedPercent: math.Round(1000*timeline.findMinServerShare()) / 10,
+		LeaderChangeCount:            max(0, len(record.Leaderships)-1),
+		OrderedAppendCount:           len(record.Predecessors),
+		Timeline:                     timeline,
 	}
 	g.addAttemptFigures(&result, record)
 	g.addReaderFigures(&result, record.BuildFrontier())
@@ -91,7 +102,7 @@ func (g *Generator) buildResult(record *history.Record) Result {
 }
 
 func (g *Generator) addAttemptFigures(result *Result, record *history.Record) {
-	var sendDelays []time.Duration
+	var sendDelays, refusalDelays []time.Duration
 	for _, s := range g.shards {
 		result.FailedCount += s.failedCount
 		result.AbandonedCount += s.abandonedCount
@@ -104,10 +115,12 @@ func (g *Generator) addAttemptFigures(result *Result, record *history.Record) {
 		switch attempt.Outcome {
 		case history.Refused:
 			result.RefusedAttemptCount++
+			refusalDelays = append(refusalDelays, attempt.End.Sub(attempt.Start))
 		case history.Unknown, history.Unanswered:
 			result.UnknownAttemptCount++
 		}
 	}
+	result.RefusalP99 = summarizeLatencies(refusalDelays).P99
 }
 
 // addReaderFigures samples the lag at evenly spaced offsets, so that a page weighs as much as its events.

@@ -7,10 +7,7 @@ import "runtime"
 // It affects the whole process, so programs call it and Start does not.
 func LimitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 12)) }
 
-// allocateBallast raises the live heap so that garbage collections are rare. Each scans the stack
-// of every producer, which stalls 9,000 of them for about 20 ms; one a second would set the p99.
-// The size follows the allocation rate times that stall, and is 2 GiB from peak load on.
+// allocateBallast raises the live heap, so that garbage collections are seconds apart from the start.
 func (g *Generator) allocateBallast() {
-	shareOfPeak := float64(g.config.Rate) / PeakRate * float64(g.config.Producers) / PeakProducers
-	g.heapBallast = make([]byte, int(min(shareOfPeak, 1)*(2<<30)))
+	g.heapBallast = make([]byte, min(g.config.Rate, PeakRate)<<10)
 }

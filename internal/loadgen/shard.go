@@ -25,21 +25,23 @@ const (
 
 	ratePerShard         = 12_000
 	minProducersPerShard = 8
-	// maxStepOperations bounds how long one step holds the mutex that replies wait for.
+	// maxStepOperations bounds how long sending delays receiving, and the reverse.
 	maxStepOperations = 512
-	minSleep          = 100 * time.Microsecond
+	minStepInterval   = 100 * time.Microsecond
+	maxStepInterval   = 500 * time.Microsecond
 	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
 	maxSleep          = 5 * time.Millisecond
 	sendDelayPeriod   = 16
 	hangCheckInterval = 100 * time.Millisecond
 )
 
-// shard generates the Poisson arrivals of some producers, and sends them from one goroutine.
+// shard generates the Poisson arrivals of some producers, and serves their connections from one goroutine.
 type shard struct {
 	generator *Generator
 	producers []*producer
 	// cumulativeRates[i] is the total appends a second of producers 0 to i.
 	cumulativeRates []float64
+	poller          poller
 
 	mutex       sync.Mutex
 	random      *rand.Rand
@@ -84,7 +86,7 @@ func newShards(g *Generator) []*shard {
 		for rank := i; rank < config.Producers; rank += len(shards) {
 			rate += float64(config.Rate) * math.Pow(float64(rank+1), -zipfExponent) / totalWeight
 			s.cumulativeRates = append(s.cumulativeRates, rate)
-			s.producers = append(s.producers, &producer{shard: s, homeServerIndex: serverIndex})
+			s.producers = append(s.producers, &producer{shard: s, index: len(s.producers), homeServerIndex: serverIndex})
 			serverIndex = (serverIndex + 1) % homeServerCount
 		}
 	}
@@ -94,21 +96,25 @@ func newShards(g *Generator) []*shard {
 // run returns once the load has ended and every operation is complete.
 func (s *shard) run() {
 	var transmissions []transmission
-	var buffer eventBuffer
+	var buffers connBuffers
 	nextHangCheck := s.generator.startTime
 	s.nextArrival = s.generator.startTime
 	s.advanceArrival()
 	for isDone := false; !isDone; {
 		s.mutex.Lock()
+		readable := s.poller.listReadable()
+		for _, current := range readable {
+			s.producers[current.Fd].receiveReplies(&buffers)
+		}
 		now, endTime := clock.Now(), s.generator.getEndTime()
 		s.admitDueOperations(now, endTime)
-		transmissions = s.assignBacklog(transmissions[:0], now)
 		if now >= nextHangCheck {
 			nextHangCheck = now.Add(hangCheckInterval)
 			for _, current := range s.producers {
-				current.closeIfHung(now.Add(-s.generator.protocol.serverTimeout - replyGrace))
+				current.reconnectIfHung(now.Add(-s.generator.protocol.serverTimeout - replyGrace))
 			}
 		}
+		transmissions = s.assignBacklog(transmissions[:0], now)
 		wakeTime := now.Add(maxSleep)
 		if len(s.backlog) > 0 {
 			wakeTime = now
@@ -118,13 +124,32 @@ func (s *shard) run() {
 		isDone = now >= endTime && s.openCount == 0
 		s.mutex.Unlock()
 
-		s.writeTransmissions(transmissions, &buffer)
-		if len(transmissions) < maxStepOperations {
-			// An idle Go runtime rounds time.Sleep up to a millisecond, which would count as latency.
-			duration := syscall.NsecToTimespec(int64(max(wakeTime.Sub(clock.Now()), minSleep)))
-			_ = syscall.Nanosleep(&duration, nil) // An interrupted sleep only starts the next step early.
+		s.writeTransmissions(transmissions, &buffers)
+		if max(len(transmissions), len(readable)) < maxStepOperations {
+			s.waitForNextStep(now, wakeTime)
 		}
 	}
+}
+
+// waitForNextStep returns at wakeTime or on a reply, but spaces the steps of a busy shard. The
+// interval grows with the rate, so that a write carries several appends. It counts as latency.
+func (s *shard) waitForNextStep(stepStart, wakeTime clock.Instant) {
+	interval := min(max(maxStepInterval*time.Duration(s.generator.config.Rate)/1_000_000, minStepInterval), maxStepInterval)
+	if now, earliest := clock.Now(), stepStart.Add(interval); wakeTime > max(now, earliest) {
+		s.poller.waitUntilReadable(wakeTime.Sub(now))
+	} else if now < earliest {
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(earliest.Sub(now)))), nil) // An interruption only starts the next step early.
+	}
+}
+
+// close must follow the end of run and of every dial.
+func (s *shard) close() {
+	for _, current := range s.producers {
+		if current.conn != nil {
+			current.conn.getSocket().close()
+		}
+	}
+	s.poller.close()
 }
 
 func (s *shard) getRate() float64 { return s.cumulativeRates[len(s.cumulativeRates)-1] }
@@ -151,6 +176,7 @@ func (s *shard) admitDueOperations(now, endTime clock.Instant) {
 	for ; s.nextArrival < min(now, endTime); s.advanceArrival() {
 		producerIndex, _ := slices.BinarySearch(s.cumulativeRates, s.random.Float64()*s.getRate())
 		arrival := operation{intendedTime: s.nextArrival, number: s.allocateNumber(), producerIndex: int32(producerIndex)}
+		arrival.firstServerIndex = uint16(s.producers[producerIndex].homeServerIndex)
 		s.backlog = append(s.backlog, arrival)
 		s.openCount++
 		if s.random.Float64() < duplicateShare {
@@ -207,14 +233,14 @@ func (s *shard) selectProducer(current operation) (selected *producer) {
 	return selected
 }
 
-func (s *shard) writeTransmissions(transmissions []transmission, buffer *eventBuffer) {
+func (s *shard) writeTransmissions(transmissions []transmission, buffers *connBuffers) {
 	contents := &s.generator.workload
 	for _, current := range transmissions {
-		events := contents.generateEvents(current.number, buffer)
+		events := contents.generateEvents(current.number, &buffers.events)
 		if current.kind == kindAltered {
 			events[len(events)-1].Data[0]++
 		}
-		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events)
+		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events, buffers)
 	}
 	for _, current := range transmissions {
 		current.conn.flush()

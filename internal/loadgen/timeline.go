@@ -84,6 +84,30 @@ func (t *Timeline) countAcknowledgementsBefore(elapsed time.Duration) int {
 	return count
 }
 
+func (t *Timeline) measureDrainTime() time.Duration {
+	if len(t.acknowledgementTimes) == 0 {
+		return infiniteLatency
+	}
+	return max(0, t.acknowledgementTimes[len(t.acknowledgementTimes)-1]-t.Duration)
+}
+
+// findMinServerShare returns the lowest acknowledged share of the appends that were first sent to one server.
+func (t *Timeline) findMinServerShare() float64 {
+	counts := make([]struct{ sent, acknowledged float64 }, len(t.servers))
+	for current := range t.samples.All() {
+		if counts[current.serverIndex].sent++; current.isAcknowledged() {
+			counts[current.serverIndex].acknowledged++
+		}
+	}
+	share := 1.0
+	for _, count := range counts {
+		if count.sent > 0 {
+			share = min(share, count.acknowledged/count.sent)
+		}
+	}
+	return share
+}
+
 // MeasureThroughput returns the acknowledgements a second that arrived in [start, end).
 func (t *Timeline) MeasureThroughput(start, end time.Duration) float64 {
 	return float64(t.countAcknowledgementsBefore(end)-t.countAcknowledgementsBefore(start)) / (end - start).Seconds()
