@@ -98,6 +98,8 @@ func (r *Replica) finishTransfer() {
 	successor := r.leading.transfer.successor
 	if successor == NoVoter {
 		successor = r.rankSuccessors()[0]
+	} else if r.leading.progress[successor].repliedAt <= r.leading.transfer.deadline.Add(-TransferTimeout) {
+		return // It may have died just before the request, and resigning would then elect another voter.
 	}
 	if r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
 		r.addNotice(NoticeTransferred, successor)
