@@ -38,6 +38,7 @@ append failed.`,
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
 	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
 	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
+	flags.StringVar(&config.MemberHost, "member-host", "", "use only the gateways and followers that advertise `HOST`, to run one instance on each host")
 	isJSON := flags.Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		switch {

@@ -50,6 +50,8 @@ const (
 type Config struct {
 	// Servers are native addresses of any members. The rest of the cluster is discovered.
 	Servers []string
+	// MemberHost, unless empty, restricts producers and readers to the gateways and followers that advertise it.
+	MemberHost string
 	// Rate is the mean number of new appends a second. Resent duplicates are additional.
 	Rate int
 	// Duration is the length of the load. With 0 it lasts until the context ends.

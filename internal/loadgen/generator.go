@@ -97,6 +97,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {
 		return nil, err
 	}
+	if err := g.topology.restrictToHost(config.MemberHost); err != nil {
+		return nil, err
+	}
 	g.selectServers(ctx)
 	g.shards = newShards(g)
 	for i, s := range g.shards {

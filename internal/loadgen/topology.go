@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,22 @@ func discoverTopology(ctx context.Context, servers []string, timeout time.Durati
 		err = fmt.Errorf("%s knows no voter", address)
 	}
 	return nil, fmt.Errorf("no server returned the member list; check the addresses and that the cluster is running: %w", err)
+}
+
+// restrictToHost removes the gateways and followers of other hosts, unless host is empty.
+func (t topology) restrictToHost(host string) error {
+	if host == "" {
+		return nil
+	}
+	for _, role := range []service.Role{service.RoleGateway, service.RoleFollower} {
+		t[role] = slices.DeleteFunc(t[role], func(member service.Member) bool {
+			return !strings.HasPrefix(member.Address, net.JoinHostPort(host, ""))
+		})
+	}
+	if len(t[service.RoleGateway]) == 0 {
+		return fmt.Errorf("--member-host is %q, which no live gateway advertises; use a host that `quorlog members` lists", host)
+	}
+	return nil
 }
 
 func (t topology) listMembers(roles ...service.Role) (members []service.Member) {
