@@ -57,6 +57,9 @@ func (r *run) planCluster() localcluster.Config {
 	if r.scenario.hasLaggingVoter {
 		config.DeferredNames = []string{laggingVoterName}
 	}
+	if r.scenario.usesRelays {
+		config.GatewayCount = max(config.GatewayCount, minRelayedGatewayCount)
+	}
 	if r.scenario.joinsGateways {
 		for index := range config.GatewayCount * 5 / 6 {
 			config.DeferredNames = append(config.DeferredNames, fmt.Sprint("gateway-", config.GatewayCount-index))
@@ -65,6 +68,9 @@ func (r *run) planCluster() localcluster.Config {
 	config.WrapCommand = func(member localcluster.Member) []string {
 		if r.scenario.logsViews {
 			member.Command = append(member.Command, "--log-level", "debug")
+		}
+		if r.scenario.usesRelays {
+			member.Command = append(member.Command, "--relay", "always")
 		}
 		if member.Role == service.RoleGateway {
 			return member.Command

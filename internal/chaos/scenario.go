@@ -32,6 +32,8 @@ type Scenario struct {
 	hasLaggingVoter bool
 	// appendsToVoters connects producers to the voters too, and so to any deposed leader.
 	appendsToVoters bool
+	// usesRelays makes the gateways use relays, which they otherwise do only across hosts.
+	usesRelays bool
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
 	hasMemoryDisks bool
 	// losesLog means that the cluster must never again answer a leader read.
@@ -40,7 +42,7 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, membershipScenarios, historyScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, randomScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

@@ -160,7 +160,8 @@ func startLeader(t *testing.T) (log *feed.Log, address string) {
 	publishBatches(t, log, 1, 1)
 	server := uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: testLeader{log: log}, Client: host.Uplink, Logger: discardLogger,
-		GetLeadership: func() service.Leadership { return service.Leadership{Term: 1, Leader: "voter-1", HasQuorum: true} },
+		GetLeaderSilence: func() time.Duration { return 0 },
+		GetLeadership:    func() service.Leadership { return service.Leadership{Term: 1, Leader: "voter-1", HasQuorum: true} },
 	})
 	t.Cleanup(member.StartComponent(server.Run))
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {

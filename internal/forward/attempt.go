@@ -32,6 +32,11 @@ type attempt[Token any] struct {
 	// lastProblem is the latest error reply other than NotLeader, or nil.
 	lastProblem *problem.Error
 	isForPeer   bool
+	// sentAt is when the latest copy was sent.
+	sentAt clock.Instant
+	// wasRelayed is true if the first copy went to the relay. isRelayed is true while the relay
+	// is responsible for the attempt, which includes resending it to a new leader.
+	mayUseRelay, wasRelayed, isRelayed bool
 }
 
 func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
@@ -68,6 +73,8 @@ type attemptTable[Token any] struct {
 	byID      map[uint64]*attempt[Token]
 	byDueTime attemptHeap[Token]
 	byteCount int
+	// relayedCount counts the attempts with isRelayed.
+	relayedCount int
 }
 
 func (t *attemptTable[Token]) add(a *attempt[Token]) {
@@ -77,9 +84,19 @@ func (t *attemptTable[Token]) add(a *attempt[Token]) {
 }
 
 func (t *attemptTable[Token]) remove(a *attempt[Token]) {
+	t.setRelayed(a, false)
 	delete(t.byID, a.id)
 	t.byteCount -= a.getSize()
 	heap.Remove(&t.byDueTime, a.heapIndex)
+}
+
+func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {
+	if a.isRelayed {
+		t.relayedCount--
+	}
+	if a.isRelayed = isRelayed; isRelayed {
+		t.relayedCount++
+	}
 }
 
 func (t *attemptTable[Token]) setDueTime(a *attempt[Token], dueAt clock.Instant) {

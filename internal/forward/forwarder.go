@@ -49,7 +49,7 @@ type Forwarder[Token any] struct {
 	// settledCounts holds how far each chain is acknowledged. Without it, a new leader would hold
 	// a resent append for predecessors that nobody sends again.
 	settledCounts chain.Table[uint64]
-	// route is where the latest copy of every pending attempt went.
+	// route is where the latest copy of every pending attempt went, unless the relay has it.
 	route route
 	// routeStart is when route was selected.
 	routeStart clock.Instant
@@ -62,6 +62,13 @@ type Forwarder[Token any] struct {
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
 	endOffset             event.Offset
 	isClosed, isCongested bool
+
+	// relayName is the argument of SetRelay.
+	relayName       string
+	relay           relayLink
+	bulk            bulkDetector
+	leaderBusyUntil clock.Instant
+	smoothedLatency time.Duration
 }
 
 // New returns a Forwarder with no connections.
@@ -73,6 +80,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		config:        config,
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
 		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}},
+		relay:         noRelayLink,
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
 		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.
@@ -82,7 +90,9 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 // Submit starts an attempt. Exactly one Result with token follows, at the latest in the first
 // Tick at or after deadline.
 func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	f.admit(now, &attempt[Token]{operation: operation, deadline: deadline, token: token})
+	a := &attempt[Token]{operation: operation, deadline: deadline, token: token}
+	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize())
+	f.admit(now, a)
 }
 
 // SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
@@ -127,6 +137,7 @@ func (f *Forwarder[Token]) SetCongested(isCongested bool) { f.isCongested = isCo
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
 func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickLinks(now)
+	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
 		if now >= a.deadline {
 			f.abandon(a, errNoLeaderByDeadline)
@@ -138,7 +149,7 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline())
+	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.pingAt, f.relay.bypassAt)
 	if a := f.pending.getEarliest(); a != nil {
 		deadline = min(deadline, a.dueAt)
 	}
@@ -156,7 +167,7 @@ func (f *Forwarder[Token]) Close() {
 // TakeEffects returns and clears the accumulated effects. Their slices are valid until the next input.
 func (f *Forwarder[Token]) TakeEffects() Effects[Token] {
 	taken := f.effects
-	f.effects = Effects[Token]{Sends: taken.Sends[:0], Results: taken.Results[:0]}
+	f.effects = Effects[Token]{Sends: taken.Sends[:0], RelaySends: taken.RelaySends[:0], Results: taken.Results[:0]}
 	return taken
 }
 

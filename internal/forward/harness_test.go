@@ -22,11 +22,14 @@ type harness struct {
 	pings, redials []string
 	results        map[string]Outcome
 	// pingAnswers holds the announcements of the voters that answer pings.
-	pingAnswers map[string]service.Leadership
+	pingAnswers map[string]Announcement
+	// silentKernel names the voter whose kernel acknowledges nothing.
+	silentKernel     string
+	isRelayAnswering bool
 }
 
 func newHarness(t *testing.T, config Config) *harness {
-	return &harness{Forwarder: New[string](config, 0), t: t, results: map[string]Outcome{}, pingAnswers: map[string]service.Leadership{}}
+	return &harness{Forwarder: New[string](config, 0), t: t, results: map[string]Outcome{}, pingAnswers: map[string]Announcement{}}
 }
 
 // newConnectedHarness returns a harness whose voters have all announced that a leads term 1.
@@ -38,8 +41,8 @@ func newConnectedHarness(t *testing.T) *harness {
 	return h
 }
 
-func makeView(term event.Term, leader string) service.Leadership {
-	return service.Leadership{Term: term, Leader: leader, HasQuorum: leader != ""}
+func makeView(term event.Term, leader string) Announcement {
+	return Announcement{Leadership: service.Leadership{Term: term, Leader: leader, HasQuorum: leader != ""}}
 }
 
 func makeAppend(requestID string) Operation {
@@ -70,6 +73,12 @@ func (h *harness) collectEffects() {
 		}
 		h.results[result.Token] = result.Outcome
 	}
+	for _, request := range effects.RelaySends {
+		h.sends = append(h.sends, Send{Voter: testRelay, Request: request})
+	}
+	if effects.PingsRelay && h.isRelayAnswering {
+		h.ReceivePong(h.now, Pong{PingTime: h.now, HasRoute: true})
+	}
 	for _, voter := range effects.Pings {
 		if view, answers := h.pingAnswers[voter]; answers {
 			h.announceView(voter, view)
@@ -81,6 +90,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 	end := h.now.Add(duration)
 	for h.NextDeadline() <= end {
 		h.now = max(h.now, h.NextDeadline())
+		h.ProbeKernels(h.now, h.getKernelSilence)
 		h.Tick(h.now)
 		if h.NextDeadline() <= h.now {
 			h.t.Fatal("NextDeadline did not advance in Tick")
@@ -90,12 +100,19 @@ func (h *harness) advanceTime(duration time.Duration) {
 	h.now = end
 }
 
-func (h *harness) connectVoter(voter string, view service.Leadership) {
+func (h *harness) getKernelSilence(voter string, sincePing time.Duration) time.Duration {
+	if voter == h.silentKernel {
+		return sincePing
+	}
+	return 0
+}
+
+func (h *harness) connectVoter(voter string, view Announcement) {
 	h.Connect(h.now, voter)
 	h.announceView(voter, view)
 }
 
-func (h *harness) announceView(voter string, view service.Leadership) {
+func (h *harness) announceView(voter string, view Announcement) {
 	h.pingAnswers[voter] = view
 	h.ReceiveAnnouncement(h.now, voter, view)
 	h.collectEffects()
@@ -109,7 +126,11 @@ func (h *harness) submitAppends(requestIDs ...string) {
 }
 
 func (h *harness) answerCopy(send Send, code problem.Code) {
-	h.ReceiveReply(h.now, send.Voter, Reply{ID: send.Request.ID, Outcome: makeOutcome(code)})
+	if reply := (Reply{ID: send.Request.ID, Outcome: makeOutcome(code)}); send.Voter == testRelay {
+		h.ReceiveRelayReply(h.now, reply)
+	} else {
+		h.ReceiveReply(h.now, send.Voter, reply)
+	}
 	h.collectEffects()
 }
 

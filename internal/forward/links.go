@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
@@ -16,6 +15,11 @@ const (
 	// stallTimeout is how long a pinged voter may be silent. It outlasts the pauses that a leader
 	// survives, and AnnouncementInterval, because a ping can wait behind a large append.
 	stallTimeout = 1200 * time.Millisecond
+	// kernelSilenceTimeout is how long the voter's kernel may leave a ping unacknowledged. It exceeds
+	// the longest delayed acknowledgement. Waiting for TCP's backoff instead would stretch an outage
+	// of 900 ms to 1.4 s.
+	kernelSilenceTimeout = 220 * time.Millisecond
+	probeInterval        = 125 * time.Millisecond
 	// A Tick that is late by ownPauseThreshold shows that this process was paused, and that
 	// answers may be waiting in its sockets.
 	ownPauseThreshold = 200 * time.Millisecond
@@ -27,7 +31,7 @@ const (
 // expected to send an announcement without being asked.
 func (f *Forwarder[Token]) Connect(now clock.Instant, voter string) {
 	f.Disconnect(now, voter)
-	f.router.links = append(f.router.links, &link{voter: voter, heardAt: now, stallAt: now.Add(stallTimeout)})
+	f.router.links = append(f.router.links, &link{voter: voter, heardAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
 }
 
 // Disconnect reports that the connection to voter has ended.
@@ -37,25 +41,28 @@ func (f *Forwarder[Token]) Disconnect(now clock.Instant, voter string) {
 }
 
 // ReceiveAnnouncement handles voter's statement of who leads. It is ignored unless voter is connected.
-func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, view service.Leadership) {
+func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, view Announcement) {
 	l := f.router.findLink(voter)
 	if l == nil {
 		return
 	}
 	f.router.setView(now, l, view)
 	f.observeCommit(view.Commit)
+	if view.IsBusy {
+		f.leaderBusyUntil = now.Add(busyDuration)
+	}
 	f.updateRoute(now, now.Add(-quorumLossDelay))
 	f.recordContact(now, voter)
 }
 
 func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 	if l := f.router.findLink(voter); l != nil {
-		l.heardAt, l.stallAt = now, clock.Never
+		l.heardAt, l.stallAt, l.probeAt = now, clock.Never, clock.Never
 	}
 	if voter != f.route.voter {
 		return
 	}
-	if f.pending.byteCount > 0 {
+	if len(f.pending.byID) > f.pending.relayedCount {
 		f.pingAt = now.Add(busyPingDelay)
 	} else {
 		f.pingAt = now.Add(idlePingDelay)
@@ -76,7 +83,23 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 		return
 	}
 	for _, a := range f.pending.listInOrder() {
-		f.sendCopy(now, a)
+		if !a.isRelayed {
+			f.sendCopy(now, a)
+		}
+	}
+}
+
+// KernelProbe returns how overdue the acknowledgement of voter's kernel is, for a ping that was
+// written sincePing ago. A paused process has a kernel that acknowledges.
+type KernelProbe func(voter string, sincePing time.Duration) time.Duration
+
+// ProbeKernels examines the connections with an unanswered ping that are due. The driver calls it
+// before each Tick, which then redials the silent ones.
+func (f *Forwarder[Token]) ProbeKernels(now clock.Instant, getSilence KernelProbe) {
+	for _, l := range f.router.links {
+		if now >= l.probeAt && getSilence(l.voter, now.Sub(l.pingedAt)) >= kernelSilenceTimeout {
+			l.stallAt = now
+		}
 	}
 }
 
@@ -92,6 +115,9 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 	f.pingAt = now.Add(idlePingDelay)
 	for _, l := range f.router.links {
 		l.stallAt = min(l.stallAt, now.Add(stallTimeout))
+		if l.probeAt == clock.Never {
+			l.pingedAt, l.probeAt = now, now.Add(2*probeInterval)
+		}
 		f.effects.Pings = append(f.effects.Pings, l.voter)
 	}
 }
@@ -100,6 +126,9 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock.Instant) {
 	failedAt = now
 	for _, l := range slices.Clone(f.router.links) {
+		if now >= l.probeAt {
+			l.probeAt = now.Add(probeInterval)
+		}
 		switch {
 		case now < l.stallAt:
 		case now.Sub(l.stallAt) >= ownPauseThreshold:

@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // Kind selects what an Operation asks of the leader. Its values are part of the wire format.
@@ -47,6 +48,15 @@ func (o Outcome) Err() error {
 		return nil
 	}
 	return o.Problem
+}
+
+// Announcement is a voter's statement of who leads.
+type Announcement struct {
+	service.Leadership
+	// IsBusy is true from a leader that asks for fewer packets; see LoadMeter.
+	IsBusy bool
+	// IsLeaderSilent is true from a voter that has missed the leader's latest heartbeats.
+	IsLeaderSilent bool
 }
 
 // CopyID identifies one transmission of an operation.
@@ -96,4 +106,12 @@ type Effects[Token any] struct {
 	// as disconnected. The driver aborts each connection, and calls Connect once it has a new one.
 	Redials []string
 	Results []Result[Token]
+
+	// RelaySends are transmitted in order to the relay.
+	RelaySends []Request
+	// PingsRelay asks for a ping that carries the current time.
+	PingsRelay bool
+	// ClosesRelay asks the driver to close the connection to the relay, which the Forwarder already
+	// regards as disconnected.
+	ClosesRelay bool
 }

@@ -30,20 +30,25 @@ var (
 // sendCopy cancels a's scheduled retry, and sends a copy if the route and the deadline permit.
 func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 	f.pending.setDueTime(a, a.deadline)
-	if !f.route.exists() || a.isForPeer && f.route.isIndirect || now >= a.deadline {
-		return
+	switch {
+	case now >= a.deadline:
+	case f.canRelay(a):
+		f.sendToRelay(now, a)
+	case f.route.isDirect() || f.route.exists() && !a.isForPeer:
+		request := f.buildRequest(now, a)
+		request.IsIndirect = f.route.isIndirect
+		f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: request})
+		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
 	}
+}
+
+func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
 	if link := &a.operation.Link; !link.IsZero() {
 		link.RaiseSettledCount(f.settledCounts.Get(link.ChainID))
 	}
+	a.sentAt = now
 	remaining := a.deadline.Sub(now)
-	f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: Request{
-		ID:         a.addCopy(),
-		Operation:  a.operation,
-		Timeout:    remaining - min(remaining/replyMarginDivisor, maxReplyMargin),
-		IsIndirect: f.route.isIndirect,
-	}})
-	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: remaining - min(remaining/replyMarginDivisor, maxReplyMargin)}
 }
 
 // ReceiveReply handles a reply from voter.
@@ -61,6 +66,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
 		if reply.Problem == nil {
+			f.observeLatency(now.Sub(a.sentAt))
 			f.handleSuccess(a, reply.Outcome)
 		} else {
 			f.handleProblem(now, a, reply)
@@ -88,7 +94,7 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 		f.finish(a, reply.Outcome)
 	case reply.ID.Number != a.copyCount:
 		// The latest copy decides.
-	case isMisrouted && f.route.isIndirect:
+	case isMisrouted && f.route.isIndirect && (!a.wasRelayed || a.copyCount > 1):
 		f.router.excludeIntermediary(f.route.voter)
 		f.updateRoute(now, now)
 	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit():

@@ -24,7 +24,10 @@ func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]
 	term, appendCount := 1, 0
 	for range 400 {
 		voter := voterNames[random.IntN(len(voterNames))]
-		switch action := random.IntN(20); {
+		switch action := random.IntN(21); {
+		case action == 20 && seed%2 == 0:
+			h.connectRelay()
+			h.isRelayAnswering = random.IntN(2) == 0
 		case action < 3:
 			appendCount++
 			h.submitAppends(strconv.Itoa(appendCount))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 // indirectDelay is how long the leader must be unreachable before another voter is used. When a
@@ -30,10 +29,13 @@ func (r route) isDirect() bool { return r.exists() && !r.isIndirect }
 type link struct {
 	voter string
 	// view is the voter's latest announcement on this connection.
-	view    service.Leadership
+	view    Announcement
 	heardAt clock.Instant
 	// stallAt is when the link is given up unless the voter is heard, or clock.Never.
 	stallAt clock.Instant
+	// pingedAt is when the oldest unanswered ping was sent. probeAt is when the connection's TCP
+	// state is next examined, or clock.Never.
+	pingedAt, probeAt clock.Instant
 }
 
 // router chooses a route from the voters' announcements.
@@ -64,7 +66,7 @@ func (r *router) removeLink(voter string, failedAt clock.Instant) {
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.voter == voter })
 }
 
-func (r *router) setView(now clock.Instant, l *link, view service.Leadership) {
+func (r *router) setView(now clock.Instant, l *link, view Announcement) {
 	l.view = view
 	if view.Leader != "" && view.Term > r.term {
 		r.term, r.leader, r.indirectStart = view.Term, view.Leader, now.Add(indirectDelay)
@@ -96,7 +98,8 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 	if current.term == r.term && r.reportsLeader(r.findLink(current.voter)) {
 		return current
 	}
-	candidates := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return !r.reportsLeader(l) })
+	// If the leader is cut off from everyone, copies in the other voters would only double its backlog.
+	candidates := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return !r.reportsLeader(l) || l.view.IsLeaderSilent })
 	if len(candidates) == 0 {
 		return route{}
 	}
@@ -106,7 +109,7 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 func (r *router) getDeadline() clock.Instant {
 	deadline := r.indirectStart
 	for _, l := range r.links {
-		deadline = min(deadline, l.stallAt)
+		deadline = min(deadline, l.stallAt, l.probeAt)
 	}
 	return deadline
 }

@@ -23,7 +23,7 @@ func TestFailoverResendsInOrderAtTheAnnouncement(t *testing.T) {
 	h.connectVoter("a", makeView(1, "a"))
 	h.announceView("b", makeView(9, ""))
 	h.requireSends("")
-	if leadership := h.GetLeadership(); leadership != makeView(2, "c") {
+	if leadership := h.GetLeadership(); leadership != makeView(2, "c").Leadership {
 		t.Errorf("leadership after an old leader's and a candidate's announcements is %+v, expected c in term 2", leadership)
 	}
 }
@@ -82,7 +82,7 @@ func TestCutLinkUsesAnIntermediaryUntilItHeals(t *testing.T) {
 	h.requireSends("a", "x")
 	h.advanceTime(1500 * time.Millisecond)
 	indirect := h.requireSends("b", "x")[0]
-	if !indirect.Request.IsIndirect || !slices.Equal(h.redials, []string{"a"}) || h.GetLeadership() != makeView(1, "a") {
+	if !indirect.Request.IsIndirect || !slices.Equal(h.redials, []string{"a"}) || h.GetLeadership() != makeView(1, "a").Leadership {
 		t.Fatalf("request %+v, redials %v, leadership %+v; expected an indirect route and a redial of a", indirect.Request, h.redials, h.GetLeadership())
 	}
 	h.SubmitForPeer(h.now, makeAppend("peer"), h.now.Add(time.Second), "peer")

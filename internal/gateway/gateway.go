@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // Run serves until ctx ends, and then answers the requests in flight.
@@ -18,5 +19,8 @@ func Run(ctx context.Context, config member.Config) error {
 	defer host.Close()
 	log := host.NewFeed(nil, event.Tip{})
 	defer member.StartComponent(log.Run)()
-	return host.Serve(ctx, member.Role{Reader: log, GetStatus: host.GetBaseStatus})
+	return host.Serve(ctx, member.Role{
+		Reader: log, GetStatus: host.GetBaseStatus,
+		Handlers: transport.Handlers{transport.ChannelRelay: host.Uplink.ServeRelay},
+	})
 }

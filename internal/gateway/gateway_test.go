@@ -50,7 +50,8 @@ func serveLeader(t *testing.T, host *member.Host) <-chan service.AppendCallback 
 	leader := manualLeader{callbacks: make(chan service.AppendCallback, 100)}
 	server := uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leader, Client: host.Uplink, Logger: host.Config.Logger,
-		GetLeadership: func() service.Leadership { return service.Leadership{Term: 4, Leader: "voter", HasQuorum: true} },
+		GetLeaderSilence: func() time.Duration { return 0 },
+		GetLeadership:    func() service.Leadership { return service.Leadership{Term: 4, Leader: "voter", HasQuorum: true} },
 	})
 	t.Cleanup(member.StartComponent(server.Run))
 	role := member.Role{GetStatus: host.GetBaseStatus, Handlers: transport.Handlers{transport.ChannelUplink: server.ServeConn}}

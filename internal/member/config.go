@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/uplink"
 )
 
 // Config holds the flags of `quorlog serve`, with defaults applied.
@@ -41,6 +42,8 @@ type Config struct {
 	IndexMemoryBytes int64
 	// Codec compresses the batches that a voter builds as the leader.
 	Codec event.Codec
+	// RelayMode is when a gateway sends its appends through another gateway.
+	RelayMode uplink.RelayMode
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger

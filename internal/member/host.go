@@ -64,9 +64,11 @@ func Open(config Config) (*Host, error) {
 	}
 	h.Membership = membership.New(gossip)
 	h.Uplink = uplink.NewClient(uplink.ClientConfig{
-		Dialer:     h.Dialer,
-		ListVoters: func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
-		Logger:     config.Logger,
+		Dialer:       h.Dialer,
+		ListVoters:   func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		ListGateways: func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
+		RelayMode:    config.RelayMode,
+		Logger:       config.Logger,
 	})
 	h.State = logstate.NewClient(h.Uplink)
 	h.Membership.Subscribe(func(changed service.Member) {

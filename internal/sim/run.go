@@ -35,6 +35,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	err := c.runChecked(func() {
 		c.network.networkConditions = c.drawNetworkConditions()
 		c.startAll()
+		c.startRelayChanges()
 		load, faults := c.startWorkload(drawElement(random, 10*time.Millisecond, 40*time.Millisecond)), c.startFaults()
 		c.runFor(faultDuration)
 		load.isStopped, faults.isStopped = true, true

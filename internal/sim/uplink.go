@@ -20,12 +20,16 @@ type uplink struct {
 	forwarder *forward.Forwarder[outcomeCallback]
 	// connectedProcessIDs names the process at the other end of each connection, or 0.
 	connectedProcessIDs [raft.MaxVoters]int
+	relayConnection
+	// tickAt is the time of the earliest scheduled Tick.
+	tickAt clock.Instant
 }
 
 func (u *uplink) startUplink() {
 	c := u.cluster
 	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64()}, u.getTime())
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
+	u.relayProcessID, u.tickAt = 0, clock.Never
 	u.repeat(redialInterval, u.maintainConnections)
 	u.repeat(forward.AnnouncementInterval, func() {
 		for _, source := range c.voters {
@@ -51,17 +55,44 @@ func (u *uplink) maintainConnections() {
 			u.receiveAnnouncement(target)
 		}
 	}
-	u.step(u.forwarder.Tick)
+	u.step(u.maintainRelayConnection)
+	u.step(u.tick)
 }
+
+func (u *uplink) tick(now clock.Instant) {
+	u.forwarder.ProbeKernels(now, func(name string, sincePing time.Duration) time.Duration {
+		if u.cluster.network.isConnected(u.host, u.getVoter(name).host) {
+			return 0
+		}
+		return sincePing
+	})
+	u.forwarder.Tick(now)
+}
+
+// scheduleTick covers the deadlines that are too short for the Tick in maintainConnections.
+func (u *uplink) scheduleTick() {
+	deadline := u.forwarder.NextDeadline()
+	if delay := deadline.Sub(u.getTime()); deadline < u.tickAt && delay < redialInterval {
+		u.tickAt = deadline
+		u.schedule(max(delay, 0), func() {
+			if u.tickAt == deadline {
+				u.tickAt = clock.Never
+				u.step(u.tick)
+			}
+		})
+	}
+}
+
+func (u *uplink) getVoter(name string) *voter { return u.cluster.voters[name[0]-'A'] }
 
 // receiveAnnouncement transmits source's current view to this member.
 func (u *uplink) receiveAnnouncement(source *voter) {
 	if source.isReplaced() {
 		return
 	}
-	leadership := source.getLeadership()
+	announcement := forward.Announcement{Leadership: source.getLeadership()}
 	u.cluster.network.send(source.host, u.host, u.bind(func() {
-		u.step(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, leadership) })
+		u.step(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
 	}))
 }
 
@@ -83,21 +114,22 @@ func (u *uplink) confirmCommit(receive func(event.Tip)) {
 
 func (u *uplink) step(input func(now clock.Instant)) {
 	c := u.cluster
-	getVoter := func(name string) *voter { return c.voters[name[0]-'A'] }
 	input(u.getTime())
 	effects := u.forwarder.TakeEffects()
 	for _, name := range effects.Redials {
-		u.connectedProcessIDs[getVoter(name).id] = 0
+		u.connectedProcessIDs[u.getVoter(name).id] = 0
 	}
 	for _, name := range effects.Pings {
-		c.network.sendOnce(u.host, getVoter(name).host, func() { u.receiveAnnouncement(getVoter(name)) })
+		c.network.sendOnce(u.host, u.getVoter(name).host, func() { u.receiveAnnouncement(u.getVoter(name)) })
 	}
 	for _, send := range effects.Sends {
-		transmit := func() { u.sendRequest(getVoter(send.Voter), send.Request) }
+		transmit := func() { u.sendRequest(u.getVoter(send.Voter), send.Request) }
 		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
 			transmit()
 		}
 	}
+	u.performRelayEffects(&effects)
+	u.scheduleTick()
 	for _, result := range slices.Clone(effects.Results) {
 		result.Token(result.Outcome)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 )
 
 // Dialer opens connections.
@@ -12,12 +13,14 @@ type Dialer struct {
 	// SourceIP, unless nil, is the local address of outgoing connections. A member that listens
 	// on one address also dials from it, so that firewall rules see one address for each member.
 	SourceIP net.IP
+	// ConnectTimeout, unless 0, bounds the TCP connect, which needs only the peer's kernel.
+	ConnectTimeout time.Duration
 }
 
 // Dial connects and completes the handshake. ctx bounds both, and has no effect afterwards.
 // The error for a refused connection matches syscall.ECONNREFUSED.
 func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Conn, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{Timeout: d.ConnectTimeout}
 	if d.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
 		dialer.Control = deferPortSelection

@@ -28,6 +28,8 @@ const (
 	ChannelHistory
 	// ChannelMembership carries gossip's state exchanges and its observers' idle connections.
 	ChannelMembership
+	// ChannelRelay carries a gateway's appends to another gateway, which sends them to the leader.
+	ChannelRelay
 )
 
 // Each side's first frame has kind 0 and this payload:

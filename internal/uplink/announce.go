@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -16,6 +17,8 @@ const (
 	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
 	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
 	replicaBroadcastDelay = 100 * time.Millisecond
+	// leaderSilenceThreshold is four heartbeats. A member asks only after a longer silence of its own route.
+	leaderSilenceThreshold = 100 * time.Millisecond
 )
 
 // Announce reports that the result of GetLeadership or the cluster ID may have changed.
@@ -48,11 +51,19 @@ func (s *Server) Run(ctx context.Context) {
 			s.broadcastChange()
 		case <-groupTimer:
 			group = (group + 1) % announcementGroupCount
+			s.measureLoad()
+			s.broadcastChange()
 			s.announceToGroup(group)
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (s *Server) measureLoad() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.load.ObserveInterval(clock.Now(), s.remoteReadCount.Swap(0), s.remoteFrameCount.Swap(0))
 }
 
 func (s *Server) addConnection(conn *transport.Conn) {
@@ -103,11 +114,15 @@ func (s *Server) refreshLatest() {
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
 	s.latest.clusterID = s.config.Identity.ClusterID()
-	previous.Commit = s.latest.Commit
+	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
+	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold
+	previous.Commit, previous.IsLeaderSilent = s.latest.Commit, s.latest.IsLeaderSilent
 	s.needsBroadcast = s.needsBroadcast || s.latest != previous
 }
 
 func (s *Server) sendLatest(conn *transport.Conn) {
-	queueMessage(conn, kindAnnouncement, encodeAnnouncement, s.latest)
+	latest := s.latest
+	latest.IsBusy = latest.IsBusy && !conn.IsLocal()
+	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	conn.FlushAsync()
 }

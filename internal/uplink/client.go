@@ -27,7 +27,10 @@ type ClientConfig struct {
 	Dialer transport.Dialer
 	// ListVoters returns the known voters. Call Client.RefreshVoters when the answer changes.
 	ListVoters func() []service.Endpoint
-	Logger     *slog.Logger
+	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
+	ListGateways func() []service.Endpoint
+	RelayMode    RelayMode
+	Logger       *slog.Logger
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -40,7 +43,9 @@ type Client struct {
 	mutex     sync.Mutex
 	forwarder *forward.Forwarder[completion]
 	links     map[string]*voterLink
-	// timer fires at timerDeadline. Invariant: timerDeadline <= forwarder.NextDeadline().
+	relay     relayLink
+	pacer     flushPacer
+	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer.
 	timer         *time.Timer
 	timerDeadline clock.Instant
 	lastSendAt    clock.Instant
@@ -66,6 +71,7 @@ func NewClient(config ClientConfig) *Client {
 		votersChanged: notify.NewSignal(),
 		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64()}, clock.Now()),
 		links:         map[string]*voterLink{},
+		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),
 		routeWindow:   new(congestionWindow),
 	}
@@ -75,6 +81,7 @@ func NewClient(config ClientConfig) *Client {
 func (c *Client) Run(ctx context.Context) {
 	var links sync.WaitGroup
 	defer links.Wait()
+	links.Go(func() { c.maintainRelayLink(ctx) })
 	c.RefreshVoters()
 	for {
 		select {
@@ -83,6 +90,7 @@ func (c *Client) Run(ctx context.Context) {
 		case <-c.timer.C:
 			c.applyInput(func(now clock.Instant) {
 				c.timerDeadline = clock.Never
+				c.forwarder.ProbeKernels(now, c.getKernelSilence)
 				c.forwarder.Tick(now)
 			})
 		case <-ctx.Done():
@@ -144,7 +152,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
-	if deadline := c.forwarder.NextDeadline(); deadline < c.timerDeadline {
+	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline.Sub(now))
 	}
@@ -160,8 +168,10 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 		c.routeWindow = &link.window
 		link.window.unansweredCount++
 		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
-		work.addFlush(link.conn)
+		c.pacer.addRequest(link.conn, work)
 	}
+	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
+	c.queueRelayEffects(now, &effects, work)
 	for _, voter := range effects.Pings {
 		conn := c.links[voter].conn
 		_ = conn.Queue(kindPing) // A ping that cannot be queued is unanswered, which ends the connection.
@@ -176,6 +186,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	work.results = append(work.results, effects.Results...)
 	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.
 	clear(effects.Sends)
+	clear(effects.RelaySends)
 	clear(effects.Results)
 }
 
@@ -186,6 +197,19 @@ func (w *deferredWork) addFlush(conn *transport.Conn) {
 }
 
 func (w *deferredWork) perform() {
+	w.flushAll()
+	for i := range w.results {
+		w.results[i].Token.complete(w.results[i].Outcome)
+		if peer, isForPeer := w.results[i].Token.(*peerCompletion); isForPeer {
+			w.addFlush(peer.conn)
+		}
+	}
+	w.flushAll()
+	clear(w.results)
+	w.results = w.results[:0]
+}
+
+func (w *deferredWork) flushAll() {
 	for _, conn := range w.flushes {
 		if w.isBurst {
 			conn.FlushAsync()
@@ -193,10 +217,6 @@ func (w *deferredWork) perform() {
 			conn.Flush()
 		}
 	}
-	for i := range w.results {
-		w.results[i].Token.complete(w.results[i].Outcome)
-	}
 	clear(w.flushes)
-	clear(w.results)
-	w.flushes, w.results = w.flushes[:0], w.results[:0]
+	w.flushes, w.isBurst = w.flushes[:0], false
 }

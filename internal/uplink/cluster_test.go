@@ -79,7 +79,10 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	client := c.startClient(ctx, name)
 	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel}
 	_ = voter.identity.AdoptClusterID(clusterID)
-	voter.server = NewServer(ServerConfig{Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger})
+	voter.server = NewServer(ServerConfig{
+		Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger,
+		GetLeaderSilence: func() time.Duration { return 0 },
+	})
 	c.voters[name] = voter
 	c.goroutines.Go(func() { voter.server.Run(ctx) })
 	c.goroutines.Go(func() {
@@ -87,8 +90,11 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	})
 }
 
-func (c *testCluster) startClient(ctx context.Context, name string) *Client {
-	client := NewClient(ClientConfig{Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters})
+func (c *testCluster) startClient(ctx context.Context, name string, gateways ...service.Endpoint) *Client {
+	client := NewClient(ClientConfig{
+		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
+		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
+	})
 	c.goroutines.Go(func() { client.Run(ctx) })
 	return client
 }

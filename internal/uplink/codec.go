@@ -19,7 +19,8 @@ import (
 //
 //	to the voter    ping          (empty; answered by an announcement)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
-//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip
+//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
+//	                              busy bool | leader silent bool
 //	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip, problem or document bytes
 //
 // The argument is an append and an optional chain.Link for forward.KindAppend, request ID bytes for
@@ -44,7 +45,7 @@ const maxTimeout = 24 * time.Hour
 
 type announcement struct {
 	clusterID event.ClusterID
-	service.Leadership
+	forward.Announcement
 }
 
 func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
@@ -53,16 +54,20 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	encoder.PutString(a.Leader)
 	encoder.PutBool(a.HasQuorum)
 	a.Commit.Encode(encoder)
+	encoder.PutBool(a.IsBusy)
+	encoder.PutBool(a.IsLeaderSilent)
 }
 
 func decodeAnnouncement(payload []byte) (announcement, error) {
 	decoder := wire.NewDecoder(payload)
-	decoded := announcement{event.DecodeClusterID(decoder), service.Leadership{
+	decoded := announcement{clusterID: event.DecodeClusterID(decoder)}
+	decoded.Leadership = service.Leadership{
 		Term:      event.Term(decoder.ReadUvarint()),
 		Leader:    decoder.ReadString(),
 		HasQuorum: decoder.ReadBool(),
 		Commit:    event.DecodeTip(decoder),
-	}}
+	}
+	decoded.IsBusy, decoded.IsLeaderSilent = decoder.ReadBool(), decoder.ReadBool()
 	return decoded, decoder.Finish()
 }
 

@@ -40,7 +40,9 @@ func fuzzCodec[Message any](f *testing.F, encode func(*wire.Encoder, Message), d
 
 func FuzzDecodeAnnouncement(f *testing.F) {
 	fuzzCodec(f, encodeAnnouncement, decodeAnnouncement,
-		announcement{}, announcement{testClusterID, service.Leadership{Term: 7, Leader: "a", HasQuorum: true, Commit: exampleTip}})
+		announcement{}, announcement{testClusterID, forward.Announcement{
+			Leadership: service.Leadership{Term: 7, Leader: "a", HasQuorum: true, Commit: exampleTip}, IsBusy: true,
+		}})
 }
 
 func FuzzDecodeRequest(f *testing.F) {

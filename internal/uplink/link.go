@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -18,6 +19,11 @@ import (
 const (
 	// dialTimeout outlasts a tolerated pause of the voter, and ends before TCP's backoff grows.
 	dialTimeout = 2 * time.Second
+	// A needed voter that does not answer a SYN is redialed after minConnectTimeout, because TCP
+	// repeats a SYN only after a second. The timeout grows by 1/connectTimeoutGrowth each time, so that
+	// it comes to exceed any round trip.
+	minConnectTimeout    = 50 * time.Millisecond
+	connectTimeoutGrowth = 8
 	// The redial delay doubles from minRedialDelay, which keeps hundreds of members from dialing
 	// a dead leader during the election. It stays there for a voter that this member needs.
 	minRedialDelay = 250 * time.Millisecond
@@ -68,10 +74,10 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 }
 
 func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
-	delay := minRedialDelay
+	delay, connectTimeout := minRedialDelay, dialTimeout
 	wasMismatched := false
 	for {
-		wasConnected, err := c.runConnection(ctx, link)
+		wasConnected, err := c.runConnection(ctx, link, connectTimeout)
 		if ctx.Err() != nil {
 			return
 		}
@@ -83,9 +89,19 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 			c.config.Logger.Info("uplink connection ended", "voter", link.name, "error", err)
 		}
 		wasMismatched = isMismatched
-		if leadership := c.GetLeadership(); wasConnected || !leadership.HasQuorum || leadership.Leader == link.name {
+		leadership := c.GetLeadership()
+		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
+		switch {
+		case isNeeded && errors.Is(err, errStalled):
+			connectTimeout = minConnectTimeout + rand.N(minConnectTimeout/4)
+			continue
+		case isNeeded && !wasConnected && os.IsTimeout(err):
+			connectTimeout = min(connectTimeout+connectTimeout/connectTimeoutGrowth, dialTimeout)
+			continue
+		case isNeeded || wasConnected:
 			delay = minRedialDelay
 		}
+		connectTimeout = dialTimeout
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):
 			delay = min(2*delay, maxRedialDelay)
@@ -97,27 +113,21 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 }
 
 // runConnection dials the voter once, and receives from it until the connection ends.
-func (c *Client) runConnection(ctx context.Context, link *voterLink) (wasConnected bool, err error) {
+func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTimeout time.Duration) (wasConnected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.mutex.Lock()
-	address := link.address
+	voter := service.Endpoint{Name: link.name, Address: link.address}
 	link.disconnect = cancel
 	c.mutex.Unlock()
 
-	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	conn, err := c.config.Dialer.Dial(dialContext, address, transport.ChannelUplink)
-	cancelDial()
+	conn, err := c.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
 	if err != nil {
 		return false, err
 	}
 	// Abort, unlike Close, keeps the kernel from delivering old copies after an outage.
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
-	if name := conn.Peer().Name; name != link.name {
-		return false, fmt.Errorf("the member at %s is %q, expected %q", address, name, link.name)
-	}
-	conn.SetQueueLimit(sendQueueBytes)
 	c.applyInput(func(now clock.Instant) {
 		link.conn, link.window = conn, congestionWindow{}
 		select {
@@ -132,6 +142,27 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink) (wasConnect
 		c.forwarder.Disconnect(now, link.name)
 	})
 	return true, context.Cause(ctx)
+}
+
+func (c *Client) dialMember(ctx context.Context, member service.Endpoint, channel transport.Channel, connectTimeout time.Duration) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dialer := c.config.Dialer
+	dialer.ConnectTimeout = connectTimeout
+	conn, err := dialer.Dial(ctx, member.Address, channel)
+	if err != nil {
+		return nil, err
+	}
+	if name := conn.Peer().Name; name != member.Name {
+		conn.Abort()
+		return nil, fmt.Errorf("the member at %s is %q, expected %q", member.Address, name, member.Name)
+	}
+	conn.SetQueueLimit(sendQueueBytes)
+	return conn, nil
+}
+
+func (c *Client) getKernelSilence(voter string, sincePing time.Duration) time.Duration {
+	return c.links[voter].conn.GetKernelSilence(sincePing)
 }
 
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
@@ -178,10 +209,10 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 // verifyAnnouncement returns an empty view unless the voter is known to be in this member's
 // cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
 // was started on another cluster's disk cannot bind new members to that cluster.
-func (c *Client) verifyAnnouncement(payload []byte) (service.Leadership, error) {
+func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error) {
 	received, err := decodeAnnouncement(payload)
 	if err != nil {
-		return service.Leadership{}, err
+		return forward.Announcement{}, err
 	}
 	identity := c.config.Dialer.Identity
 	if received.Leader != "" {
@@ -190,13 +221,14 @@ func (c *Client) verifyAnnouncement(payload []byte) (service.Leadership, error) 
 		err = identity.CheckClusterID(received.clusterID)
 	}
 	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
-		return service.Leadership{}, err
+		return forward.Announcement{}, err
 	}
-	return received.Leadership, nil
+	return received.Announcement, nil
 }
 
-func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view service.Leadership) {
+func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forward.Announcement) {
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	c.updateRelay(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never
 	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {

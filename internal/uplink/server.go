@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type ServerConfig struct {
 	// GetLeadership returns this voter's own view. Members send to a voter as soon as it names
 	// itself with HasQuorum, so it should do that only once Leader accepts operations.
 	GetLeadership func() service.Leadership
+	// GetLeaderSilence returns the time since the last heartbeat of the leader that this voter follows.
+	GetLeaderSilence func() time.Duration
 	// Client is this voter's own uplink. It carries the requests of members that cannot reach the leader.
 	Client *Client
 	Logger *slog.Logger
@@ -48,12 +51,15 @@ type ServerConfig struct {
 type Server struct {
 	config            ServerConfig
 	leadershipChanged notify.Signal
+	// These count what has arrived from other hosts since the last interval of load.
+	remoteReadCount, remoteFrameCount atomic.Int64
 
 	// mutex is held from reading the leadership to queueing it, so that no connection gets an
 	// older announcement after a newer one.
 	mutex sync.Mutex
 	// groups maps each connection to its announcement group.
 	groups          map[*transport.Conn]int
+	load            forward.LoadMeter
 	connectionCount int
 	latest          announcement
 	// needsBroadcast is true while some connections have not been sent the latest leadership.
@@ -71,10 +77,15 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 	queries.SetLimit(maxConcurrentQueries)
 	s.addConnection(conn)
 	s.sendAnnouncement(conn)
-	for {
+	for isRemote, frameCount := !conn.IsLocal(), int64(0); ; {
 		frame, err := conn.Receive()
 		if err != nil {
 			break
+		}
+		if frameCount++; isRemote && !conn.HasBufferedFrame() {
+			s.remoteReadCount.Add(1)
+			s.remoteFrameCount.Add(frameCount)
+			frameCount = 0
 		}
 		if err := s.handleFrame(conn, frame, &queries); err != nil {
 			s.config.Logger.Warn("closing an uplink connection after an invalid frame", "member", conn.Peer().Name, "error", err)
@@ -113,8 +124,7 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 }
 
 func (s *Server) forwardRequest(conn *transport.Conn, request forward.Request) {
-	client, id := s.config.Client, request.ID
-	receiver := outcomeCompletion(func(outcome forward.Outcome) { sendReply(conn, id, outcome) })
+	client, receiver := s.config.Client, &peerCompletion{conn: conn, id: request.ID}
 	client.applyInput(func(now clock.Instant) {
 		client.forwarder.SubmitForPeer(now, request.Operation, now.Add(request.Timeout), receiver)
 	})

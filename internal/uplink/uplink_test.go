@@ -87,7 +87,7 @@ func TestIdleMemberDetectsAPartition(t *testing.T) {
 		voter.cutGatewayLink()
 	}
 	waitUntil(t, "HasQuorum is false", func() bool { return !client.GetLeadership().HasQuorum })
-	time.Sleep(time.Second)
+	time.Sleep(1600 * time.Millisecond) // Detection takes 1.5 s of forward.NoQuorumTimeout.
 	select {
 	case result := <-startAppend(client, "refused"):
 		if !errors.Is(result.err, problem.NoQuorum) {

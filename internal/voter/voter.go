@@ -125,7 +125,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)
 	c.announcer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
-		Client: host.Uplink, Logger: config.Logger,
+		GetLeaderSilence: c.watcher.GetSilence, Client: host.Uplink, Logger: config.Logger,
 	})
 	host.Membership.Subscribe(func(changed service.Member) {
 		if changed.Role == service.RoleVoter && changed.State != service.Alive {

@@ -79,6 +79,11 @@ func (w *Watcher) GetEvidence() failover.Evidence {
 	return w.monitor.GetEvidence(clock.Now())
 }
 
+// GetSilence returns the time since the leader's last heartbeat, or 0 without a leader.
+func (w *Watcher) GetSilence() time.Duration {
+	return time.Duration(w.GetEvidence().SilenceMilliseconds) * time.Millisecond
+}
+
 // Run watches until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	var connections sync.WaitGroup

@@ -1,0 +1,27 @@
+package forward
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestSilentKernelIsRedialedAndOnlyVoterThatHearsLeaderIsUsed(t *testing.T) {
+	for _, isLeaderSilent := range []bool{false, true} {
+		h := newConnectedHarness(t)
+		view := makeView(1, "a")
+		view.IsLeaderSilent = isLeaderSilent
+		h.pingAnswers, h.silentKernel = map[string]Announcement{"b": view, "c": view}, "a"
+		h.submitAppends("x")
+		h.requireSends("a", "x")
+		h.advanceTime(busyPingDelay + 2*probeInterval)
+		if !slices.Equal(h.redials, []string{"a"}) {
+			t.Fatalf("redials are %v, expected only a", h.redials)
+		}
+		if isLeaderSilent {
+			h.connectVoter("a", makeView(1, "a"))
+			h.requireSends("a", "x")
+		} else {
+			h.requireSends("b", "x")
+		}
+	}
+}

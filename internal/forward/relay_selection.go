@@ -1,0 +1,72 @@
+package forward
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// maxRelayCount bounds the leader's busy connections. It is near the square root of 600
+	// gateways, so that a relay has about as many connections as the leader.
+	maxRelayCount = 24
+	// gatewaysPerRelay is how many gateways of one host share a relay.
+	gatewaysPerRelay = 32
+)
+
+type relayCandidate struct {
+	service.Endpoint
+	hash             uint64
+	hostGatewayCount int
+}
+
+// SelectRelay returns the relay of the gateway called self. It returns the zero Endpoint if self
+// is a relay, or is not among gateways. Gateways with the same list agree on the set of relays.
+//
+// The hosts with the most gateways get the relays, because a hop within a host costs no packet.
+// Rendezvous hashing assigns the gateways, so that a change of one relay moves few of the others.
+func SelectRelay(self string, gateways []service.Endpoint) service.Endpoint {
+	selfIndex := slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return gateway.Name == self })
+	if selfIndex < 0 {
+		return service.Endpoint{}
+	}
+	relays := listRelays(gateways)
+	if slices.ContainsFunc(relays, func(relay relayCandidate) bool { return relay.Name == self }) {
+		return service.Endpoint{}
+	}
+	isRemote := func(relay relayCandidate) bool { return getHost(relay.Endpoint) != getHost(gateways[selfIndex]) }
+	if local := slices.DeleteFunc(slices.Clone(relays), isRemote); len(local) > 0 {
+		relays = local
+	}
+	getWeight := func(relay relayCandidate) uint64 { return xxhash.Sum64String(self + " " + relay.Name) }
+	return slices.MaxFunc(relays, func(a, b relayCandidate) int { return cmp.Compare(getWeight(a), getWeight(b)) }).Endpoint
+}
+
+func listRelays(gateways []service.Endpoint) (relays []relayCandidate) {
+	gatewayCounts := map[string]int{}
+	for _, gateway := range gateways {
+		gatewayCounts[getHost(gateway)]++
+	}
+	candidates := make([]relayCandidate, len(gateways))
+	for i, gateway := range gateways {
+		candidates[i] = relayCandidate{gateway, xxhash.Sum64String(gateway.Name), gatewayCounts[getHost(gateway)]}
+	}
+	slices.SortFunc(candidates, func(a, b relayCandidate) int {
+		return cmp.Or(cmp.Compare(b.hostGatewayCount, a.hostGatewayCount), cmp.Compare(a.hash, b.hash))
+	})
+	for _, candidate := range candidates {
+		if host := getHost(candidate.Endpoint); len(relays) < maxRelayCount && gatewayCounts[host] > 0 {
+			gatewayCounts[host] -= gatewaysPerRelay
+			relays = append(relays, candidate)
+		}
+	}
+	return relays
+}
+
+func getHost(endpoint service.Endpoint) string {
+	return endpoint.Address[:max(0, strings.LastIndexByte(endpoint.Address, ':'))]
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
+)
+
+// relayConnection is a gateway's connection to another gateway.
+type relayConnection struct {
+	// relay is nil on a member that never uses one. It survives restarts, as does isRelayNeeded.
+	relay         *uplink
+	isRelayNeeded bool
+	// relayProcessID names the process at the other end, or is 0.
+	relayProcessID int
+}
+
+// startRelayChanges makes each gateway the relay of another for random periods. The assignments
+// form a cycle, as they can while member lists differ.
+func (c *cluster) startRelayChanges() {
+	for index, gateway := range c.gateways {
+		gateway.relay, gateway.isRelayNeeded = c.gateways[(index+1)%len(c.gateways)], c.drawChance(0.5)
+	}
+	c.schedule(c.drawDuration(0, 4*time.Second), c.startRelayChanges)
+}
+
+func (u *uplink) maintainRelayConnection(now clock.Instant) {
+	if !u.isRelayNeeded {
+		u.forwarder.SetRelay("")
+		return
+	}
+	relay := u.relay
+	u.forwarder.SetRelay(relay.name)
+	switch {
+	case !u.cluster.network.isConnected(u.host, relay.host):
+	case u.relayProcessID != 0 && (u.relayProcessID != relay.processID || !relay.isRunning):
+		u.relayProcessID = 0
+		u.forwarder.DisconnectRelay(now)
+	case u.relayProcessID == 0 && relay.isRunning && !relay.isPaused:
+		u.relayProcessID = relay.processID
+		u.forwarder.ConnectRelay(now, relay.name)
+	}
+}
+
+func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) {
+	network, relay, processID := &u.cluster.network, u.relay, u.processID
+	answer := func(input func(now clock.Instant)) {
+		network.send(relay.host, u.host, func() {
+			if u.processID == processID {
+				u.step(input)
+			}
+		})
+	}
+	for _, request := range effects.RelaySends {
+		network.sendOnce(u.host, relay.host, func() {
+			relay.step(func(now clock.Instant) {
+				relay.forwarder.SubmitForGateway(now, request.Operation, now.Add(request.Timeout), func(outcome forward.Outcome) {
+					answer(func(now clock.Instant) {
+						u.forwarder.ReceiveRelayReply(now, forward.Reply{ID: request.ID, Outcome: outcome})
+					})
+				})
+			})
+		})
+	}
+	if pingTime := u.getTime(); effects.PingsRelay {
+		network.sendOnce(u.host, relay.host, func() {
+			pong := relay.forwarder.AnswerPing(pingTime)
+			answer(func(now clock.Instant) { u.forwarder.ReceivePong(now, pong) })
+		})
+	}
+	if effects.ClosesRelay {
+		u.relayProcessID = 0
+	}
+}

@@ -1,0 +1,144 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// RelayMode is when a gateway sends its appends through a relay.
+type RelayMode uint8
+
+// The modes. journal/relays.md compares them.
+const (
+	// RelayAuto uses a relay while the leader is on another host, and is busy.
+	RelayAuto RelayMode = iota
+	// RelayAlways saves the leader's CPU at any load. It is not the default, because the hop adds
+	// latency where packets are cheap. Use it to test relays on one machine.
+	RelayAlways
+	// RelayNever takes every receipt from a voter. It is not the default, because the leader then
+	// handles several packets for each append. Use it if gateways must not trust one another.
+	RelayNever
+)
+
+var relayModeNames = []string{RelayAuto: "auto", RelayAlways: "always", RelayNever: "never"}
+
+// MarshalText implements encoding.TextMarshaler.
+func (m RelayMode) MarshalText() ([]byte, error) { return []byte(relayModeNames[m]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (m *RelayMode) UnmarshalText(text []byte) error {
+	index := slices.Index(relayModeNames, string(text))
+	if index < 0 {
+		return errors.New("use auto, always or never")
+	}
+	*m = RelayMode(index)
+	return nil
+}
+
+// relayLink is the client's state for its relay. Client.mutex guards the mutable fields.
+type relayLink struct {
+	targetChanged notify.Signal
+
+	// target is the relay that forward.SelectRelay chose from gateways, or the zero value.
+	target   service.Endpoint
+	gateways []service.Endpoint
+	// conn is not nil while the forwarder regards a relay as connected.
+	conn *transport.Conn
+}
+
+// updateRelay runs on each announcement, so it follows the member list within a second.
+func (c *Client) updateRelay(now clock.Instant) {
+	var gateways []service.Endpoint
+	if mode := c.config.RelayMode; mode == RelayAlways || mode == RelayAuto && c.forwarder.IsLeaderBusy(now) {
+		gateways = c.config.ListGateways()
+	}
+	if !slices.Equal(gateways, c.relay.gateways) {
+		c.relay.gateways, c.relay.target = gateways, forward.SelectRelay(c.config.Dialer.Identity.Name, gateways)
+		c.relay.targetChanged.Notify()
+	}
+	c.forwarder.SetRelay(c.relay.target.Name)
+}
+
+func (c *Client) maintainRelayLink(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.mutex.Lock()
+		target := c.relay.target
+		c.mutex.Unlock()
+		var redialTimer <-chan time.Time
+		if target.Name != "" {
+			c.config.Logger.Debug("relay connection ended", "relay", target.Name, "error", c.runRelayConnection(ctx, target))
+			redialTimer = time.After(minRedialDelay)
+		}
+		select {
+		case <-redialTimer:
+		case <-c.relay.targetChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runRelayConnection dials the relay once, and receives from it until the connection ends.
+func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint) error {
+	conn, err := c.dialMember(ctx, target, transport.ChannelRelay, dialTimeout)
+	if err != nil {
+		return err
+	}
+	defer conn.Abort()
+	defer context.AfterFunc(ctx, conn.Abort)()
+	c.applyInput(func(now clock.Instant) {
+		c.relay.conn = conn
+		c.forwarder.ConnectRelay(now, target.Name)
+	})
+	defer c.applyInput(func(now clock.Instant) {
+		c.relay.conn = nil
+		c.forwarder.DisconnectRelay(now)
+	})
+	for err == nil {
+		var frame transport.Frame
+		if frame, err = conn.Receive(); err == nil {
+			err = c.handleRelayFrame(frame)
+		}
+	}
+	return err
+}
+
+func (c *Client) handleRelayFrame(frame transport.Frame) error {
+	switch frame.Kind {
+	case kindReply:
+		reply, err := decodeReply(frame.Payload)
+		if err == nil {
+			c.applyInput(func(now clock.Instant) { c.forwarder.ReceiveRelayReply(now, reply) })
+		}
+		return err
+	case kindPong:
+		pong, err := decodePong(frame.Payload)
+		if err == nil {
+			c.applyInput(func(now clock.Instant) { c.forwarder.ReceivePong(now, pong) })
+		}
+		return err
+	}
+	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+}
+
+func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {
+	for i := range effects.RelaySends {
+		queueMessage(c.relay.conn, kindRequest, encodeRequest, effects.RelaySends[i])
+		work.addFlush(c.relay.conn)
+	}
+	if effects.PingsRelay {
+		queueMessage(c.relay.conn, kindRelayPing, encodeRelayPing, now)
+		work.addFlush(c.relay.conn)
+	}
+	if effects.ClosesRelay {
+		c.relay.conn.Abort()
+	}
+}

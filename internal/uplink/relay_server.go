@@ -1,0 +1,65 @@
+package uplink
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// ServeRelay is a gateway's transport.Handler of transport.ChannelRelay. It sends the appends of
+// another gateway on this one's uplink.
+func (c *Client) ServeRelay(conn *transport.Conn) {
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		if err := c.handleGatewayFrame(conn, frame); err != nil {
+			c.config.Logger.Warn("closing a relay connection after an invalid frame", "member", conn.Peer().Name, "error", err)
+			return
+		}
+	}
+}
+
+func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame) error {
+	switch frame.Kind {
+	case kindRequest:
+		request, err := decodeRequest(frame.Payload)
+		if err != nil {
+			return err
+		}
+		if request.Kind != forward.KindAppend {
+			return fmt.Errorf("operation %d is not an append", request.Kind)
+		}
+		receiver := &peerCompletion{conn: conn, id: request.ID}
+		c.applyInput(func(now clock.Instant) {
+			c.forwarder.SubmitForGateway(now, request.Operation, now.Add(request.Timeout), receiver)
+		})
+		return nil
+	case kindRelayPing:
+		pingTime, err := decodeRelayPing(frame.Payload)
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		pong := c.forwarder.AnswerPing(pingTime)
+		c.mutex.Unlock()
+		queueMessage(conn, kindPong, encodePong, pong)
+		conn.Flush()
+		return nil
+	}
+	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+}
+
+// peerCompletion queues the reply to another member's request. deferredWork flushes conn once for
+// all results of one input.
+type peerCompletion struct {
+	conn *transport.Conn
+	id   forward.CopyID
+}
+
+func (p *peerCompletion) complete(outcome forward.Outcome) {
+	queueMessage(p.conn, kindReply, encodeReply, forward.Reply{ID: p.id, Outcome: outcome})
+}
