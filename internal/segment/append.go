@@ -55,22 +55,21 @@ func (l *Log) Append(batches []event.Batch) error {
 }
 
 func (l *Log) getAllocationBytes(first event.Batch) int64 {
-	return max(l.segmentBytes, headerBytes+getRecordBytes(first))
+	return vfs.RoundUpToBlock(max(l.segmentBytes, headerBytes+getRecordBytes(first)))
 }
 
 func (l *Log) openLastSegment(next event.Batch) error {
 	if l.writer.file != nil {
 		return nil
 	}
-	file, err := l.fileSystem.OpenReadWrite(l.getSegmentPath(l.getLastSegment()))
-	if err != nil {
+	if err := l.writer.openDirect(l.fileSystem, l.getSegmentPath(l.getLastSegment()), l.lastIndex.end.position); err != nil {
 		return err
 	}
-	if err := file.Allocate(l.getAllocationBytes(next)); err != nil {
-		return errors.Join(err, file.Close())
+	err := l.writer.file.Allocate(l.getAllocationBytes(next))
+	if err != nil {
+		l.writer.closeFile()
 	}
-	l.writer.file = file
-	return nil
+	return err
 }
 
 func (l *Log) planSegments(previous event.Tip, batches []event.Batch) (plan []plannedSegment) {
@@ -116,17 +115,15 @@ func (l *Log) extendLastSegment(batches []event.Batch) error {
 // startSegment names a segment only after its predecessor and its first records are durable.
 // Recovery relies on that: a crash tears nothing but later records of the last segment.
 func (l *Log) startSegment(planned plannedSegment) error {
-	l.writer.closeFile()
-	file, err := l.fileSystem.OpenReadWrite(planned.temporaryPath)
-	if err != nil {
+	if err := l.writer.openDirect(l.fileSystem, planned.temporaryPath, 0); err != nil {
 		return err
 	}
-	l.writer.file, l.writer.salt = file, l.newSegmentSalt
+	l.writer.salt = l.newSegmentSalt
 	index, err := l.writer.writeRecords(newSparseIndex(planned.descriptor), planned.batches, maxIndex)
 	if err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
+	if err := l.writer.file.Sync(); err != nil {
 		return err
 	}
 	if err := vfs.RenameDurably(l.fileSystem, planned.temporaryPath, l.getSegmentPath(planned.descriptor)); err != nil {

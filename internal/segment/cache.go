@@ -53,7 +53,7 @@ func OpenCache(fileSystem vfs.FS, path string, clusterID event.ClusterID, maxByt
 		},
 		writer:         recordWriter{clusterID: clusterID, strideBytes: getStrideBytes(segmentBytes)},
 		maxBytes:       maxBytes,
-		writebackPhase: int64(pathHash%(writebackStepBytes/pageBytes)) * pageBytes,
+		writebackPhase: int64(pathHash%(writebackStepBytes/vfs.BlockBytes)) * vfs.BlockBytes,
 	}
 	if err := cache.loadSegments(); err != nil {
 		return nil, fmt.Errorf("open the cache in %s: %w", path, err)

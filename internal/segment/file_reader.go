@@ -5,18 +5,17 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const pageBytes = 4096
-
 type readMode struct {
 	// isSealed makes unreadable pages read as zeros, which turns them into repairable damage.
 	// In the last segment they are errors, because zeros there could pass for a torn write.
 	isSealed bool
-	// isHistory evicts what was read from the page cache.
+	// isHistory bypasses the page cache.
 	isHistory bool
 }
 
@@ -39,9 +38,9 @@ func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, e
 		return nil, err
 	}
 	size, err := file.Size()
-	if err == nil && mode.isHistory {
-		// Pages read ahead would lie outside the range that readRange evicts.
-		err = file.DisableReadahead()
+	// Cached pages of a Log's last segment would have to be invalidated by each direct write.
+	if err == nil && (mode.isHistory || !mode.isSealed && !d.isCache()) {
+		err = file.EnableDirectIO()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -61,18 +60,15 @@ func (r *fileReader) readRange(position, length int64) ([]byte, error) {
 	if length <= 0 {
 		return nil, nil
 	}
-	buffer := make([]byte, length)
-	if err := r.fillBuffer(buffer, position); err != nil {
+	start := vfs.RoundDownToBlock(position)
+	buffer := vfs.NewAlignedBuffer(int(vfs.RoundUpToBlock(position+length) - start))
+	if err := r.fillBuffer(buffer, start); err != nil {
 		return nil, err
 	}
-	if !r.isHistory {
-		return buffer, nil
-	}
-	// The kernel evicts only the pages that the range covers completely.
-	start := position - position%pageBytes
-	return buffer, r.file.DropCache(start, position-start+length+pageBytes-1)
+	return buffer[position-start:][:length:length], nil
 }
 
+// fillBuffer reads whole blocks.
 func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
 	_, err := r.file.ReadAt(buffer, position)
 	if err == nil || errors.Is(err, io.EOF) {
@@ -81,12 +77,11 @@ func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
 	if !r.isSealed || !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	for len(buffer) > 0 {
-		length := min(int64(len(buffer)), pageBytes-position%pageBytes)
-		if _, err := r.file.ReadAt(buffer[:length], position); err != nil {
-			clear(buffer[:length])
+	for block := range slices.Chunk(buffer, vfs.BlockBytes) {
+		if _, err := r.file.ReadAt(block, position); err != nil && !errors.Is(err, io.EOF) {
+			clear(block)
 		}
-		buffer, position = buffer[length:], position+length
+		position += vfs.BlockBytes
 	}
 	return nil
 }

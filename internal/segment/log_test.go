@@ -160,15 +160,39 @@ func TestSparseIndexesAreRebuilt(t *testing.T) {
 	}
 }
 
-func TestOnlyHistoryIsEvictedFromThePageCache(t *testing.T) {
-	batches := ExtendLog(nil, 1, 100, 0)
-	memory, log := writeTestLog(t, 2000, batches)
-	if counts := countOperations(memory, func() { RequireStored(t, log, batches[95:]) }); counts[vfs.OperationDropCache] != 0 {
-		t.Errorf("reading the tail took %v", counts)
+func TestOnlyRecentSealedSegmentsUseThePageCache(t *testing.T) {
+	batches := ExtendLog(nil, 1, 10, 0)
+	memory, log := writeTestLog(t, 1, batches)
+	RequireStored(t, log, batches)
+	for i, expectedCount := range []int{1, 1, 1, 1, 1, 1, 0, 0, 0, 1} {
+		counts := countOperations(memory, func() { RequireStored(t, log, batches[i:i+1]) })
+		if counts[vfs.OperationRead] != 1 || counts[vfs.OperationEnableDirect] != expectedCount {
+			t.Errorf("reading segment %d took %v", i, counts)
+		}
 	}
-	RequireStored(t, log, batches[:2])
-	if counts := countOperations(memory, func() { RequireStored(t, log, batches[:2]) }); counts[vfs.OperationRead] != 1 || counts[vfs.OperationDropCache] != 1 {
-		t.Errorf("reading history took %v", counts)
+}
+
+// Each write repeats the acknowledged bytes of its first block, also after a restart.
+func TestTornWriteKeepsTheRestOfItsFirstBlock(t *testing.T) {
+	batches := ExtendLog(nil, 1, 60, 0)
+	memory, log := writeTestLog(t, 1<<20, batches[:1])
+	random := NewRandom(1)
+	for durableCount := 1; durableCount < len(batches); durableCount++ {
+		if durableCount%3 == 0 {
+			log, _ = openTestLog(t, memory, 1<<20)
+		}
+		memory.SetFaultHook(func(vfs.Operation, string) error {
+			image := memory.Clone()
+			image.Crash(random)
+			recovered, recovery := openTestLog(t, image, 1<<20)
+			RequireStored(t, recovered, batches[:durableCount])
+			if recovery.HasLostBatches || len(recovered.ListDamage()) > 0 {
+				t.Fatalf("a torn write of batch %d counts as damage", durableCount+1)
+			}
+			return nil
+		})
+		RequireNoError(t, log.Append(batches[durableCount:durableCount+1]))
+		memory.SetFaultHook(nil)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	OperationSync          Operation = "sync"
 	OperationWriteback     Operation = "start writeback"
 	OperationDropCache     Operation = "drop cache"
+	OperationEnableDirect  Operation = "enable direct I/O"
 )
 
 // FaultHook runs before each operation, with no lock held, so it may block or call Clone, Kill

@@ -14,6 +14,7 @@ type memoryFile struct {
 	inode         *inode
 	processNumber uint64
 	isWritable    bool
+	isDirect      bool
 	isClosed      bool
 }
 
@@ -45,10 +46,15 @@ func (f *memoryFile) applyChange(change fileChange) error {
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (length int, err error) {
 	err = f.runOperation(OperationRead, func() error {
-		if offset < 0 {
+		if offset < 0 || f.isDirect && !isAligned(buffer, offset) {
 			return syscall.EINVAL
 		}
-		length = f.inode.cached.readAt(buffer, offset)
+		source := f.inode
+		if f.isDirect && source.hasStaleCache {
+			source = source.clone()
+			source.reloadCache()
+		}
+		length = source.cached.readAt(buffer, offset)
 		return nil
 	})
 	if err == nil && length < len(buffer) {
@@ -59,6 +65,9 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (length int, err error)
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	err := f.runOperation(OperationWrite, func() error {
+		if f.isDirect && !isAligned(data, offset) {
+			return syscall.EINVAL
+		}
 		return f.applyChange(fileChange{offset: offset, data: slices.Clone(data)})
 	})
 	if err != nil {
@@ -131,3 +140,11 @@ func (f *memoryFile) DropCache(offset, length int64) error {
 }
 
 func (f *memoryFile) DisableReadahead() error { return nil }
+
+// EnableDirectIO enforces alignment. A direct write stays unsynced, as in a disk's volatile cache.
+func (f *memoryFile) EnableDirectIO() error {
+	return f.runOperation(OperationEnableDirect, func() error {
+		f.isDirect = true
+		return nil
+	})
+}

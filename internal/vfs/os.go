@@ -150,6 +150,26 @@ func (f osFile) DropCache(offset, length int64) error {
 
 func (f osFile) DisableReadahead() error { return f.adviseKernel(0, 0, unix.FADV_RANDOM) }
 
+// EnableDirectIO leaves the file buffered where O_DIRECT is unsupported, as on tmpfs before Linux 6.6.
+func (f osFile) EnableDirectIO() error {
+	return f.runSystemCall("fcntl", func(descriptor int) error {
+		if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT); !errors.Is(err, unix.EINVAL) {
+			return err
+		}
+		return nil
+	})
+}
+
+// ReadAt reports the end of the file after a short direct read. os.File continues such a read
+// at an unaligned offset, which XFS rejects.
+func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := f.File.ReadAt(buffer, offset)
+	if length%BlockBytes != 0 && errors.Is(err, unix.EINVAL) {
+		err = io.EOF
+	}
+	return length, err
+}
+
 func (f osFile) adviseKernel(offset, length int64, advice int) error {
 	return f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, advice) })
 }

@@ -54,4 +54,8 @@ type File interface {
 	DropCache(offset, length int64) error
 	// DisableReadahead limits reads through this File to the requested pages.
 	DisableReadahead() error
+	// EnableDirectIO makes reads and writes through this File bypass the page cache. Their
+	// offset, length and memory must then be aligned to BlockBytes. Writes still need Sync.
+	// It must not overlap other calls.
+	EnableDirectIO() error
 }

@@ -68,7 +68,7 @@ func matchModel(t T, store *Store, image raft.DiskImage, steps []model) model {
 }
 
 func isReadOnly(operation vfs.Operation) bool {
-	return operation == vfs.OperationOpen || operation == vfs.OperationStat || operation == vfs.OperationRead || operation == vfs.OperationDropCache
+	return operation == vfs.OperationOpen || operation == vfs.OperationStat || operation == vfs.OperationRead || operation == vfs.OperationEnableDirect || operation == vfs.OperationDropCache
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
