@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -13,7 +12,7 @@ import (
 // DefaultReadLimit is the event count of a read whose Limit is zero.
 const DefaultReadLimit = 1000
 
-// Page is a run of consecutive committed events.
+// Page is a run of consecutive committed events, or those of them that match a [Filter].
 type Page struct {
 	// Records belong to the caller. Their byte slices share allocations of up to 9 MiB, so
 	// copy those that outlive the rest.
@@ -28,6 +27,7 @@ type Page struct {
 
 // Read returns up to request.Limit events. A page is also bounded in bytes, so only an empty
 // page, or NextOffset reaching the EndOffset of a leader read, marks the end of the log.
+// With request.Filter, an empty page marks the end only if its NextOffset has not advanced.
 // request.Wait is shortened to fit the deadline of ctx.
 func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	request.Limit = cmp.Or(request.Limit, DefaultReadLimit)
@@ -75,8 +75,11 @@ func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) e
 }
 
 func decodePage(received service.Page) (page Page, err error) {
-	records := make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))
-	for record, err := range event.IterateRecords(received.Batches, received.From, received.NextOffset) {
+	var records []Record
+	if received.Selection == nil {
+		records = make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))
+	}
+	for record, err := range received.Records() {
 		if err != nil {
 			return Page{}, err
 		}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -124,11 +123,7 @@ func (s *session) roundTrip(ctx context.Context, request native.Request) (reply 
 }
 
 func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, document any) error {
-	reply, _, err := s.roundTrip(ctx, native.Request{Kind: kind})
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(reply.Document, document)
+	return s.requestDocument(ctx, native.Request{Kind: kind}, document)
 }
 
 func (s *session) receiveReplies() error {

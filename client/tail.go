@@ -7,7 +7,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -25,8 +24,8 @@ var errIterationStopped = errors.New("the consumer stopped the iteration")
 // [ErrHistoryMismatch], or the last failure once no server has delivered for Config.Timeout.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		err := c.runTail(ctx, from, func(received service.Page) error {
-			for record, err := range event.IterateRecords(received.Batches, received.From, received.NextOffset) {
+		err := c.runTail(ctx, from, Filter{}, func(received service.Page) error {
+			for record, err := range received.Records() {
 				if err != nil {
 					return err
 				}
@@ -45,8 +44,14 @@ func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error]
 // TailPages is [Client.Tail] with the events grouped as they arrive, for consumers that flush
 // or checkpoint once for each group. It yields no empty page.
 func (c *Client) TailPages(ctx context.Context, from Offset) iter.Seq2[Page, error] {
+	return c.TailFiltered(ctx, from, Filter{})
+}
+
+// TailFiltered is [Client.TailPages] with only the events that match filter, which the server
+// applies. While none matches, it yields pages without records whose NextOffset advances.
+func (c *Client) TailFiltered(ctx context.Context, from Offset, filter Filter) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		err := c.runTail(ctx, from, func(received service.Page) error {
+		err := c.runTail(ctx, from, filter, func(received service.Page) error {
 			page, err := decodePage(received)
 			if err == nil && !yield(page, nil) {
 				return errIterationStopped
@@ -64,14 +69,18 @@ type tail struct {
 	client     *Client
 	deliver    func(service.Page) error
 	nextOffset Offset
+	filter     Filter
 	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
 	deadline time.Time
 	delays   backoff
 }
 
 // runTail returns nil if deliver returns errIterationStopped.
-func (c *Client) runTail(ctx context.Context, from Offset, deliver func(service.Page) error) error {
-	t := tail{client: c, deliver: deliver, nextOffset: from, deadline: time.Now().Add(c.timeout)}
+func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, deliver func(service.Page) error) error {
+	if err := filter.Validate(); err != nil {
+		return err
+	}
+	t := tail{client: c, filter: filter, deliver: deliver, nextOffset: from, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
 		err := c.attemptQuery(connectCtx, func(current *session) error { return t.streamPages(ctx, current) })
@@ -100,7 +109,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	defer current.close()
 	results, done := make(chan result, 1), make(chan struct{})
 	defer close(done)
-	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: ReadRequest{From: t.nextOffset}}
+	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: ReadRequest{From: t.nextOffset, Filter: t.filter}}
 	err := current.startCall(&request, func(reply native.Reply, err error) {
 		select {
 		case results <- result{reply.Page, err}:

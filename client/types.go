@@ -20,8 +20,10 @@ type (
 	// true if an earlier attempt stored it, which may be an attempt of the same call.
 	Receipt = event.Receipt
 
-	// ReadRequest selects a page by From or Since, Limit, Wait, Consistency and MinEndOffset.
+	// ReadRequest selects a page by From or Since, Limit, Wait, Consistency, MinEndOffset and Filter.
 	ReadRequest = service.ReadRequest
+	// Filter selects events by KeyPrefix and by all of Headers, where a nil Value matches any value.
+	Filter = event.Filter
 	// Consistency selects how current a read must be.
 	Consistency = service.Consistency
 

@@ -44,6 +44,9 @@ func (v *view) observePage(page service.Page) error {
 			v.tip = batch.Tip()
 		}
 	}
+	if page.Selection != nil && page.Selection.Tip.Index > v.tip.Index {
+		v.tip = page.Selection.Tip
+	}
 	// An empty page's NextOffset repeats the request's From, which may lie beyond the log.
 	if page.NextOffset > page.From {
 		v.endOffset = max(v.endOffset, page.NextOffset)

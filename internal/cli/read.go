@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -18,6 +20,8 @@ type readOptions struct {
 	from, limit uint64
 	since       string
 	format      choice
+	keyPrefix   string
+	headers     []string
 }
 
 func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
@@ -27,6 +31,8 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.StringVar(&options.since, "since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
 	flags.Uint64Var(&options.limit, "limit", 0, "exit after `N` events (default no limit)")
 	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields, with bytes in base64")
+	flags.StringVar(&options.keyPrefix, "key-prefix", "", "print only events whose key starts with `PREFIX`")
+	flags.StringArrayVar(&options.headers, "header", nil, "print only events with this `NAME=VALUE` header, or NAME with any value; repeatable")
 	markAlternatives(command, "from", "since")
 	return options
 }
@@ -36,6 +42,9 @@ type printFunc func(ctx context.Context, cluster *client.Client, start client.Re
 
 func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err error) {
 	start := client.ReadRequest{From: client.Offset(o.from), Consistency: client.ConsistencyLeader}
+	if start.Filter, err = event.ParseFilter(o.keyPrefix, o.headers); err != nil {
+		return err
+	}
 	if command.Flags().Changed("since") {
 		if start.Since, err = time.Parse(time.RFC3339, o.since); err != nil {
 			return fmt.Errorf("--since is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", o.since)
@@ -80,22 +89,21 @@ func newReadCommand() *cobra.Command {
 
 // printLog stops at the end offset of the first page, so that it terminates while the log grows.
 func printLog(ctx context.Context, cluster *client.Client, request client.ReadRequest, printer *recordPrinter) error {
-	for isFirstPage := true; printer.remainingCount > 0; isFirstPage = false {
+	for isFirstPage := true; ; isFirstPage = false {
 		request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
 		page, err := cluster.Read(ctx, request)
-		if err != nil || len(page.Records) == 0 {
+		if err != nil {
 			return err
 		}
 		if isFirstPage {
-			printer.remainingCount = min(printer.remainingCount, uint64(page.EndOffset-page.Records[0].Offset))
-			request = client.ReadRequest{Consistency: client.ConsistencyFollower, MinEndOffset: page.EndOffset}
+			request = client.ReadRequest{Consistency: client.ConsistencyFollower, MinEndOffset: page.EndOffset, Filter: request.Filter}
 		}
-		if err := printer.printRecords(page.Records); err != nil {
+		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= request.MinEndOffset })
+		if isDone, err := printer.printPage(page); err != nil || isDone || page.NextOffset >= request.MinEndOffset {
 			return err
 		}
 		request.From = page.NextOffset
 	}
-	return nil
 }
 
 func newTailCommand() *cobra.Command {
@@ -105,14 +113,18 @@ func newTailCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	options := addReadFlags(command, "the end of the log")
+	cursorName := command.Flags().String("cursor", "", "resume at the cursor `NAME` and advance it; a new one starts at --from, --since or else 0")
 	command.RunE = func(*cobra.Command, []string) error {
 		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) (err error) {
+			if command.Flags().Changed("cursor") {
+				return printFromCursor(ctx, cluster, *cursorName, start, printer)
+			}
 			if !command.Flags().Changed("from") {
 				if start.From, err = findTailStart(ctx, cluster, start.Since); err != nil {
 					return err
 				}
 			}
-			return printTail(ctx, cluster, start.From, printer)
+			return printTail(ctx, cluster, start, printer)
 		})
 	}
 	return command
@@ -127,18 +139,32 @@ func findTailStart(ctx context.Context, cluster *client.Client, since time.Time)
 	return page.NextOffset - client.Offset(len(page.Records)), err
 }
 
-func printTail(ctx context.Context, cluster *client.Client, from client.Offset, printer *recordPrinter) error {
-	printer.nextOffset = from
-	for page, err := range cluster.TailPages(ctx, from) {
+func printTail(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
+	printer.nextOffset = start.From
+	return followTail(ctx, cluster, start.From, start.Filter, printer.printPage)
+}
+
+func followTail(ctx context.Context, cluster *client.Client, from client.Offset, filter client.Filter, printPage func(client.Page) (isDone bool, err error)) error {
+	for page, err := range cluster.TailFiltered(ctx, from, filter) {
 		if ctx.Err() != nil {
 			break // A signal is the usual way to end a tail.
 		}
-		if err == nil {
-			err = printer.printRecords(page.Records)
+		if err != nil {
+			return err
 		}
-		if err != nil || printer.remainingCount == 0 {
+		if isDone, err := printPage(page); err != nil || isDone {
 			return err
 		}
 	}
 	return nil
+}
+
+// printPage accepts a filtered page without records. isDone is true once --limit is reached.
+func (p *recordPrinter) printPage(page client.Page) (isDone bool, err error) {
+	if len(page.Records) == 0 {
+		p.nextOffset = page.NextOffset
+		return false, nil
+	}
+	err = p.printRecords(page.Records)
+	return p.remainingCount == 0, err
 }

@@ -72,6 +72,12 @@ func printReport(output io.Writer, report clusterReport) error {
 	if err := printTable(output, roleRows); err != nil {
 		return err
 	}
+	if len(report.Cursors) > 0 {
+		fmt.Fprintln(output)
+		if err := printCursors(output, report.Cursors); err != nil {
+			return err
+		}
+	}
 	if len(report.Warnings) > 0 {
 		fmt.Fprintln(output)
 		printWarnings(output, report.Warnings...)

@@ -29,6 +29,8 @@ type clusterReport struct {
 	WaitingFor []string      `json:"waiting_for"`
 	Warnings   []string      `json:"warnings"`
 	Voters     []voterReport `json:"voters"`
+	// Cursors is one voter's view.
+	Cursors []service.CursorStatus `json:"cursors"`
 	// MemberCounts is one member's gossip view.
 	MemberCounts map[service.Role]map[service.Liveness]int `json:"member_counts"`
 }
@@ -128,6 +130,7 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 	if report.HasQuorum = quorumCount > len(report.Voters)/2; !report.HasQuorum {
 		report.Leader = nil
 	}
+	report.Cursors = extractCursors(&report)
 	for _, voter := range report.Voters {
 		report.Warnings = append(report.Warnings, voter.listWarnings()...)
 	}

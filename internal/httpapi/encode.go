@@ -93,15 +93,13 @@ func (e *recordEncoder) appendRecord(buffer []byte, record *event.Record) []byte
 // writeRecords writes each event of page as JSON, after what appendPrefix adds and before suffix.
 func writeRecords(writer *chunkWriter, page service.Page, appendPrefix func([]byte, event.Offset) []byte, suffix string) error {
 	var encoder recordEncoder
-	for _, batch := range page.Batches {
-		for record, err := range batch.Records(page.From, page.NextOffset) {
-			if err != nil {
-				return err
-			}
-			writer.buffer = append(encoder.appendRecord(appendPrefix(writer.buffer, record.Offset), &record), suffix...)
-			if err := writer.writeBufferIfFull(); err != nil {
-				return err
-			}
+	for record, err := range page.Records() {
+		if err != nil {
+			return err
+		}
+		writer.buffer = append(encoder.appendRecord(appendPrefix(writer.buffer, record.Offset), &record), suffix...)
+		if err := writer.writeBufferIfFull(); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -36,18 +36,24 @@ type endpoint struct {
 }
 
 type route struct {
-	get, post endpoint
+	get, post, put, delete endpoint
 }
 
 // routes replaces http.ServeMux, which redirects paths that contain "//" or "..", as request IDs may.
 var routes = map[string]*route{
 	"/v1/events": {
-		get:  endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset"}},
+		get:  endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset", "key_prefix", "header"}},
 		post: endpoint{serve: (*handler).serveEventAppend},
 	},
+	cursorPathPrefix: {
+		get:    endpoint{serve: (*handler).serveCursor},
+		put:    endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
+		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
+	},
+	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset"}}},
-	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from"}}},
+	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "key_prefix", "header"}}},
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},
@@ -63,7 +69,7 @@ var routes = map[string]*route{
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}
@@ -78,6 +84,12 @@ func (r *route) listMethods() string {
 	}
 	if r.post.serve != nil {
 		methods = append(methods, http.MethodPost)
+	}
+	if r.put.serve != nil {
+		methods = append(methods, http.MethodPut)
+	}
+	if r.delete.serve != nil {
+		methods = append(methods, http.MethodDelete)
 	}
 	return strings.Join(methods, ", ")
 }
@@ -104,6 +116,10 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 		selected = matched.get
 	case http.MethodPost:
 		selected = matched.post
+	case http.MethodPut:
+		selected = matched.put
+	case http.MethodDelete:
+		selected = matched.delete
 	}
 	if selected.serve == nil {
 		response.Header().Set("Allow", matched.listMethods())

@@ -30,7 +30,7 @@ func parseQuery(rawQuery string, parameters []string) (url.Values, error) {
 			return nil, problem.Errorf(problem.InvalidRequest, "query parameter %.100q is unknown; this request takes none", name)
 		case !slices.Contains(parameters, name):
 			return nil, problem.Errorf(problem.InvalidRequest, "query parameter %.100q is unknown; use %s", name, strings.Join(parameters, ", "))
-		case len(values) > 1:
+		case len(values) > 1 && name != "header":
 			return nil, problem.Errorf(problem.InvalidRequest, "query parameter %q appears %d times; give it once", name, len(values))
 		}
 	}
@@ -43,8 +43,11 @@ func parseReadRequest(query url.Values) (service.ReadRequest, error) {
 	if query.Has("from") && query.Has("since") {
 		return request, problem.Errorf(problem.InvalidRequest, "from and since are both set; give one of them")
 	}
+	var err error
+	if request.Filter, err = event.ParseFilter(query.Get("key_prefix"), query["header"]); err != nil {
+		return request, err
+	}
 	for name := range query {
-		var err error
 		switch value := query.Get(name); name {
 		case "from":
 			request.From, err = parseOffset(name, value)

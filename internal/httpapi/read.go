@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/readfilter"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -25,7 +26,7 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, re
 		defer context.AfterFunc(h.serving, cancel)()
 		defer extendWriteDeadline(response)
 	}
-	page, err := h.backend.Read(ctx, request)
+	page, err := readfilter.Read(ctx, h.backend.Reader, request)
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted
 	}
@@ -46,8 +47,10 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	if !memory.Resize(estimateResponseBytes(page)) {
 		return budget.ErrMemoryExhausted
 	}
-	appendSeparator := func(buffer []byte, offset event.Offset) []byte {
-		if offset == page.From {
+	isFirst := true
+	appendSeparator := func(buffer []byte, _ event.Offset) []byte {
+		if isFirst {
+			isFirst = false
 			return buffer
 		}
 		return append(buffer, ',')

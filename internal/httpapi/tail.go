@@ -9,13 +9,14 @@ import (
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/readfilter"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
 // serveTail answers 200 before it knows whether this member lags, because a browser reconnects
 // after a closed stream but not after another status.
 func (h *handler) serveTail(response http.ResponseWriter, request *http.Request, query url.Values) error {
-	from, err := parseTailStart(request.Header, query)
+	read, err := parseTailRequest(request.Header, query)
 	if err != nil {
 		return err
 	}
@@ -28,7 +29,7 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	defer cancel()
 	defer context.AfterFunc(h.serving, cancel)()
 	memory := newMemoryReservation(ctx)
-	err = h.backend.Tail(ctx, from, func(page service.Page) error {
+	err = readfilter.Tail(ctx, h.backend.Reader, read.From, read.Filter, func(page service.Page) error {
 		defer memory.Release()
 		if !memory.Resize(estimateResponseBytes(page)) {
 			return budget.ErrMemoryExhausted
@@ -46,15 +47,16 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	return nil
 }
 
-func parseTailStart(header http.Header, query url.Values) (event.Offset, error) {
+func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest, error) {
 	read, err := parseReadRequest(query)
 	// Repeated headers are joined, and so fail to parse.
 	lastEventID := strings.Join(header.Values("Last-Event-ID"), ", ")
 	if err != nil || lastEventID == "" {
-		return read.From, err
+		return read, err
 	}
 	lastOffset, err := parseOffset("Last-Event-ID", lastEventID)
-	return lastOffset + 1, err
+	read.From = lastOffset + 1
+	return read, err
 }
 
 func writeTailPage(response http.ResponseWriter, page service.Page) error {
@@ -62,7 +64,17 @@ func writeTailPage(response http.ResponseWriter, page service.Page) error {
 		if page.From == page.NextOffset {
 			writer.buffer = append(writer.buffer, ": keep-alive\n\n"...)
 		}
-		return writeRecords(writer, page, appendMessagePrefix, "\n\n")
+		nextOffset := page.From
+		err := writeRecords(writer, page, func(buffer []byte, offset event.Offset) []byte {
+			nextOffset = offset + 1
+			return appendMessagePrefix(buffer, offset)
+		}, "\n\n")
+		// This advances Last-Event-ID past the events that a filter skipped.
+		if nextOffset < page.NextOffset {
+			writer.buffer = appendMessagePrefix(append(writer.buffer, "event: position\n"...), page.NextOffset-1)
+			writer.buffer = append(appendIntegerField(writer.buffer, `{"next_offset":`, page.NextOffset), "}\n\n"...)
+		}
+		return err
 	})
 	if err != nil {
 		return err

@@ -39,10 +39,26 @@ type Server struct {
 
 // CallState implements Caller.
 func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
+	operation, record, err := decodeCall(request)
+	switch {
+	case err != nil:
+		return nil, problem.Convert(err, problem.InvalidRequest)
+	case operation == operationWrite:
+		return s.serveWrite(ctx, record)
+	}
+	return s.serveRead(ctx, operation, record.Key)
+}
+
+// FindCallKey returns the key or prefix that an encoded call names.
+func FindCallKey(request []byte) (key string, isWrite bool) {
+	operation, record, _ := decodeCall(request) // CallState refuses a malformed call.
+	return record.Key, operation == operationWrite
+}
+
+// decodeCall sets only record.Key for a read.
+func decodeCall(request []byte) (operation uint8, record event.ControlRecord, err error) {
 	decoder := wire.NewDecoder(request)
-	var record event.ControlRecord
-	operation := decoder.ReadUint8()
-	switch operation {
+	switch operation = decoder.ReadUint8(); operation {
 	case operationWrite:
 		record = event.DecodeControlRecord(decoder)
 	case operationGet, operationList, operationSnapshot:
@@ -50,13 +66,7 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	default:
 		decoder.Failf("unknown state operation %d", operation)
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, problem.Convert(err, problem.InvalidRequest)
-	}
-	if operation == operationWrite {
-		return s.serveWrite(ctx, record)
-	}
-	return s.serveRead(ctx, operation, record.Key)
+	return operation, record, decoder.Finish()
 }
 
 func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/nativeapi"
@@ -92,6 +93,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
 	backend := service.Backend{Appender: h.Metrics.InstrumentAppender(h.Uplink), Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.StateStore = h.State
+	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)

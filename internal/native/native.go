@@ -38,6 +38,10 @@ const (
 	KindElections                                // KindDocument: service.ElectionReport
 	KindElectionEvents                           // KindDocument: []service.ElectionEvent
 	KindTransfer                                 // KindDocument: the new leader's name
+	KindTicket                                   // KindDocument: event.WriteTicket
+	KindGetCursor                                // KindDocument: service.Cursor
+	KindListCursors                              // KindDocument: []service.CursorStatus
+	KindWriteCursor                              // KindDocument: service.Cursor
 )
 
 // The kinds of reply. Any request may be answered with KindProblem.

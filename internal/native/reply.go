@@ -14,7 +14,8 @@ import (
 //
 //	KindReceipt   event.Receipt
 //	KindPage      from uvarint | next offset uvarint | end offset uvarint | is leader read bool |
-//	              consecutive event.Batch values, to the end of the payload
+//	              is filtered bool | to the end of the payload: consecutive event.Batch values,
+//	              or if filtered, the tip and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
 //	KindProblem   problem.Error
@@ -48,6 +49,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindRead || requestKind == KindTail
 	case KindDocument:
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
+			requestKind >= KindTicket && requestKind <= KindWriteCursor ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindPing
@@ -72,6 +74,11 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		encoder.PutUvarint(uint64(r.Page.NextOffset))
 		encoder.PutUvarint(uint64(r.Page.EndOffset))
 		encoder.PutBool(r.Page.IsLeaderRead)
+		selection := r.Page.Selection
+		if encoder.PutBool(selection != nil); selection != nil {
+			selection.Tip.Encode(&encoder)
+			return conn.Queue(r.Kind, encoder.Buffer, selection.Encoded)
+		}
 		parts := append(make([][]byte, 0, 1+len(r.Page.Batches)), encoder.Buffer)
 		for _, batch := range r.Page.Batches {
 			parts = append(parts, batch)
@@ -108,6 +115,13 @@ func decodePage(decoder *wire.Decoder) service.Page {
 		NextOffset:   event.Offset(decoder.ReadUvarint()),
 		EndOffset:    event.Offset(decoder.ReadUvarint()),
 		IsLeaderRead: decoder.ReadBool(),
+	}
+	if decoder.ReadBool() {
+		if page.From > page.NextOffset {
+			decoder.Failf("the page starts at offset %d and ends at %d", page.From, page.NextOffset)
+		}
+		page.Selection = &event.Selection{Tip: event.DecodeTip(decoder), Encoded: decoder.ReadRaw(decoder.Len())}
+		return page
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
 	switch {

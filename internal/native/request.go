@@ -12,17 +12,19 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Request is a message from a client. Kind selects which of the last five fields are used.
+// Request is a message from a client. Kind selects which of the fields after Timeout are used.
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
 //	KindAppend  event.Append | [chain.Link]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
-//	            wait ms uvarint | consistency u8 | min end offset uvarint
-//	KindTail    from uvarint
+//	            wait ms uvarint | consistency u8 | min end offset uvarint | [event.Filter]
+//	KindTail    from uvarint | [event.Filter]
 //	KindFind    request ID bytes
 //	KindAttest  attestation bytes
 //	KindTransfer  successor bytes
+//	KindGetCursor, KindListCursors  name or prefix bytes
+//	KindWriteCursor  see encodeCursorWrite
 //	other kinds have an empty body
 type Request struct {
 	Kind transport.Kind
@@ -33,12 +35,14 @@ type Request struct {
 
 	Append event.Append
 	Link   chain.Link
-	// Read must be normalized for KindRead. KindTail uses only Read.From.
+	// Read must be normalized for KindRead. KindTail uses only Read.From and Read.Filter.
 	Read service.ReadRequest
 	// RequestID is the subject of KindFind.
 	RequestID   string
 	Attestation service.Attestation
-	Successor   string
+	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor and KindListCursors.
+	Cursor    *service.CursorWrite
+	Successor string
 }
 
 // Encode appends the frame payload to buffer.
@@ -54,6 +58,11 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encodeRead(&encoder, r.Read)
 	case KindTail:
 		encoder.PutUvarint(uint64(r.Read.From))
+		r.Read.Filter.Encode(&encoder)
+	case KindGetCursor, KindListCursors:
+		encoder.PutString(r.Cursor.Name)
+	case KindWriteCursor:
+		encodeCursorWrite(&encoder, r.Cursor)
 	case KindFind:
 		encoder.PutString(r.RequestID)
 	case KindTransfer:
@@ -81,6 +90,12 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Read, err = decodeRead(decoder).Normalize()
 	case KindTail:
 		request.Read.From = event.Offset(decoder.ReadUvarint())
+		request.Read.Filter = event.DecodeFilter(decoder)
+		err = request.Read.Filter.Validate()
+	case KindGetCursor, KindListCursors:
+		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
+	case KindWriteCursor:
+		request.Cursor = decodeCursorWrite(decoder)
 	case KindFind:
 		request.RequestID = decoder.ReadString()
 		err = event.ValidateRequestID("request ID", request.RequestID)
@@ -92,7 +107,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
 				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
 		}
-	case KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
+	case KindTicket, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}
@@ -113,6 +128,7 @@ func encodeRead(encoder *wire.Encoder, request service.ReadRequest) {
 	encodeDuration(encoder, request.Wait)
 	encoder.PutUint8(uint8(request.Consistency))
 	encoder.PutUvarint(uint64(request.MinEndOffset))
+	request.Filter.Encode(encoder)
 }
 
 func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
@@ -124,6 +140,7 @@ func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
 	request.Wait = decodeDuration(decoder)
 	request.Consistency = service.Consistency(decoder.ReadUint8())
 	request.MinEndOffset = event.Offset(decoder.ReadUvarint())
+	request.Filter = event.DecodeFilter(decoder)
 	return request
 }
 

@@ -79,7 +79,8 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	switch request.Kind {
 	case native.KindAppend:
 		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
-	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer:
+	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer,
+		native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/readfilter"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -40,6 +41,8 @@ func (r *queryRunner) startQuery(request native.Request) {
 		serve = r.serveElections
 	case native.KindTransfer:
 		serve = r.serveTransfer
+	case native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
+		group, serve = &r.finds, r.serveCursorRequest
 	case native.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}
@@ -82,7 +85,7 @@ func (r *queryRunner) serveTransfer(request *native.Request) error {
 func (r *queryRunner) serveRead(request *native.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout+request.Read.Wait)
 	defer cancel()
-	page, err := r.server.backend.Read(ctx, request.Read)
+	page, err := readfilter.Read(ctx, r.server.backend.Reader, request.Read)
 	if err != nil {
 		return err
 	}
@@ -91,7 +94,7 @@ func (r *queryRunner) serveRead(request *native.Request) error {
 }
 
 func (r *queryRunner) serveTail(request *native.Request) error {
-	return r.server.backend.Tail(r.ctx, request.Read.From, func(remainder service.Page) error {
+	return readfilter.Tail(r.ctx, r.server.backend.Reader, request.Read.From, request.Read.Filter, func(remainder service.Page) error {
 		for {
 			var page service.Page
 			page, remainder = native.SplitPage(remainder)

@@ -19,6 +19,7 @@ type Backend struct {
 	Reader
 	RequestFinder
 	StateStore
+	CursorStore
 	Inspector
 	ElectionReporter
 	ReplicaReporter
@@ -77,12 +78,16 @@ type ReadRequest struct {
 	Consistency Consistency
 	// MinEndOffset delays the answer until the member's committed log reaches it.
 	MinEndOffset event.Offset
+	// Filter selects events on the server. Package readfilter applies it; a Reader ignores it.
+	Filter event.Filter
 }
 
 // Page holds the committed events with offsets in [From, NextOffset).
 type Page struct {
 	// Batches are consecutive and cover the page. The first and last may hold other events too.
-	Batches    []event.Batch
+	Batches []event.Batch
+	// Selection replaces Batches in a filtered page, and is otherwise nil.
+	Selection  *event.Selection
 	From       event.Offset
 	NextOffset event.Offset
 	// EndOffset is the exclusive end of the committed log as the member knows it.

@@ -50,6 +50,8 @@ type Status struct {
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
 	// CommitLatency is set on a leader that committed batches in the last 2 s.
 	CommitLatency *LatencySummary `json:"commit_latency,omitempty"`
+	// Cursors is a voter's own copy, which needs no quorum and may be stale.
+	Cursors []CursorStatus `json:"cursors,omitempty"`
 	// CatchUp is set while the member copies history.
 	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
 	// Credentials is nil on a member without credentials.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/cursor"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -59,6 +61,7 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Leader = &leadership.Leader
 	}
 	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
+	status.Cursors = cursor.DescribeEntries(c.state.List(logstate.CursorPrefix))
 	r.addReplicaStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// ErrVersionConflict means that another client has changed the cursor.
+var ErrVersionConflict error = problem.VersionConflict
+
+type (
+	// Cursor is a reader's position, stored in the cluster: a Name, the NextOffset to process,
+	// and a Version that rises with each write.
+	Cursor = service.Cursor
+	// CursorStatus is a Cursor and its Lag, in events.
+	CursorStatus = service.CursorStatus
+)
+
+// GetCursor sees every write acknowledged before the call. If the cursor does not exist, it
+// returns [ErrNotFound] and a Cursor with only the name, which [Client.AdvanceCursor] creates.
+func (c *Client) GetCursor(ctx context.Context, name string) (Cursor, error) {
+	cursor := Cursor{Name: name}
+	if err := service.ValidateCursorName(name); err != nil {
+		return cursor, err
+	}
+	err := c.queryDocument(ctx, native.Request{Kind: native.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &cursor)
+	return cursor, err
+}
+
+// ListCursors returns the cursors whose names start with prefix, sorted by name.
+func (c *Client) ListCursors(ctx context.Context, prefix string) (cursors []CursorStatus, err error) {
+	err = c.queryDocument(ctx, native.Request{Kind: native.KindListCursors, Cursor: &service.CursorWrite{Name: prefix}}, &cursors)
+	return cursors, err
+}
+
+// SaveCursor durably sets or creates a cursor. nextOffset may be lower than before, but not
+// beyond the end of the log. An error matches either [ErrRefused] or [ErrOutcomeUnknown]. A write
+// with an unknown outcome never overwrites a later one.
+func (c *Client) SaveCursor(ctx context.Context, name string, nextOffset Offset) (Cursor, error) {
+	return c.writeCursor(ctx, service.CursorWrite{Name: name, NextOffset: nextOffset})
+}
+
+// AdvanceCursor is [Client.SaveCursor] on the condition that the cursor still has the version of
+// current. Otherwise it fails with [ErrVersionConflict].
+func (c *Client) AdvanceCursor(ctx context.Context, current Cursor, nextOffset Offset) (Cursor, error) {
+	return c.writeCursor(ctx, service.CursorWrite{Name: current.Name, NextOffset: nextOffset, ExpectedVersion: &current.Version})
+}
+
+// DeleteCursor also succeeds if the cursor does not exist.
+func (c *Client) DeleteCursor(ctx context.Context, name string) error {
+	_, err := c.writeCursor(ctx, service.CursorWrite{Name: name, IsDeletion: true})
+	return err
+}
+
+// writeCursor obtains the ticket itself. If the server did, one that was paused with an attempt
+// in its socket would issue a current ticket on resuming, and overwrite this client's later writes.
+func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	hasUnknownAttempt := false
+	attempt := func(current *session) error {
+		for {
+			if write.Ticket == (event.WriteTicket{}) {
+				if err := current.requestDocument(ctx, native.Request{Kind: native.KindTicket}, &write.Ticket); err != nil {
+					return err
+				}
+			}
+			err := current.requestDocument(ctx, native.Request{Kind: native.KindWriteCursor, Cursor: &write}, &written)
+			if !errors.Is(err, problem.StaleTicket) {
+				// A conflict, like a stale ticket, is the result of all attempts with this ticket.
+				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))
+				return err
+			}
+			write.Ticket, hasUnknownAttempt = event.WriteTicket{}, false
+		}
+	}
+	if err = service.ValidateCursorName(write.Name); err == nil {
+		err = c.runQuery(ctx, attempt)
+	}
+	switch {
+	case err == nil:
+		return written, nil
+	case hasUnknownAttempt:
+		return Cursor{}, fmt.Errorf("%w: the write of cursor %q may have taken effect: %s", ErrOutcomeUnknown, write.Name, err.Error())
+	}
+	return Cursor{}, fmt.Errorf("write of cursor %.255q %w: %w", write.Name, ErrRefused, err)
+}
+
+func (c *Client) queryDocument(ctx context.Context, request native.Request, document any) error {
+	ctx, cancel := c.applyTimeout(ctx, 0)
+	defer cancel()
+	return c.runQuery(ctx, func(current *session) error { return current.requestDocument(ctx, request, document) })
+}
+
+func (s *session) requestDocument(ctx context.Context, request native.Request, document any) error {
+	reply, _, err := s.roundTrip(ctx, request)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Document, document)
+}

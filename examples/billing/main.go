@@ -1,0 +1,58 @@
+// Billing prints a charge for each delivered parcel. A cursor in the cluster lets it resume where
+// it stopped, on any machine.
+//
+//	go run ./examples/billing
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+func main() {
+	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	if err := chargeDeliveries(ctx, strings.Split(*servers, ",")); !errors.Is(err, context.Canceled) {
+		log.Fatal(err)
+	}
+}
+
+func chargeDeliveries(ctx context.Context, servers []string) error {
+	cluster, err := client.New(client.Config{Servers: servers})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	// On the first run the cursor does not exist, and its NextOffset is 0.
+	cursor, err := cluster.GetCursor(ctx, "billing")
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	deliveries := client.Filter{Headers: []client.Header{{Name: "status", Value: []byte("delivered")}}}
+	for page, err := range cluster.TailFiltered(ctx, cursor.NextOffset, deliveries) {
+		if err != nil {
+			return err
+		}
+		// A crash before the save repeats this page, so a real charge would take the offset as
+		// its idempotency key.
+		for _, record := range page.Records {
+			fmt.Printf("charge %s (offset %d)\n", record.Key, record.Offset)
+		}
+		// The save outlives an interrupt, and fails if a second instance has moved the cursor.
+		if cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, page.NextOffset); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,75 @@
+// Depot uploads the scans that a depot recorded during an outage, in order. It keeps no record of
+// its progress: each scan has its own request ID, so a second run stores nothing twice.
+//
+//	go run ./examples/depot < examples/depot/backlog.jsonl
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+type scan struct {
+	ID     string `json:"id"`
+	Parcel string `json:"parcel"`
+	Status string `json:"status"`
+}
+
+func main() {
+	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
+	flag.Parse()
+	if err := uploadBacklog(context.Background(), strings.Split(*servers, ","), os.Stdin); err != nil {
+		log.Fatalf("%v; run again with the same backlog to resume", err)
+	}
+}
+
+func uploadBacklog(ctx context.Context, servers []string, backlog io.Reader) error {
+	cluster, err := client.New(client.Config{Servers: servers})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	producer := cluster.NewProducer(client.ProducerConfig{})
+	newCount, duplicateCount := 0, 0
+	countReceipt := func(receipt client.Receipt, err error) {
+		if receipt.Duplicate {
+			duplicateCount++
+		} else if err == nil {
+			newCount++
+		}
+	}
+	// Close waits until each append that was sent has a result.
+	err = errors.Join(sendScans(ctx, producer, backlog, countReceipt), producer.Close(ctx))
+	fmt.Printf("%d new, %d already stored\n", newCount, duplicateCount)
+	return err
+}
+
+func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader, callback func(client.Receipt, error)) error {
+	for decoder, scanNumber := json.NewDecoder(backlog), 1; ; scanNumber++ {
+		var data json.RawMessage
+		var parsed scan
+		err := decoder.Decode(&data)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = json.Unmarshal(data, &parsed)
+		}
+		if err != nil {
+			return fmt.Errorf("scan %d: %w", scanNumber, err)
+		}
+		event := client.Event{Data: data, Key: []byte(parsed.Parcel), Headers: []client.Header{{Name: "status", Value: []byte(parsed.Status)}}}
+		if err := producer.Append(ctx, parsed.ID, callback, event); err != nil {
+			return err
+		}
+	}
+}

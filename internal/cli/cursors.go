@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// cursorAction is the body of `cursors` or of a subcommand.
+type cursorAction func(command *cobra.Command, cluster *client.Client, arguments []string) error
+
+func newCursorsCommand() *cobra.Command {
+	var isJSON bool
+	command := newCursorCommand("cursors", "List the named cursors with their lag, or set or delete one", cobra.NoArgs,
+		func(command *cobra.Command, cluster *client.Client, _ []string) error {
+			switch cursors, err := cluster.ListCursors(command.Context(), ""); {
+			case err != nil:
+				return err
+			case isJSON:
+				return printJSON(command.OutOrStdout(), map[string]any{"cursors": cursors})
+			default:
+				return printCursors(command.OutOrStdout(), cursors)
+			}
+		})
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON instead of a table")
+	command.AddCommand(
+		newCursorCommand("set NAME OFFSET|TIME|end", "Create or move a cursor", cobra.ExactArgs(2), setCursor),
+		newCursorCommand("delete NAME", "Delete a cursor", cobra.ExactArgs(1), deleteCursor),
+	)
+	return command
+}
+
+func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs, action cursorAction) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: summary}
+	connection := addConnectionFlags(command)
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if err := checkArguments(command, arguments); err != nil {
+			return fmt.Errorf("%w; use `%s`", err, command.UseLine())
+		}
+		return nil
+	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		cluster, err := connection.newClient(service.RoleVoter)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return action(command, cluster, arguments)
+	}
+	return command
+}
+
+func setCursor(command *cobra.Command, cluster *client.Client, arguments []string) error {
+	name, position := arguments[0], arguments[1]
+	parsed, err := strconv.ParseUint(position, 10, 64)
+	nextOffset := client.Offset(parsed)
+	if err != nil {
+		since, err := time.Parse(time.RFC3339, position)
+		if err != nil && position != "end" {
+			return fmt.Errorf("the position is %q; use an offset, an RFC 3339 time such as 2027-01-31T08:00:00Z, or end", position)
+		}
+		if nextOffset, err = findTailStart(command.Context(), cluster, since); err != nil {
+			return err
+		}
+	}
+	if _, err := cluster.SaveCursor(command.Context(), name, nextOffset); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "cursor %q is at offset %d\n", name, nextOffset)
+	return err
+}
+
+// deleteCursor reads the cursor first, so that a misspelled name is an error.
+func deleteCursor(command *cobra.Command, cluster *client.Client, arguments []string) error {
+	cursor, err := cluster.GetCursor(command.Context(), arguments[0])
+	if err == nil {
+		err = cluster.DeleteCursor(command.Context(), cursor.Name)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "deleted cursor %q, which was at offset %d\n", cursor.Name, cursor.NextOffset)
+	}
+	return err
+}
+
+func printCursors(output io.Writer, cursors []client.CursorStatus) error {
+	rows := [][]string{{"CURSOR", "NEXT OFFSET", "LAG"}}
+	for _, cursor := range cursors {
+		rows = append(rows, []string{cursor.Name, fmt.Sprint(cursor.NextOffset), fmt.Sprint(cursor.Lag)})
+	}
+	return printTable(output, rows)
+}
+
+// extractCursors removes the cursors from the voters' statuses, and returns those of the leader,
+// or without one, those of the voter with the longest log.
+func extractCursors(report *clusterReport) []client.CursorStatus {
+	cursors := []client.CursorStatus{}
+	hasLeaderView := false
+	for _, voter := range report.Voters {
+		if voter.Status == nil {
+			continue
+		}
+		if isLeader := report.Leader != nil && *report.Leader == voter.Name; isLeader || !hasLeaderView && voter.EndOffset == report.EndOffset {
+			cursors, hasLeaderView = append(cursors[:0], voter.Cursors...), isLeader
+		}
+		voter.Cursors = nil
+	}
+	return cursors
+}

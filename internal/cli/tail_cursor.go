@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+const (
+	cursorSaveInterval = time.Second
+	// outputGracePeriod is how long after a signal a write to the output may take to finish.
+	outputGracePeriod = 500 * time.Millisecond
+)
+
+// printFromCursor is printTail from the named cursor, which it creates at start if necessary, and
+// advances as events reach the output. It fails if another client changes the cursor.
+func printFromCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, printer *recordPrinter) error {
+	cursor, err := openCursor(ctx, cluster, name, start)
+	if err != nil {
+		return err
+	}
+	// A closed pipe must fail the write, and not end the process before the last save.
+	signal.Ignore(syscall.SIGPIPE)
+	output := newTrackedOutput(*printer, cursor.NextOffset)
+	tailCtx, stopTail := context.WithCancel(ctx)
+	defer stopTail()
+	tailResult := make(chan error, 1)
+	go func() {
+		tailResult <- followTail(tailCtx, cluster, cursor.NextOffset, start.Filter, func(page client.Page) (bool, error) {
+			return output.printPage(tailCtx, page)
+		})
+	}()
+	return saveProgress(ctx, cluster, cursor, output, tailResult)
+}
+
+func openCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest) (client.Cursor, error) {
+	cursor, err := cluster.GetCursor(ctx, name)
+	if !errors.Is(err, client.ErrNotFound) {
+		return cursor, err
+	}
+	if !start.Since.IsZero() {
+		if start.From, err = findTailStart(ctx, cluster, start.Since); err != nil {
+			return cursor, err
+		}
+	}
+	return cluster.AdvanceCursor(ctx, cursor, start.From)
+}
+
+// saveProgress saves periodically, and once more after the tail has ended.
+func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cursor, output *trackedOutput, tailResult <-chan error) (tailErr error) {
+	for isFinal := false; !isFinal; {
+		select {
+		case <-time.After(cursorSaveInterval):
+		case tailErr = <-tailResult:
+			isFinal = true
+		case <-ctx.Done():
+			notify.WaitWithTimeout(context.Background(), tailResult, outputGracePeriod)
+			isFinal = true
+		}
+		nextOffset, isPipeClosed := output.getDeliveredOffset(isFinal)
+		if isPipeClosed {
+			if isFinal = true; errors.Is(tailErr, syscall.EPIPE) {
+				tailErr = nil
+			}
+		}
+		if nextOffset == cursor.NextOffset {
+			continue
+		}
+		var err error
+		if cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, nextOffset); err != nil {
+			return fmt.Errorf("%w\nThe events before offset %d were printed, and the cursor may not show that", cmp.Or(tailErr, err), nextOffset)
+		}
+	}
+	return tailErr
+}

@@ -1,0 +1,112 @@
+// Package cursor keeps named cursors in the replicated state:
+//
+//	key    logstate.CursorPrefix | name
+//	value  next offset uvarint
+package cursor
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Log tells where the committed log ends.
+type Log interface {
+	service.CommitConfirmer
+	// GetEndOffset returns a lower bound, without blocking.
+	GetEndOffset() event.Offset
+}
+
+// Store implements service.CursorStore.
+type Store struct {
+	State *logstate.Client
+	Log   Log
+}
+
+// GetCursor implements service.CursorStore.
+func (s Store) GetCursor(ctx context.Context, name string) (service.Cursor, error) {
+	if err := service.ValidateCursorName(name); err != nil {
+		return service.Cursor{}, err
+	}
+	entry, err := s.State.GetEntry(ctx, logstate.CursorPrefix+name)
+	if errors.Is(err, problem.NotFound) {
+		err = problem.Errorf(problem.NotFound, "cursor %q does not exist; `quorlog cursors` and GET /v1/cursors list those that do", name)
+	}
+	return decodeCursor(entry), err
+}
+
+// ListCursors implements service.CursorStore.
+func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.CursorStatus, error) {
+	entries, err := s.State.ListState(ctx, logstate.CursorPrefix+prefix)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := s.Log.ConfirmCommit(ctx)
+	return DescribeEntries(entries, commit), err
+}
+
+// IssueTicket implements service.CursorStore.
+func (s Store) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
+	return s.State.IssueTicket(ctx)
+}
+
+// WriteCursor implements service.CursorStore.
+func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
+	if err := service.ValidateCursorName(write.Name); err != nil {
+		return written, err
+	}
+	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
+	if write.ExpectedVersion != nil {
+		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
+	}
+	if !write.IsDeletion {
+		if err := s.checkOffset(ctx, write.NextOffset); err != nil {
+			return written, err
+		}
+		change.Value = binary.AppendUvarint(nil, uint64(write.NextOffset))
+	}
+	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	if write.Ticket == (event.WriteTicket{}) {
+		written.Version, err = s.State.WriteState(ctx, change)
+	} else {
+		written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
+	}
+	if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {
+		err = problem.Errorf(problem.VersionConflict, "cursor %q does not have version %d, so another client has changed it; read it again", write.Name, *write.ExpectedVersion)
+	}
+	return written, err
+}
+
+// checkOffset keeps a reader from silently skipping the events that will get the offsets below nextOffset.
+func (s Store) checkOffset(ctx context.Context, nextOffset event.Offset) error {
+	if nextOffset <= s.Log.GetEndOffset() {
+		return nil
+	}
+	commit, err := s.Log.ConfirmCommit(ctx)
+	if err == nil && nextOffset > commit.EndOffset {
+		return problem.Errorf(problem.InvalidRequest, "next_offset is %d, beyond the end of the log; use 0 to %d", nextOffset, commit.EndOffset)
+	}
+	return err
+}
+
+// DescribeEntries converts the entries under logstate.CursorPrefix, for a log that ends at tip.
+// The result is never nil.
+func DescribeEntries(entries []service.StateEntry, tip event.Tip) []service.CursorStatus {
+	statuses := make([]service.CursorStatus, len(entries))
+	for i, entry := range entries {
+		decoded := decodeCursor(entry)
+		statuses[i] = service.CursorStatus{Cursor: decoded, Lag: uint64(tip.EndOffset - min(decoded.NextOffset, tip.EndOffset))}
+	}
+	return statuses
+}
+
+func decodeCursor(entry service.StateEntry) service.Cursor {
+	nextOffset, _ := binary.Uvarint(entry.Value) // Only WriteCursor writes these values.
+	return service.Cursor{Name: strings.TrimPrefix(entry.Key, logstate.CursorPrefix), NextOffset: event.Offset(nextOffset), Version: entry.Version}
+}

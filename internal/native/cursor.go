@@ -1,0 +1,32 @@
+package native
+
+import (
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// encodeCursorWrite writes:
+//
+//	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
+//	has expected version bool | [expected version uvarint]
+func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
+	encoder.PutString(write.Name)
+	encoder.PutUvarint(uint64(write.NextOffset))
+	encoder.PutBool(write.IsDeletion)
+	write.Ticket.Encode(encoder)
+	if encoder.PutBool(write.ExpectedVersion != nil); write.ExpectedVersion != nil {
+		encoder.PutUvarint(uint64(*write.ExpectedVersion))
+	}
+}
+
+func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
+	write := &service.CursorWrite{
+		Name: decoder.ReadString(), NextOffset: event.Offset(decoder.ReadUvarint()), IsDeletion: decoder.ReadBool(),
+		Ticket: event.DecodeWriteTicket(decoder),
+	}
+	if decoder.ReadBool() {
+		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
+	}
+	return write
+}
