@@ -11,7 +11,7 @@ import (
 
 func TestReadSelectsEvents(t *testing.T) {
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.FillLog(t, 3, 3, 10).NewBackend()).address)
-	for request, expected := range map[client.ReadRequest][2]client.Offset{
+	for request, expected := range map[*client.ReadRequest][2]client.Offset{
 		{}:                           {0, 9},
 		{From: 2, Limit: 5}:          {2, 7},
 		{From: 100}:                  {100, 100},
@@ -20,7 +20,7 @@ func TestReadSelectsEvents(t *testing.T) {
 		{Since: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}: {9, 9},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		page, err := cluster.Read(ctx, request)
+		page, err := cluster.Read(ctx, *request)
 		cancel()
 		if err != nil || page.NextOffset != expected[1] || len(page.Records) != int(expected[1]-expected[0]) || len(page.Records) > 0 && page.Records[0].Offset != expected[0] {
 			t.Fatalf("request %+v: page is %+v, expected offsets %v, error %v", request, page, expected, err)

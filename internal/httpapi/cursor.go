@@ -75,6 +75,9 @@ func readCursorBody(body io.Reader) (event.Offset, error) {
 	}
 	var decoded struct {
 		NextOffset *event.Offset `json:"next_offset"`
+		// These are ignored, so that the body of a GET can be edited and sent back.
+		Name    string `json:"name"`
+		Version uint64 `json:"version"`
 	}
 	switch err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &decoded, json.RejectUnknownMembers(true)); {
 	case len(text) > maxCursorBodyBytes:

@@ -104,7 +104,7 @@ func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
 
 // storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
 func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
-	previous, existed := m.entries[entry.Key]
+	previous := m.entries[entry.Key]
 	namespace := findNamespace(entry.Key)
 	changed := m.usages[namespace].add(-1, entry.Key, previous.Value).add(1, entry.Key, entry.Value)
 	if changed.keyCount > MaxNamespaceKeys || changed.byteCount > MaxNamespaceBytes {
@@ -114,7 +114,7 @@ func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
 	if entry.Value != nil {
 		entry.Value = bytes.Clone(entry.Value)
 		m.entries[entry.Key] = entry
-	} else if existed {
+	} else {
 		delete(m.entries, entry.Key)
 		m.deletionIndexes[hashKey(entry.Key)] = entry.Version
 	}

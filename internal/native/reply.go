@@ -13,8 +13,8 @@ import (
 //	correlation ID uvarint | body
 //
 //	KindReceipt   event.Receipt
-//	KindPage      from uvarint | next offset uvarint | end offset uvarint | is leader read bool |
-//	              is filtered bool | to the end of the payload: consecutive event.Batch values,
+//	KindPage      from uvarint | next offset uvarint | end offset uvarint | flags u8 |
+//	              to the end of the payload: consecutive event.Batch values,
 //	              or if filtered, the tip and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
@@ -73,9 +73,8 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		encoder.PutUvarint(uint64(r.Page.From))
 		encoder.PutUvarint(uint64(r.Page.NextOffset))
 		encoder.PutUvarint(uint64(r.Page.EndOffset))
-		encoder.PutBool(r.Page.IsLeaderRead)
-		selection := r.Page.Selection
-		if encoder.PutBool(selection != nil); selection != nil {
+		encoder.PutUint8(getPageFlags(&r.Page))
+		if selection := r.Page.Selection; selection != nil {
 			selection.Tip.Encode(&encoder)
 			return conn.Queue(r.Kind, encoder.Buffer, selection.Encoded)
 		}
@@ -109,14 +108,33 @@ func DecodeReply(frame transport.Frame) (Reply, error) {
 	return reply, decoder.Finish()
 }
 
+// The flags of a page.
+const (
+	flagLeaderRead = 1 << iota
+	flagFiltered
+)
+
+func getPageFlags(page *service.Page) (flags uint8) {
+	if page.IsLeaderRead {
+		flags |= flagLeaderRead
+	}
+	if page.Selection != nil {
+		flags |= flagFiltered
+	}
+	return flags
+}
+
 func decodePage(decoder *wire.Decoder) service.Page {
 	page := service.Page{
-		From:         event.Offset(decoder.ReadUvarint()),
-		NextOffset:   event.Offset(decoder.ReadUvarint()),
-		EndOffset:    event.Offset(decoder.ReadUvarint()),
-		IsLeaderRead: decoder.ReadBool(),
+		From:       event.Offset(decoder.ReadUvarint()),
+		NextOffset: event.Offset(decoder.ReadUvarint()),
+		EndOffset:  event.Offset(decoder.ReadUvarint()),
 	}
-	if decoder.ReadBool() {
+	flags := decoder.ReadUint8()
+	if page.IsLeaderRead = flags&flagLeaderRead != 0; flags > flagLeaderRead|flagFiltered {
+		decoder.Failf("the page has unknown flags %#x", flags)
+	}
+	if flags&flagFiltered != 0 {
 		if page.From > page.NextOffset {
 			decoder.Failf("the page starts at offset %d and ends at %d", page.From, page.NextOffset)
 		}
@@ -136,13 +154,13 @@ func decodePage(decoder *wire.Decoder) service.Page {
 	return page
 }
 
-// SplitPage returns the longest prefix of page that fits one frame, and the remainder,
+// SplitPage returns the longest prefix of page that fits one frame even uncompressed, and the remainder,
 // which has no batches if all of page fits.
 func SplitPage(page service.Page) (prefix, remainder service.Page) {
 	prefix, remainder = page, page
 	byteCount := 0
 	for i, batch := range page.Batches {
-		if byteCount += len(batch); byteCount > maxPageBatchBytes {
+		if byteCount += max(len(batch), batch.UncompressedLength()); byteCount > maxPageBatchBytes {
 			boundary := min(max(batch.FirstOffset(), page.From), page.NextOffset)
 			prefix.Batches, prefix.NextOffset = page.Batches[:i], boundary
 			remainder.Batches, remainder.From = page.Batches[i:], boundary

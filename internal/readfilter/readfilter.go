@@ -16,8 +16,6 @@ const (
 	maxScanDuration = 500 * time.Millisecond
 	// maxSelectionBytes ends a page. Its last event may exceed it.
 	maxSelectionBytes = 1 << 20
-	// decodeBytes bounds what is decompressed at once.
-	decodeBytes = 1 << 20
 	// scanGrowthFactor multiplies the event limit from each underlying read to the next, so that
 	// a read of one matching event stays small.
 	scanGrowthFactor = 8
@@ -104,24 +102,20 @@ func (b *pageBuilder) isFull() bool {
 // scanPage advances NextOffset to the end of source, or until the page is full.
 func (b *pageBuilder) scanPage(source service.Page) error {
 	b.EndOffset = max(b.EndOffset, source.EndOffset)
-	for remaining := source.Batches; len(remaining) > 0 && !b.isFull(); {
-		group := event.LimitUncompressedBytes(remaining, decodeBytes)
-		remaining = remaining[len(group):]
-		for record, err := range event.IterateRecords(group, b.NextOffset, source.NextOffset) {
-			if err != nil {
-				return err
-			}
-			if b.NextOffset++; b.filter.Matches(record.Event) {
-				b.Selection.Add(record)
-				if b.matchCount++; b.isFull() {
-					break
-				}
+	for record, err := range source.Records() {
+		if err != nil {
+			return err
+		}
+		if b.NextOffset++; b.filter.Matches(record.Event) {
+			b.Selection.Add(record)
+			if b.matchCount++; b.isFull() {
+				break
 			}
 		}
-		for _, batch := range group {
-			if b.scannedBytes += batch.UncompressedLength(); batch.EventCount() > 0 {
-				b.Selection.Tip = batch.Tip()
-			}
+	}
+	for _, batch := range source.Batches {
+		if b.scannedBytes += batch.UncompressedLength(); batch.EventCount() > 0 {
+			b.Selection.Tip = batch.Tip()
 		}
 	}
 	return nil

@@ -36,5 +36,5 @@ func (r ReadRequest) Normalize() (ReadRequest, error) {
 	} else if !r.Since.IsZero() && r.Since.Before(earliest) {
 		r.Since = earliest
 	}
-	return r, nil
+	return r, r.Filter.Validate()
 }

@@ -20,6 +20,7 @@ const (
 func (v *voter) runBackgroundWork() {
 	c, d := v.cluster, &v.disk
 	v.updateIndex()
+	v.updateState()
 	v.advanceSequencer()
 	if v.summary.CatchUp != raft.CatchUpNone {
 		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
@@ -22,6 +23,7 @@ type checker struct {
 	votes      map[voteKey]raft.VoterID
 	stored     map[string]event.DirectoryEntry
 	appends    map[appendKey]*appendRecord
+	state      stateHistory
 }
 
 // voteKey names one vote. A later incarnation may vote again, because it cancels the earlier vote.
@@ -34,6 +36,7 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, leaders: map[event.Term]string{}, votes: map[voteKey]raft.VoterID{},
 		stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{},
+		state: stateHistory{machine: logstate.NewMachine(event.Tip{})},
 	}
 }
 
@@ -86,6 +89,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			}
 			k.log, k.commitTerm = append(k.log, batch), v.summary.Term
 			k.recordAppends(batch)
+			k.recordStateWrites(batch)
 			k.checkDurability()
 		}
 		k.requireCommitted(v.name, batch.Tip())

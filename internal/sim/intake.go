@@ -105,7 +105,13 @@ func (v *voter) advanceSequencer() {
 	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsTransferring || v.summary.IsBacklogged))
 	current.SetIndexedOffset(v.intake.index.GetIndexedOffset())
 	timestamp := event.Timestamp(v.getTime().Add(time.Hour + v.wallClockError))
-	for draft := current.NextBatch(v.getTime(), timestamp); draft != nil; draft = current.NextBatch(v.getTime(), timestamp) {
+	buildBatch := func() *event.Draft {
+		if draft := current.NextControlBatch(&v.state.queue, timestamp); draft != nil {
+			return draft
+		}
+		return current.NextBatch(v.getTime(), timestamp)
+	}
+	for draft := buildBatch(); draft != nil; draft = buildBatch() {
 		batch := draft.Encode(event.CodecNone).ChainTo(v.intake.tip)
 		v.intake.tip = batch.Tip()
 		v.step(func(now clock.Instant) { v.replica.Propose(now, batch) })
@@ -141,6 +147,8 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 		v.updateIntake()
 	case v.intake.sequencer == nil:
 		reply(notLeaderOutcome)
+	case request.Kind == forward.KindState:
+		v.serveStateWrite(request, reply)
 	default:
 		v.intake.sequencer.Submit(v.getTime(), sequencer.Request{
 			Append: request.Append, ContentHash: request.Append.HashContent(),

@@ -27,6 +27,7 @@ type voter struct {
 	summary raft.Summary
 	view    *feedplan.View
 	intake  intake
+	state   stateReplica
 }
 
 func (c *cluster) addVoter(id raft.VoterID) *voter {
@@ -47,6 +48,7 @@ func (v *voter) startVoter() {
 	v.summary = raft.Summary{Leader: raft.NoVoter, Commit: image.Committed}
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
 	v.openIndex()
+	v.openState()
 	v.step(func(clock.Instant) {})
 	v.repeat(raft.TickInterval, func() { v.step(v.replica.Tick) })
 	v.repeat(backgroundInterval, v.runBackgroundWork)

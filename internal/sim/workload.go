@@ -26,6 +26,9 @@ func (c *cluster) startWorkload(meanInterval time.Duration) *workload {
 			return
 		}
 		drawElement(c.random, w.appendNew, w.appendNew, w.appendChain, w.resend, w.resend, w.sendConflict, w.readLeader, w.readFollower)()
+		if c.drawChance(0.1) {
+			c.writeState()
+		}
 		c.schedule(c.drawDuration(0, 2*meanInterval), runOperation)
 	}
 	runOperation()

@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+// requireHTTPText reads the response until it has seen expected, so it also suits streams.
+func requireHTTPText(t *testing.T, method, url, body string, expectedCode int, expected string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	requireNoError(t, err)
+	response, err := httpClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	text := ""
+	for lines := bufio.NewScanner(response.Body); !strings.Contains(text, expected) && lines.Scan(); {
+		text += lines.Text() + "\n"
+	}
+	if response.StatusCode != expectedCode || !strings.Contains(text, expected) {
+		t.Fatalf("%s %s returned %d and %q, expected %d and %q", method, url, response.StatusCode, text, expectedCode, expected)
+	}
+}
+
+func TestCursorsAndFiltersOverHTTP(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	gateway, follower := cluster.GetMember("gateway-1"), cluster.GetMember("follower-1")
+	tagged := client.Event{Key: []byte("DE 1"), Headers: []client.Header{{Name: "a", Value: []byte("x=y")}, {Name: "b"}}}
+	_, err := connectToMember(t, gateway).Append(t.Context(), "scans", client.Event{}, tagged, tagged, client.Event{})
+	requireNoError(t, err)
+	const path = "/v1/cursors/eu%2Fbilling%20%C3%A9"
+	for i, step := range []struct {
+		method, target, body string
+		code                 int
+		text                 string
+	}{
+		{"GET", "/v1/cursors", "", 200, `{"cursors":[]}`},
+		{"GET", path, "", 404, "does not exist"},
+		{"PUT", path + "?if_version=0", "\ufeff{\"next_offset\": 4}\r\n", 200, `"next_offset":4`},
+		{"PUT", path + "?if_version=0", `{"next_offset": 1}`, 412, "version_conflict"},
+		{"PUT", path, `{"next_offset": 5}`, 400, "beyond the end"},
+		{"PUT", path, `{"next_offset": -1}`, 400, "at least 0"},
+		{"PUT", path, `{"offset": 1}`, 400, "next_offset"},
+		{"PUT", path, `{}`, 400, "next_offset is missing"},
+		{"PUT", "/v1/cursors/a%0Ab", `{"next_offset": 1}`, 400, "control character"},
+		{"POST", path, "", 405, "PUT, DELETE"},
+		{"GET", path, "", 200, `{"name":"eu/billing é","next_offset":4,`},
+		{"PUT", path, `{"name":"eu/billing é","next_offset":1,"version":1}`, 200, `"next_offset":1`},
+		{"GET", "/v1/cursors?prefix=eu/", "", 200, `"lag":3`},
+		{"DELETE", path, "", 204, ""},
+		{"GET", path, "", 404, "not_found"},
+		{"GET", "/v1/events?key_prefix=DE+&header=a=x=y&header=b", "", 200, `{"events":[{"offset":1,`},
+		{"GET", "/v1/events?header=b", "", 200, `]},{"offset":2,`},
+		{"GET", "/v1/events?key_prefix=FR", "", 200, `{"events":[],"next_offset":4`},
+		{"GET", "/v1/events?header=", "", 400, "NAME=VALUE"},
+		{"GET", "/v1/tail?header=c", "", 200, "event: position\nid: 3\ndata: {\"next_offset\":4}\n"},
+		{"GET", "/v1/tail?header=b", "", 200, "id: 2\ndata: {\"offset\":2,"},
+	} {
+		requireHTTPText(t, step.method, []string{gateway.HTTPURL, follower.HTTPURL}[i%2]+step.target, step.body, step.code, step.text)
+	}
+}
+
+func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
+	t.Parallel()
+	const lineBytes = 100
+	cluster := startCluster(t)
+	connected := connectToMember(t, cluster.GetMember("gateway-1"))
+	events := make([]client.Event, client.MaxAppendEvents)
+	for i := range events {
+		events[i].Data = fmt.Appendf(nil, "%0*d", lineBytes-1, i)
+	}
+	_, err := connected.Append(t.Context(), "lines", events...)
+	requireNoError(t, err)
+	for _, name := range []string{"closed-pipe", "interrupt"} {
+		reader, writer, err := os.Pipe()
+		requireNoError(t, err)
+		defer reader.Close()
+		tail := exec.CommandContext(newWaitContext(t), "quorlog", "tail", "--cursor", name, "--cluster-file", cluster.ManifestPath())
+		tail.Stdout, tail.Stderr = writer, t.Output()
+		requireNoError(t, tail.Start())
+		writer.Close()
+		byteCount, err := io.CopyN(io.Discard, reader, 3*lineBytes+lineBytes/2)
+		requireNoError(t, err)
+		if name == "interrupt" {
+			requireNoError(t, tail.Process.Signal(syscall.SIGINT))
+		} else {
+			reader.Close()
+		}
+		requireNoError(t, tail.Wait())
+		remainingBytes, _ := io.Copy(io.Discard, reader) // A closed reader has none.
+		cursor, err := connected.GetCursor(t.Context(), name)
+		if expected := client.Offset((byteCount + remainingBytes) / lineBytes); err != nil || cursor.NextOffset != expected {
+			t.Errorf("the cursor is %+v (%v), expected next offset %d", cursor, err, expected)
+		}
+	}
+}
+
+func TestExamples(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	if output, err := exec.Command("go", "build", "-o", directory, "../../examples/...").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	address := startCluster(t).GetMember("gateway-1").Address
+	backlog, err := os.ReadFile("../../examples/depot/backlog.jsonl")
+	requireNoError(t, err)
+	for _, run := range []struct{ addedScans, summary, charges string }{
+		{"", "4 new, 0 already stored", "charge DE-1001 (offset 2)\n"},
+		{`{"id": "5", "parcel": "FR-2002", "status": "delivered"}`, "1 new, 4 already stored", "charge FR-2002 (offset 4)\n"},
+	} {
+		depot := startProcess(t, []string{filepath.Join(directory, "depot"), "-servers", address})
+		depot.writeInput(string(backlog) + run.addedScans)
+		depot.stdin.Close()
+		depot.waitForExit(0, run.summary)
+		billing := startProcess(t, []string{filepath.Join(directory, "billing"), "-servers", address})
+		billing.waitForOutput(run.charges)
+		billing.sendSignal(syscall.SIGINT)
+		if billing.waitForExit(0, ""); billing.readOutput() != run.charges {
+			t.Fatalf("billing printed %q, expected %q", billing.readOutput(), run.charges)
+		}
+	}
+}

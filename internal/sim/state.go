@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/sequencer"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// stateReplica is a voter process's replicated state, and the writes that it serves as the leader.
+type stateReplica struct {
+	machine *logstate.Machine
+	queue   sequencer.ControlQueue
+	pending []pendingStateWrite
+}
+
+type pendingStateWrite struct {
+	record event.ControlRecord
+	reply  func(forward.Outcome)
+}
+
+// openState continues from a snapshot of the previous process's state, or replays the log.
+func (v *voter) openState() {
+	machine := logstate.NewMachine(event.Tip{})
+	if v.state.machine != nil && v.processID%2 == 0 {
+		var err error
+		machine, err = logstate.Decode(v.state.machine.Encode())
+		v.cluster.checker.requireSuccess(err)
+	}
+	v.state = stateReplica{machine: machine}
+}
+
+func (v *voter) updateState() {
+	state := &v.state
+	for _, batch := range v.readCommitted(state.machine.Tip().Index + 1) {
+		v.cluster.checker.requireSuccess(state.machine.Apply(batch))
+	}
+	state.pending = slices.DeleteFunc(state.pending, func(write pendingStateWrite) bool {
+		if !state.machine.IsDecided(write.record.Ticket) {
+			return false
+		}
+		var outcome forward.Outcome
+		if _, err := state.machine.GetResult(write.record); err != nil {
+			outcome.Problem = problem.Convert(err, problem.OutcomeUnknown)
+		}
+		write.reply(outcome)
+		return true
+	})
+}
+
+func (v *voter) serveStateWrite(request forward.Request, reply func(forward.Outcome)) {
+	record := event.DecodeControlRecord(wire.NewDecoder(request.Append.Payload))
+	v.cluster.checker.requireSuccess(v.state.queue.Add(record))
+	v.state.pending = append(v.state.pending, pendingStateWrite{record: record, reply: reply})
+	v.schedule(0, v.advanceSequencer)
+}
+
+// writeState puts a unique value or deletes a key, and repeats that later through any gateway.
+func (c *cluster) writeState() {
+	gateway := drawElement(c.random, c.gateways...)
+	gateway.execute(func() {
+		gateway.confirmCommit(func(commit event.Tip) {
+			record := event.ControlRecord{Ticket: event.WriteTicket{Nonce: c.random.Uint64(), BaseIndex: commit.Index}}
+			if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
+				record.Value = fmt.Append(nil, record.Ticket.Nonce)
+			}
+			var encoder wire.Encoder
+			record.Encode(&encoder)
+			operation := forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: encoder.Buffer}}
+			observeOutcome := c.checker.observeStateWrite(record)
+			for range 2 {
+				sender := drawElement(c.random, c.gateways...)
+				sender.schedule(drawElement(c.random, 0, time.Second), func() { sender.submit(operation, time.Second, observeOutcome) })
+			}
+		})
+	})
+}
+
+// stateHistory is the checker's record of state writes.
+type stateHistory struct {
+	machine *logstate.Machine
+	writes  []*stateWriteRecord
+}
+
+type stateWriteRecord struct {
+	event.ControlRecord
+	isApplied, isAcknowledged, isRefused bool
+}
+
+// observeStateWrite returns the function that checks each outcome of the write.
+func (k *checker) observeStateWrite(record event.ControlRecord) outcomeCallback {
+	write := &stateWriteRecord{ControlRecord: record}
+	k.state.writes = append(k.state.writes, write)
+	return func(outcome forward.Outcome) {
+		write.isAcknowledged = write.isAcknowledged || outcome.Problem == nil
+		write.isRefused = write.isRefused || errors.Is(outcome.Err(), problem.StaleTicket)
+		if write.isAcknowledged && write.Value != nil && !write.isApplied {
+			k.failf("P1: the write of %s to %s was acknowledged and has not taken effect", write.Value, write.Key)
+		}
+		if write.isRefused && (write.isApplied || write.isAcknowledged) {
+			k.failf("P3: the write of %q to %s was refused after it took effect", write.Value, write.Key)
+		}
+	}
+}
+
+// recordStateWrites judges the values that batch stores, and not the machine's own verdicts.
+func (k *checker) recordStateWrites(batch event.Batch) {
+	k.requireSuccess(k.state.machine.Apply(batch))
+	for _, entry := range k.state.machine.List("") {
+		if entry.Version != batch.Index() {
+			continue
+		}
+		index := slices.IndexFunc(k.state.writes, func(write *stateWriteRecord) bool { return bytes.Equal(write.Value, entry.Value) })
+		write := k.state.writes[index]
+		if write.isApplied || write.isRefused {
+			k.failf("P3: the write of %s to %s took effect twice, or after its refusal", write.Value, write.Key)
+		}
+		if slices.ContainsFunc(k.state.writes[index+1:], func(later *stateWriteRecord) bool { return later.Key == write.Key && later.isAcknowledged }) {
+			k.failf("P1: the delayed write of %s overwrote a later acknowledged write to %s", write.Value, write.Key)
+		}
+		write.isApplied = true
+	}
+}
