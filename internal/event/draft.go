@@ -54,6 +54,7 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	buffers := encodeBufferPool.Get().(*encodeBuffers)
 	defer encodeBufferPool.Put(buffers)
 	buffers.prefix = appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), d.Appends)
+	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
 	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends) {
@@ -75,7 +76,7 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	order.PutUint64(batch[timestampField:], uint64(d.Timestamp))
 	order.PutUint64(batch[commitIndexField:], uint64(d.CommitIndex))
 	order.PutUint32(batch[eventCountField:], uint32(eventCount))
-	order.PutUint32(batch[directoryLengthField:], uint32(len(buffers.prefix)-BatchHeaderBytes))
+	order.PutUint32(batch[directoryLengthField:], uint32(directoryLength))
 	order.PutUint64(batch[bodyChecksumField:], xxh3.Hash(batch[BatchHeaderBytes:]))
 	return batch
 }

@@ -34,6 +34,9 @@ func (m *testMachine) commitRecords(expected error, records ...event.ControlReco
 	if err != nil || batch.EventCount() != 0 || m.Apply(batch) != nil {
 		m.t.Fatalf("the control batch is invalid: %v", err)
 	}
+	for entry := range batch.Directory() {
+		m.t.Fatalf("the control batch has directory entry %+v", entry)
+	}
 	if m.Machine, err = Decode(m.Encode()); err != nil {
 		m.t.Fatal(err)
 	}
