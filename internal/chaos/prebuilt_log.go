@@ -53,7 +53,7 @@ func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) 
 	if l.directory, err = os.MkdirTemp(config.DataParent, "quorlog-chaos-history-"); err != nil {
 		return err
 	}
-	l.state = raft.HardState{ClusterID: event.ClusterID(uuid.New()), IsEstablished: true, Term: 1}
+	l.state = raft.HardState{ClusterID: event.NewClusterID(uuid.New(), event.Tip{}), IsEstablished: true, Term: 1}
 	group, ctx := errgroup.WithContext(ctx)
 	unwritten, unindexed := make(chan []event.Batch, 4), make(chan []event.Batch, 64)
 	group.Go(func() error {

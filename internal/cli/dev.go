@@ -34,6 +34,7 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
 	flags.StringVar(&config.Directory, "data-dir", "quorlog-data", "`DIR` for the members' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of the members' consecutive ports")
+	addArchiveFlags(flags, &config.Archive)
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
 	return command
 }

@@ -80,6 +80,7 @@ func newServeCommand() *cobra.Command {
 	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
+	addArchiveFlags(flags, &config.Archive)
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}

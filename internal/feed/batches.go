@@ -88,6 +88,9 @@ type readResult struct {
 // readHistory reads the Store, and other members if the Store fails or stalls. A stalled read
 // stays open beside them, because a slow disk may hold the only copy.
 func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+	if archive := l.findArchive(request.Start); archive != nil {
+		return l.readArchive(ctx, archive, request)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	local := l.startStoreRead(ctx, request.Query)

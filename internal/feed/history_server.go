@@ -57,6 +57,12 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	ctx, cancel := context.WithTimeout(conn.Context(), arrivalTimeout)
 	memory, err := l.awaitMemory(ctx, request.Query)
 	cancel()
+	if archive := l.findArchive(request.Start); archive != nil && err == nil && memory.batches == nil && request.MaxBytes > 0 {
+		// The archive is read first, so that its latency occupies no send window.
+		if memory.batches = l.readArchiveForPeer(conn, archive, request.Query); memory.batches == nil {
+			return conn.Send(kindReply, l.buildReply(nil).encode()...)
+		}
+	}
 	isSmall := memory.batches != nil && feedplan.CountBytes(memory.batches) <= feedplan.MinWindowBytes
 	var batches []event.Batch
 	switch {

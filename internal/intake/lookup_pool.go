@@ -4,9 +4,7 @@ import (
 	"context"
 
 	"github.com/quorlog/quorlog/internal/dedup"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
@@ -27,12 +25,12 @@ type lookupJob struct {
 
 // lookupPool runs the lookups that may read the disk or the log.
 type lookupPool struct {
-	indexer *indexer
-	jobs    chan lookupJob
+	indexer           *indexer
+	jobs, archiveJobs chan lookupJob
 }
 
 func newLookupPool(indexer *indexer) *lookupPool {
-	return &lookupPool{indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups)}
+	return &lookupPool{indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), archiveJobs: make(chan lookupJob, maxQueuedArchiveLookups)}
 }
 
 // addJob never blocks. Unless it fails or the Pipeline stops, a worker calls complete.
@@ -46,16 +44,10 @@ func (p *lookupPool) addJob(requestID string, complete func(dedup.Result, error)
 }
 
 func (p *lookupPool) serveJobs(ctx context.Context) {
-	readBatch := func(offset event.Offset) (event.Batch, error) {
-		readCtx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-		defer cancel()
-		return p.indexer.log.ReadBatchAt(readCtx, offset)
-	}
 	for {
 		select {
 		case job := <-p.jobs:
-			job.complete(p.indexer.index.Lookup(job.requestID, readBatch))
-			p.indexer.requestMaintenanceIfDue()
+			p.runJob(ctx, job)
 		case <-ctx.Done():
 			return
 		}

@@ -116,6 +116,9 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { p.indexer.followLog(ctx) })
 	group.Go(func() { p.indexer.maintainIndex(ctx) })
+	for range archiveWorkerCount {
+		group.Go(func() { p.lookups.serveArchiveJobs(ctx) })
+	}
 	for range lookupWorkerCount {
 		group.Go(func() { p.lookups.serveJobs(ctx) })
 	}

@@ -34,6 +34,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	if err := config.prepareArchive(); err != nil {
+		return nil, err
+	}
 	cpus, err := listAllowedCPUs()
 	if err != nil {
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	// HasDistinctIPs gives each member its own loopback IP, for firewall rules to match.
 	// Clusters with different ports get different IPs.
 	HasDistinctIPs bool
+	// Archive is for every voter. Start creates it if it is a directory.
+	Archive archive.Options
 	// WrapCommand, unless nil, returns the command to run instead of member.Command. A wrapper
 	// program must exec the member, so that signals reach it.
 	WrapCommand func(member Member) []string
@@ -142,7 +145,7 @@ func listRoleFlags(config Config, member Member) []string {
 		for index, address := range voters {
 			voters[index] = formatName(service.RoleVoter, index) + "=" + address
 		}
-		return []string{"--data-dir", member.DataDirectory, "--runtime-dir", member.RuntimeDirectory, "--voters", strings.Join(voters, ",")}
+		return append(config.Archive.ListFlags(), "--data-dir", member.DataDirectory, "--runtime-dir", member.RuntimeDirectory, "--voters", strings.Join(voters, ","))
 	case service.RoleFollower:
 		return []string{"--data-dir", member.DataDirectory, "--join", strings.Join(voters, ",")}
 	default:

@@ -34,7 +34,8 @@ func readCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 		return nil, err
 	}
 	decoder := wire.NewDecoder(payload)
-	if storedID := event.DecodeClusterID(decoder); storedID != clusterID {
+	// The checkpoint of a restored directory precedes its cluster.
+	if storedID := event.DecodeClusterID(decoder); storedID != clusterID && !storedID.IsZero() {
 		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
 	}
 	return Decode(decoder.ReadRaw(decoder.Len()))

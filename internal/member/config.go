@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/uplink"
@@ -44,6 +45,9 @@ type Config struct {
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.
 	RelayMode uplink.RelayMode
+
+	// Archive is zero unless a voter has an archive.
+	Archive archive.Options
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger

@@ -17,7 +17,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate returns an error that names the first invalid flag and its remedy. It opens no socket.
 func (c Config) Validate() error {
-	return cmp.Or(c.validateRoleFlags(), validateName("--name", c.Name), c.validateAddresses(), c.validateVoter())
+	return cmp.Or(c.validateRoleFlags(), validateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive())
 }
 
 func (c Config) validateRoleFlags() error {

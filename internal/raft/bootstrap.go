@@ -16,10 +16,16 @@ import (
 //
 // The fresh nonce makes messages from an earlier attempt useless, so wiped voters cannot form a
 // second cluster with voters that missed the first election.
+//
+// Voters that were restored from an archive are new too, and start with a log. The hash covers
+// its end, so they form a cluster only if all were restored to the same batch.
 type bootstrap struct {
-	founders  Vector
-	proposals [MaxVoters]event.ClusterID
-	isSynced  [MaxVoters]bool
+	restoredFrom event.ClusterID
+	founders     Vector
+	proposals    [MaxVoters]event.ClusterID
+	isSynced     [MaxVoters]bool
+	// hasOtherLog is true for a founder whose log ends differently from this voter's.
+	hasOtherLog [MaxVoters]bool
 	// A peer's nonce is replaced only by a message that repeats the challenge drawn when the
 	// previous nonce arrived. A delayed message thus cannot bring back an earlier proposal, which
 	// others may have overwritten on the strength of the later one.
@@ -48,6 +54,10 @@ func (r *Replica) admitCluster(message *Message) bool {
 	}
 	if r.state.IsEstablished || message.ClusterID.IsZero() {
 		return r.state.IsEstablished && message.ClusterID == r.state.ClusterID
+	}
+	// A restored log has left its source's chain, so a surviving voter must not draw it back.
+	if message.ClusterID == r.bootstrap.restoredFrom {
+		return false
 	}
 	// Any other message under the proposed ID proves that its sender saw all voters sync that ID.
 	isFounder := message.ClusterID == r.bootstrap.proposals[r.config.Self]
@@ -85,6 +95,7 @@ func (r *Replica) handleBootstrap(message *Message) {
 		b.founders[from], b.sentChallenges[from] = message.Vector[from], r.drawNonce()
 		r.updateProposal()
 	}
+	b.hasOtherLog[from] = !message.ClusterID.IsZero() && message.Last != r.log.getLast()
 	b.proposals[from], b.isSynced[from] = message.ClusterID, message.Flags.Has(FlagSynced)
 	r.advanceBootstrap()
 }
@@ -93,18 +104,19 @@ func (r *Replica) updateProposal() {
 	b, self := &r.bootstrap, r.config.Self
 	// A voter that knows that it lost data is not new, so it only waits for an established peer.
 	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.founders[id].Nonce == 0 }) == 0 {
-		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(), false, 0
+		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(r.log.getLast()), false, 0
 		r.phase = PhaseBootstrapping
 		r.leaveRoles()
 	}
 	r.broadcastProposal()
 }
 
-func (b *bootstrap) hashFounders() event.ClusterID {
+func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
 	var encoder wire.Encoder
 	b.founders.encode(&encoder)
+	start.Encode(&encoder)
 	digest := sha256.Sum256(encoder.Buffer)
-	return event.ClusterID(digest[:])
+	return event.NewClusterID([16]byte(digest[:]), start)
 }
 
 func (r *Replica) advanceBootstrap() {
@@ -114,7 +126,7 @@ func (r *Replica) advanceBootstrap() {
 		return
 	}
 	if b.written == 0 {
-		r.state = HardState{ClusterID: proposal, Vector: b.founders}
+		r.state = HardState{ClusterID: proposal, Term: r.log.getLast().Term, Vector: b.founders}
 		b.written = r.persistState()
 	}
 	if !r.isPassed(b.written) {
@@ -146,7 +158,7 @@ func (r *Replica) broadcastProposal() {
 	for _, id := range r.peerIDs {
 		r.effects.Messages = append(r.effects.Messages, Message{
 			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce, Round: uint64(b.sentChallenges[id]), RequesterNonce: b.receivedChallenges[id],
-			ClusterID: b.proposals[self], Vector: b.founders, Flags: flagIf(b.isSynced[self], FlagSynced),
+			ClusterID: b.proposals[self], Vector: b.founders, Last: r.log.getLast(), Flags: flagIf(b.isSynced[self], FlagSynced),
 		})
 	}
 }

@@ -43,4 +43,6 @@ type DiskImage struct {
 	// Tail is every stored batch after Committed. It is durable.
 	Tail      []event.Batch
 	Freshness Freshness
+	// RestoredFrom, unless zero, is the cluster from whose archive this disk was built.
+	RestoredFrom event.ClusterID
 }

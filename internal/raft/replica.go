@@ -91,6 +91,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		following: following{leader: NoVoter, contactAt: now, rank: uint8(config.Self)},
 	}
 	r.nonce = r.drawNonce()
+	r.bootstrap.restoredFrom = image.RestoredFrom
 	for id := range VoterID(config.VoterCount) {
 		if id != config.Self {
 			r.peerIDs = append(r.peerIDs, id)

@@ -88,6 +88,8 @@ const (
 	ObstacleNoMajority
 	// ObstacleRetired means that another machine has this voter's name.
 	ObstacleRetired
+	// ObstacleFounderLogs means that the voters of a new cluster were not all restored to the same batch.
+	ObstacleFounderLogs
 )
 
 // Diagnose returns the current obstacle and the voters whose absence causes it.
@@ -103,6 +105,8 @@ func (r *Replica) Diagnose() (obstacle Obstacle, missing []VoterID) {
 		obstacle, isMissing = ObstacleFounders, func(id VoterID) bool { return r.bootstrap.founders[id].Nonce == 0 }
 		if r.state.HasLostData {
 			obstacle = ObstacleNoEstablishedPeer
+		} else if hasOtherLog := func(id VoterID) bool { return r.bootstrap.hasOtherLog[id] }; r.countPeers(hasOtherLog) > 0 {
+			obstacle, isMissing = ObstacleFounderLogs, hasOtherLog
 		}
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
 		obstacle = ObstacleLostMajority

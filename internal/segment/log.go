@@ -21,9 +21,12 @@ type LogConfig struct {
 	DurableIndex event.Index
 	// TruncateFrom is the argument of a Truncate that a crash may have interrupted, or 0.
 	TruncateFrom event.Index
+	// Base is a committed tip through which the log needs no batch, or zero. A stored batch at
+	// its index is on its chain.
+	Base event.Tip
 }
 
-// Log is a voter's durable sequence of batches, from index 1.
+// Log is a voter's durable sequence of batches, from the index after Base.
 //
 // Append, FindTip, Truncate, Repair, SetClusterID and Close must not overlap. An error from them that
 // matches syscall.ENOSPC can be retried. After one that matches vfs.ErrWriteFailed, the caller

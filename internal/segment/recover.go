@@ -26,12 +26,13 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 	if l.segments, err = l.prepareDirectory(); err != nil {
 		return Recovery{}, err
 	}
-	// A killed process may have left a rename or a removal unsynced.
-	if err := l.fileSystem.SyncDirectory(l.path); err != nil {
+	// A killed process may have left a prefix to remove, or a rename or a removal unsynced.
+	prefixCount := countSegmentsThrough(l.segments, config.Base)
+	if err := l.removeSegments(l.segments[:prefixCount]); err != nil {
 		return Recovery{}, err
 	}
-	if len(l.segments) > 0 {
-		if err := l.inspectSegments(); err != nil {
+	if l.segments = l.segments[prefixCount:]; len(l.segments) > 0 {
+		if err := l.inspectSegments(config.Base); err != nil {
 			return Recovery{}, err
 		}
 	}
@@ -39,9 +40,10 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 	if err != nil {
 		return Recovery{}, err
 	}
+	l.raiseTipToBase(config.Base)
 	tip := l.Tip()
 	recovery.HasLostBatches = tip.Index < durableIndex
-	committed, err := l.findBoundary(min(commitIndex, tip.Index))
+	committed, err := l.findBoundary(min(max(commitIndex, config.Base.Index), tip.Index))
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -60,7 +62,7 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 }
 
 // inspectSegments derives what the names of a non-empty directory leave out.
-func (l *Log) inspectSegments() error {
+func (l *Log) inspectSegments(base event.Tip) error {
 	for i := len(l.segments) - 1; i >= 0 && l.writer.clusterID.IsZero(); i-- {
 		fileHeader, err := l.readSegmentHeader(l.segments[i])
 		if err != nil {
@@ -69,8 +71,8 @@ func (l *Log) inspectSegments() error {
 		l.writer.clusterID = fileHeader.clusterID
 	}
 	// The first segment's name is known even if its file is missing.
-	if l.segments[0].getFirstIndex() > 1 {
-		l.segments = slices.Insert(l.segments, 0, descriptor{})
+	if l.segments[0].previous.Index > base.Index {
+		l.segments = slices.Insert(l.segments, 0, descriptor{previous: base})
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ type ScrubProgress struct {
 	// VerifiedBytes is the total size of the intact batches that were read.
 	VerifiedBytes int
 	// IsPassComplete is true if all that was stored when the pass began is covered.
-	// The next call starts at index 1.
+	// The next call starts at the first stored batch.
 	IsPassComplete bool
 }
 
@@ -21,6 +21,7 @@ func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 	if l.scrubbedIndex == 0 {
 		l.scrubEndIndex = l.Tip().Index
 	}
+	l.scrubbedIndex = max(l.scrubbedIndex, l.Base().Index)
 	from := l.scrubbedIndex + 1
 	batches, err := l.readForScrub(from, maxBytes)
 	switch {

@@ -20,8 +20,8 @@ func (l *Log) findBoundary(index event.Index) (boundary, error) {
 	if index == l.lastIndex.end.tip.Index {
 		return l.lastIndex.end, nil
 	}
-	if index == 0 {
-		return boundary{}, nil
+	if base := l.getBase(); index == base.Index {
+		return boundary{tip: base}, nil
 	}
 	found, err := l.readRecordAt(index)
 	if err == nil {
@@ -44,7 +44,7 @@ func (l *Log) findBoundary(index event.Index) (boundary, error) {
 // It is not atomic, and a partial truncation looks like damage. The caller must therefore
 // record from durably before the call, and pass it as LogConfig.TruncateFrom until a call succeeds.
 func (l *Log) Truncate(from event.Index) error {
-	if from <= l.lastIndex.end.tip.Index {
+	if from = max(from, l.getBase().Index+1); from <= l.lastIndex.end.tip.Index {
 		if err := l.hideBatches(from); err != nil {
 			return err
 		}
@@ -64,8 +64,8 @@ func (l *Log) hideBatches(from event.Index) error {
 	if end.position == headerBytes {
 		anchorIndex = from
 	}
-	var index sparseIndex
-	if anchorIndex > 0 {
+	index := sparseIndex{end: end}
+	if anchorIndex > l.getBase().Index {
 		segment, reader, err := l.openView(newIndexTarget(anchorIndex))
 		if err != nil {
 			return err

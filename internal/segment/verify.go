@@ -33,6 +33,11 @@ type Report struct {
 // Verify checks every checksum and the chain of the log or cache in path, and writes nothing.
 // truncateFrom is as in LogConfig.
 func Verify(fileSystem vfs.FS, path string, truncateFrom event.Index) (Report, error) {
+	return VerifyAfter(fileSystem, path, event.Tip{}, truncateFrom)
+}
+
+// VerifyAfter is Verify for a log with a LogConfig.Base.
+func VerifyAfter(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
 	names, err := fileSystem.List(path)
 	if err != nil {
 		return Report{}, err
@@ -46,12 +51,12 @@ func Verify(fileSystem vfs.FS, path string, truncateFrom event.Index) (Report, e
 		if truncateFrom > 0 {
 			checker.endIndex, segments = truncateFrom, segments[:countSegmentsBefore(segments, truncateFrom)]
 		}
-		if len(segments) > 0 {
-			err := checker.verifySegments(segments)
+		if segments = segments[countSegmentsThrough(segments, base):]; len(segments) > 0 {
+			err := checker.verifySegments(base, segments)
 			return checker.report, err
 		}
 	}
-	return Report{}, nil
+	return Report{Tip: base}, nil
 }
 
 type verifier struct {
@@ -70,9 +75,11 @@ func (v *verifier) addMissingSegment(segment, next descriptor) {
 	}
 }
 
-func (v *verifier) verifySegments(segments []descriptor) error {
+func (v *verifier) verifySegments(base event.Tip, segments []descriptor) error {
 	v.report = Report{IsCache: v.isCache(), SegmentCount: len(segments)}
-	v.addMissingSegment(descriptor{}, segments[0])
+	if segments[0].previous.Index > base.Index {
+		v.addMissingSegment(descriptor{previous: base}, segments[0])
+	}
 	for i, segment := range segments {
 		if err := v.verifySegment(segment, segments[i+1:]); err != nil {
 			return fmt.Errorf("verify %s: %w", v.getSegmentPath(segment), err)

@@ -54,6 +54,8 @@ type Status struct {
 	Cursors []CursorStatus `json:"cursors,omitempty"`
 	// CatchUp is set while the member copies history.
 	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
+	// Archive is set on voters that have an archive.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// Credentials is nil on a member without credentials.
 	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }

@@ -38,11 +38,16 @@ func (c *consensus) runCatchUp(ctx context.Context) {
 }
 
 func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
+	// A checkpoint replaces these batches, which the sources would read from the archive.
+	isCopyingCheckpoint := func() bool { return c.history.checkpointProgress.Load() != nil }
+	if isCopyingCheckpoint() {
+		return errInstallRefused
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone }) // Either result ends the pull.
+		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone || isCopyingCheckpoint() }) // Either result ends the pull.
 	}()
 	isUrgent := func() bool { return c.getSummary().CatchUp == raft.CatchUpUrgent }
 	return c.log.CatchUp(ctx, after, isUrgent, func(batches []event.Batch) error {

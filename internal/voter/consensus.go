@@ -39,6 +39,7 @@ type consensus struct {
 	pipeline  *intake.Pipeline
 	state     *logstate.Replica
 	links     *links
+	history   *tieredLog
 	watcher   *witness.Watcher
 	announcer *uplink.Server
 

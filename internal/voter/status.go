@@ -26,6 +26,8 @@ type remedy struct {
 
 var remedies = map[raft.Obstacle]remedy{
 	raft.ObstacleFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
+	raft.ObstacleFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
+		"stop all voters, and give each an empty data directory and the result of the same `quorlog restore`"},
 	raft.ObstacleNoEstablishedPeer: {text: "this voter lost its data directory and no reachable voter knows the cluster; start a voter that has its data. " +
 		"To abandon that log and start an empty one, stop all members and empty their data and runtime directories"},
 	raft.ObstacleUnprovenDisk: {
@@ -63,6 +65,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
 	status.Cursors = cursor.DescribeEntries(c.state.List(logstate.CursorPrefix))
 	r.addReplicaStatus(&status)
+	c.history.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {

@@ -30,6 +30,14 @@ const diskShutdownTimeout = 3 * time.Second
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
+	for {
+		if err := runUntilCheckpoint(ctx, config); !errors.Is(err, errCheckpointStaged) {
+			return err
+		}
+	}
+}
+
+func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	host, err := member.Open(config)
 	if err != nil {
 		return err
@@ -70,6 +78,7 @@ func Run(ctx context.Context, config member.Config) error {
 	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp} {
 		defer member.StartComponent(run)()
 	}
+	go c.history.runArchiver(serving, stopServing)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
 		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
@@ -79,6 +88,8 @@ func Run(ctx context.Context, config member.Config) error {
 			transport.ChannelUplink:  c.announcer.ServeConn,
 			transport.ChannelFeed:    c.log.ServeFeed,
 			transport.ChannelHistory: c.log.ServeHistory,
+
+			transport.ChannelCheckpoint: c.history.serveCheckpoints,
 		},
 	})
 	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
@@ -96,6 +107,7 @@ func openStore(ctx context.Context, config member.Config, names []string) (store
 	storeConfig := voterstore.Config{
 		FS: vfs.OS, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: bootID, Name: config.Name, VoterNames: names,
+		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
 	}
 	for attempt := 0; ; attempt++ {
 		// The index needs no other space to open.
@@ -114,7 +126,10 @@ func openStore(ctx context.Context, config member.Config, names []string) (store
 func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
 	config := host.Config
 	c = newConsensus(host, names, image)
-	c.log = host.NewFeed(store.Log(), image.Committed)
+	if c.history, err = newTieredLog(host, store, c); err != nil {
+		return nil, err
+	}
+	c.log = host.NewFeed(c.history, image.Committed)
 	c.pipeline, err = intake.New(intake.Config{
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.propose, Logger: config.Logger,

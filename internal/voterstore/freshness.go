@@ -38,8 +38,8 @@ func (s *Store) describeDisk() marker {
 
 func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
 	s.hasLostBatches = recovery.HasLostBatches
-	// Apply writes the state before the first batch, so a log without it has lost it.
-	if isStateUnreadable || s.state.current.stateCounter == 0 && s.log.Tip().Index > 0 {
+	// Apply writes the state before the first batch, so a log without it has lost it, or was restored.
+	if isStateUnreadable || s.state.current.stateCounter == 0 && s.log.Tip() != s.origin.tip {
 		return raft.FreshnessLost, nil
 	}
 	if !s.marker.isValid {
@@ -84,8 +84,11 @@ func (s *Store) isMarkerCovered(required marker) (bool, error) {
 	if !hasIdentity || disk.stateCounter < required.stateCounter || disk.logCounter < required.logCounter || disk.tipIndex < required.tipIndex {
 		return false, nil
 	}
+	if required.tipIndex == 0 {
+		return true, nil
+	}
 	tip, err := s.log.FindTip(required.tipIndex)
-	if errors.Is(err, segment.ErrDamaged) {
+	if errors.Is(err, segment.ErrDamaged) || errors.Is(err, segment.ErrNotStored) {
 		return false, nil
 	}
 	return tip.Checksum == required.tipChecksum, err

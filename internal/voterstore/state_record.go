@@ -22,13 +22,15 @@ type stateRecord struct {
 	// truncateFrom, unless 0, is the first index of a truncation that may be incomplete.
 	// Nothing is appended until it is 0 again.
 	truncateFrom event.Index
-	hardState    raft.HardState
+	// logBase is the committed tip through which the log needs no batch, or zero.
+	logBase   event.Tip
+	hardState raft.HardState
 }
 
 // encode returns the payload of a state file, which vfs.EncodeChecksummed frames:
 //
 //	version u8 | name bytes | voter count uvarint | voter names bytes... |
-//	state counter uvarint | log counter base uvarint | truncate from uvarint | raft.HardState
+//	state counter uvarint | log counter base uvarint | truncate from uvarint | log base tip | raft.HardState
 func (r *stateRecord) encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(stateVersion)
@@ -40,6 +42,7 @@ func (r *stateRecord) encode() []byte {
 	encoder.PutUvarint(r.stateCounter)
 	encoder.PutUvarint(r.logCounterBase)
 	encoder.PutUvarint(uint64(r.truncateFrom))
+	r.logBase.Encode(&encoder)
 	r.hardState.Encode(&encoder)
 	return encoder.Buffer
 }
@@ -56,6 +59,7 @@ func decodeStateRecord(payload []byte) (stateRecord, error) {
 	record.stateCounter = decoder.ReadUvarint()
 	record.logCounterBase = decoder.ReadUvarint()
 	record.truncateFrom = event.Index(decoder.ReadUvarint())
+	record.logBase = event.DecodeTip(decoder)
 	record.hardState = raft.DecodeHardState(decoder)
 	return record, decoder.Finish()
 }

@@ -2,6 +2,8 @@
 //
 //	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
 //	DATA/log/                    the segments of a segment.Log
+//	DATA/checkpoint/             the files of a CheckpointCopy
+//	DATA/restored                marks a directory that was built from an archive
 //	RUNTIME/NAME.marker          the freshness marker
 //
 // The package starts no goroutine, reads no clock and is deterministic.
@@ -34,6 +36,9 @@ const LogDirectoryName = "log"
 // for a new term's first batch, for repairs and for the request ID index.
 const reservedSegmentCount = 4
 
+// DefaultReservedBytes is that space with segments of the default size.
+const DefaultReservedBytes = reservedSegmentCount * segment.DefaultSegmentBytes
+
 // Config holds the arguments of Open.
 type Config struct {
 	// FS holds DataDirectory, and RuntimeFS holds RuntimeDirectory.
@@ -48,6 +53,8 @@ type Config struct {
 	VoterNames []string
 	// SegmentBytes is the size of a segment file, or 0 for segment.DefaultSegmentBytes.
 	SegmentBytes int64
+	// MinReservedBytes is a lower bound on the reserve of HasFreeSpace.
+	MinReservedBytes int64
 }
 
 // Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
@@ -57,6 +64,7 @@ type Store struct {
 	voterIndex int
 	lock       io.Closer
 	log        *segment.Log
+	origin     origin
 
 	writeMutex sync.Mutex
 	state      *stateFiles
@@ -138,6 +146,27 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 	if err := s.marker.load(); err != nil {
 		return raft.DiskImage{}, err
 	}
+	if s.origin, err = loadOrigin(s.config.FS, s.config.DataDirectory, &s.state.current); err != nil {
+		return raft.DiskImage{}, err
+	}
+	// A marker beside a newly restored directory is the old cluster's, and would prevent a bootstrap.
+	if s.origin != (origin{}) && s.state.current.stateCounter == 0 {
+		if err := s.marker.remove(); err != nil {
+			return raft.DiskImage{}, err
+		}
+	}
+	image, err := s.openLog(isStateUnreadable)
+	if err != nil {
+		return raft.DiskImage{}, err
+	}
+	if isInstalled, err := s.installCheckpoint(&image); err != nil || !isInstalled {
+		return image, err
+	}
+	s.log.Close()
+	return s.openLog(isStateUnreadable)
+}
+
+func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 	var recovery segment.Recovery
 	s.log, recovery, err = segment.OpenLog(segment.LogConfig{
 		FS:           s.config.FS,
@@ -145,6 +174,7 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 		SegmentBytes: s.config.SegmentBytes,
 		Salt:         xxh3.HashString(s.config.BootID + s.config.Name),
 		DurableIndex: s.marker.current.tipIndex,
+		Base:         s.state.current.logBase,
 		TruncateFrom: s.state.current.truncateFrom,
 	})
 	if err != nil {
@@ -159,7 +189,9 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 		// can acknowledge that data without another write, so the marker must cover it now.
 		err = s.marker.write(s.describeDisk())
 	}
-	return raft.DiskImage{State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness}, err
+	return raft.DiskImage{
+		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
+	}, err
 }
 
 // Log returns the stored batches. Callers only read from it.
@@ -201,7 +233,7 @@ func (s *Store) ScrubNext(maxBytes int) (segment.ScrubProgress, error) {
 // New appends should be refused without it; Apply itself may use the reserve.
 func (s *Store) HasFreeSpace() (bool, error) {
 	freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory)
-	return freeBytes > reservedSegmentCount*s.config.SegmentBytes, err
+	return freeBytes > max(reservedSegmentCount*s.config.SegmentBytes, s.config.MinReservedBytes), err
 }
 
 // Close releases the data directory. It writes nothing and leaves the freshness marker.

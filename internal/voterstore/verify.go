@@ -83,7 +83,10 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	state := copies.getNewestRecord()
 	logDirectory := filepath.Join(dataDirectory, LogDirectoryName)
-	segments, err := segment.Verify(fileSystem, logDirectory, state.truncateFrom)
+	if _, err := loadOrigin(fileSystem, dataDirectory, &state); err != nil {
+		return Report{}, err
+	}
+	segments, err := segment.VerifyAfter(fileSystem, logDirectory, state.logBase, state.truncateFrom)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Report{}, err
 	}
@@ -103,7 +106,7 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 		switch {
 		case copies[i].isDamaged:
 			addDamage(copies[i].path, "the state file fails verification")
-		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || segments.SegmentCount > 0):
+		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || !segments.ClusterID.IsZero() || segments.SegmentCount > 0 && state.logBase.Index == 0):
 			addDamage(copies[i].path, "the state file is missing or blank")
 		}
 	}

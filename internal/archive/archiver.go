@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// readTimeout leaves time to answer a request with the default deadline.
+	readTimeout  = 3 * time.Second
+	logReadBytes = 1 << 20
+)
+
+// Voter is what an Archiver needs of the voter that runs it.
+type Voter interface {
+	// GetClusterID returns zero until the cluster has formed.
+	GetClusterID() event.ClusterID
+	// GetLeadership has this voter's commit position.
+	GetLeadership() service.Leadership
+	// ReadBatches returns committed batches only, from the one with index from.
+	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
+	ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error)
+	// ListState reads this voter's copy of the replicated state, and WriteState goes to the leader.
+	ListState(prefix string) []service.StateEntry
+	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
+
+	// GetBase describes the log before the first batch on the disk.
+	GetBase() event.Tip
+	GetFreeBytes() int64
+	// SelectPrefix returns the last batch that the disk can do without, which is at most
+	// archivedIndex. It ends a segment.
+	SelectPrefix(archivedIndex event.Index) event.Index
+	RemovePrefix(through event.Index) error
+}
+
+// Config holds the arguments of NewArchiver.
+type Config struct {
+	Options
+	Store objectstore.Store
+	Voter Voter
+	// Name is one of VoterNames, which is sorted.
+	Name       string
+	VoterNames []string
+	Logger     *slog.Logger
+}
+
+// Archiver is one voter's part in archiving. All voters verify the archive and remove their own
+// old segments, and normally one uploads.
+type Archiver struct {
+	config Config
+	voter  Voter
+	reader *Reader
+	// listedCatalog serves reads while the replicated state is rebuilt from the archive.
+	listedCatalog atomic.Pointer[Catalog]
+
+	uploadFailure, checkFailure failure
+	// oldestPending is the tip of the first batch with events that are not archived, or of an earlier one.
+	oldestPending atomic.Pointer[event.Tip]
+	freeBytes     atomic.Int64
+}
+
+// NewArchiver returns an Archiver. It does not use config.Voter yet.
+func NewArchiver(config Config) *Archiver {
+	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout)}
+	a.oldestPending.Store(&event.Tip{})
+	return a
+}
+
+// Run works until ctx ends, or until a write to the voter's own disk fails.
+func (a *Archiver) Run(ctx context.Context) error {
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	uploads.Go(func() { a.runUploads(ctx) })
+	return a.runRetention(ctx)
+}
+
+// ReadArchive returns a non-empty prefix of what query selects.
+func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
+	return a.reader.ReadBatches(ctx, a.getReadCatalog(), query)
+}
+
+func (a *Archiver) getReadCatalog() Catalog {
+	recorded := a.getRecord().Catalog
+	if listed := a.listedCatalog.Load(); listed != nil && listed.GetLast().End.Index > recorded.GetLast().End.Index {
+		return *listed
+	}
+	return recorded
+}
+
+// getRecord returns the zero Record if the state's is unreadable. Nothing is removed then, and
+// its version 0 fails the condition of any write.
+func (a *Archiver) getRecord() Record {
+	record, _ := DecodeRecord(a.voter.ListState(StateKey))
+	return record
+}
+
+func (a *Archiver) newWriter(clusterID event.ClusterID) Writer {
+	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.config.VoterNames}
+}
+
+// readLog extends batches, which follow index after, through index through or to about maxBytes.
+func (a *Archiver) readLog(ctx context.Context, batches []event.Batch, after, through event.Index, maxBytes int) ([]event.Batch, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	isComplete := func(byteCount int) bool { return after+event.Index(len(batches)) >= through || byteCount >= maxBytes }
+	for byteCount := feedplan.CountBytes(batches); !isComplete(byteCount); {
+		read, err := a.voter.ReadBatches(ctx, after+event.Index(len(batches))+1, logReadBytes)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(read) > 0 && !isComplete(byteCount); read = read[1:] {
+			batches, byteCount = append(batches, read[0]), byteCount+len(read[0])
+		}
+	}
+	return batches, nil
+}

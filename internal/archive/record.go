@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+const (
+	// StateKey holds the Record in the replicated state.
+	StateKey      = "archive/catalog"
+	recordVersion = 1
+)
+
+// Record is the committed statement of what the archive holds.
+type Record struct {
+	Catalog
+	// Uploader is the voter that added the last object.
+	Uploader string
+	// version is that of StateKey.
+	version event.Index
+}
+
+// Encode returns:
+//
+//	version u8 | uploader bytes | catalog
+func (r Record) Encode() []byte {
+	encoder := wire.Encoder{Buffer: []byte{recordVersion}}
+	encoder.PutString(r.Uploader)
+	r.encode(&encoder)
+	return encoder.Buffer
+}
+
+// DecodeRecord takes the state's entries under StateKey, and returns the zero Record for none.
+func DecodeRecord(entries []service.StateEntry) (Record, error) {
+	if len(entries) == 0 {
+		return Record{}, nil
+	}
+	decoder := wire.NewDecoder(entries[0].Value)
+	if version := decoder.ReadUint8(); version != recordVersion {
+		decoder.Failf("archive record version is %d, expected %d", version, recordVersion)
+	}
+	decoded := Record{Uploader: decoder.ReadString(), Catalog: decodeCatalog(decoder), version: entries[0].Version}
+	if err := decoder.Finish(); err != nil {
+		return Record{}, err
+	}
+	return decoded, nil
+}

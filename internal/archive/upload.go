@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	pollInterval     = 50 * time.Millisecond
+	uploadRetryDelay = time.Second
+	// takeoverDelay, times a voter's rank, is how long it leaves a due object to the others.
+	takeoverDelay = 3 * time.Second
+)
+
+// runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and
+// the condition on the record's version admits one of them.
+func (a *Archiver) runUploads(ctx context.Context) {
+	for ctx.Err() == nil {
+		record := a.getRecord()
+		a.uploadFailure.record(a.config.Logger, nil)
+		current, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			for a.getRecord().version == record.version && current.Err() == nil {
+				notify.Sleep(current, pollInterval)
+			}
+		}()
+		for isCurrent := true; isCurrent; isCurrent = notify.Sleep(current, uploadRetryDelay) {
+			if err := a.uploadObject(current, record); err == nil {
+				<-current.Done()
+			} else if current.Err() == nil {
+				a.uploadFailure.record(a.config.Logger, err)
+			}
+		}
+	}
+}
+
+// uploadObject returns nil once some voter has replaced record.
+func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
+	batches, err := a.awaitDueBatches(ctx, record)
+	if err != nil {
+		return err
+	}
+	extended, err := a.newWriter(a.voter.GetClusterID()).AddObject(ctx, record.Catalog, batches)
+	if err != nil {
+		return err
+	}
+	write := service.StateWrite{
+		Key: StateKey, Value: Record{Catalog: extended, Uploader: a.config.Name}.Encode(),
+		Condition: event.StateCondition{Key: StateKey, Version: record.version},
+	}
+	for {
+		if _, err := a.voter.WriteState(ctx, write); err == nil || errors.Is(err, problem.VersionConflict) {
+			return nil
+		} else if !notify.Sleep(ctx, uploadRetryDelay) {
+			return err
+		}
+	}
+}
+
+// rankUploader orders the voters: the last uploader first, and the leader, whose link is scarce, last.
+func rankUploader(name string, voterNames []string, lastUploader, leader string) int {
+	ranked := append([]string{lastUploader}, slices.DeleteFunc(slices.Clone(voterNames), func(other string) bool { return other == lastUploader })...)
+	ranked = slices.DeleteFunc(ranked, func(other string) bool { return other == leader || !slices.Contains(voterNames, other) })
+	return slices.Index(append(ranked, leader), name)
+}
+
+// awaitDueBatches returns the next object's batches, once it is this voter's turn to upload them.
+func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches []event.Batch, err error) {
+	last, maxBytes, startTime := record.GetLast(), a.config.getObjectBytes(), time.Now()
+	var dueTime time.Time
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, pollInterval) {
+		leadership, clusterID := a.voter.GetLeadership(), a.voter.GetClusterID()
+		delay := takeoverDelay * time.Duration(rankUploader(a.config.Name, a.config.VoterNames, record.Uploader, leadership.Leader))
+		if clusterID.IsZero() || time.Since(startTime) < delay {
+			continue
+		}
+		scannedCount := len(batches)
+		if batches, err = a.readLog(ctx, batches, last.End.Index, leadership.Commit.Index, maxBytes); err != nil {
+			return nil, err
+		}
+		now := time.Now()
+		// A restored cluster can be restored in turn only once it has an object of its own.
+		isFirstAfterRestore := last.Number > 0 && last.ClusterID != clusterID && len(batches) > 0
+		if dueTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], hasUserData) {
+			dueTime = now.Add(a.config.getInterval())
+		}
+		if (isFirstAfterRestore || feedplan.CountBytes(batches) >= maxBytes) && (dueTime.IsZero() || now.Before(dueTime)) {
+			dueTime = now
+		}
+		if !dueTime.IsZero() && now.Sub(dueTime) >= delay && leadership.HasQuorum {
+			return batches, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// hasUserData is false for the archive's own records, which would otherwise keep an idle log uploading.
+func hasUserData(batch event.Batch) bool {
+	records, _ := batch.DecodeControlRecords() // The replicated state reports malformed records.
+	return batch.EventCount() > 0 || slices.ContainsFunc(records, func(record event.ControlRecord) bool { return record.Key != StateKey })
+}

@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/segment"
+)
+
+// Writer adds objects to the archive of one cluster.
+type Writer struct {
+	*Reader
+	ClusterID  event.ClusterID
+	VoterNames []string
+}
+
+// AddObject stores and verifies the committed batches that follow catalog, and returns the
+// Catalog that ends with them.
+func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.Batch) (Catalog, error) {
+	if err := segment.CheckChain(catalog.GetLast().End, batches); err != nil {
+		return Catalog{}, err
+	}
+	if err := w.checkStoreIdentity(ctx, catalog); err != nil {
+		return Catalog{}, err
+	}
+	index, contents := buildObject(catalog, batches)
+	extended := index.extendCatalog(w.ClusterID)
+	upload := startTransfer(ctx)
+	defer upload.finish()
+	upload.source, upload.bytesPerSecond = contents, index.chooseTransferRate()
+	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), upload, extended.TotalBytes-catalog.TotalBytes); err != nil {
+		return Catalog{}, newOutageError(w.store, err)
+	}
+	if err := w.verifyObject(ctx, extended.GetLast()); err != nil {
+		return Catalog{}, err
+	}
+	// A directory that was unmounted since the first check has taken the object on the local disk.
+	return extended, w.checkStoreIdentity(ctx, catalog)
+}
+
+// checkStoreIdentity verifies that this voter's store is the cluster's archive: it has the
+// preceding object or, before the first, the registrations of a majority. Otherwise a voter with
+// a directory on its own disk would record objects that vanish with its host.
+func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
+	if last := catalog.GetLast(); last.Number > 0 {
+		return w.probeObject(ctx, last)
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	missingNames := slices.Clone(w.VoterNames)
+	if err := w.store.ListKeys(ctx, w.getRegistrationKey(""), func(key string) {
+		missingNames = slices.DeleteFunc(missingNames, func(name string) bool { return key == w.getRegistrationKey(name) })
+	}); err != nil {
+		return newOutageError(w.store, err)
+	}
+	if 2*len(missingNames) > len(w.VoterNames) {
+		return fmt.Errorf("%s have not written to the archive %s; give every voter the same --archive, and mount a directory on every host",
+			strings.Join(missingNames, ", "), w.store)
+	}
+	return nil
+}
+
+func (w Writer) getRegistrationKey(name string) string {
+	return path.Join(w.ClusterID.String(), "voters", name)
+}
+
+// RegisterVoter shows the other voters that the named one uses this store.
+func (w Writer) RegisterVoter(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	if err := w.store.PutObject(ctx, w.getRegistrationKey(name), strings.NewReader(name), int64(len(name))); err != nil {
+		return newOutageError(w.store, err)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package dedup
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// Checkpoint describes the durable part of an index. A copy of its files is an index too.
+type Checkpoint struct {
+	// Tip is the last batch that is covered. An opened index reads that batch again.
+	Tip event.Tip
+	// ManifestName is the file that holds ManifestContents, and names Runs.
+	ManifestName     string
+	ManifestContents []byte
+	Runs             []RunFile
+}
+
+// RunFile is an immutable file of a Checkpoint.
+type RunFile struct {
+	Name string
+	// ContentID is equal only for files with equal contents.
+	ContentID uint64
+}
+
+// ReadCheckpoint reads the manifest in path, whose index may be open. It returns the zero value
+// if the index was never flushed.
+func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
+	contents, err := directory{fs: fileSystem, path: path}.readManifest()
+	if errors.Is(err, fs.ErrNotExist) {
+		return Checkpoint{}, nil
+	} else if err != nil {
+		return Checkpoint{}, err
+	}
+	checkpoint := Checkpoint{Tip: contents.tip, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
+	for _, descriptor := range contents.runs {
+		checkpoint.Runs = append(checkpoint.Runs, RunFile{Name: formatRunName(descriptor.number), ContentID: descriptor.salt})
+	}
+	return checkpoint, nil
+}
+
+// SealTable makes Maintain flush every inserted entry.
+func (x *Index) SealTable() {
+	x.insertMutex.Lock()
+	defer x.insertMutex.Unlock()
+	if active, _ := x.getActiveTable(); active != nil {
+		active.tip, x.nextTableCapacity = *x.tip.Load(), tableGrowthFactor*active.entryCount
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		active.isSealed = true
+	}
+}

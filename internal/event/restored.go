@@ -1,0 +1,39 @@
+package event
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+)
+
+// A ClusterID holds the point at which its cluster was restored, so that every member and client
+// knows it without a request:
+//
+//	hash 10 bytes | 0, or the restore offset plus 1, big-endian in 6 bytes
+const restoreOffsetMask = 1<<48 - 1
+
+// NewClusterID returns the ID of a cluster whose founders' logs end at start, which is zero
+// unless they were restored.
+func NewClusterID(hash [16]byte, start Tip) ClusterID {
+	low := binary.BigEndian.Uint64(hash[8:]) &^ restoreOffsetMask
+	if start.Index > 0 {
+		low |= uint64(start.EndOffset+1) & restoreOffsetMask
+	}
+	binary.BigEndian.PutUint64(hash[8:], low)
+	return hash
+}
+
+// GetRestoreOffset returns the first offset at which a restored cluster may differ from its source.
+func (id ClusterID) GetRestoreOffset() (offset Offset, isRestored bool) {
+	stored := binary.BigEndian.Uint64(id[8:]) & restoreOffsetMask
+	return Offset(max(stored, 1) - 1), stored > 0
+}
+
+// ParseClusterID reads what ClusterID.String wrote.
+func ParseClusterID(text string) (id ClusterID, err error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(id) {
+		return ClusterID{}, fmt.Errorf("%.100q is not a cluster ID; use the 32 hexadecimal digits that `quorlog status` prints", text)
+	}
+	return ClusterID(decoded), nil
+}

@@ -1,0 +1,46 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
+)
+
+// keyProvider supplies S3 keys from a file or else from the environment. The library's providers
+// can also run programs and contact other hosts. The file is read for each request, so keys
+// rotate without a restart.
+type keyProvider struct{ path string }
+
+func (keyProvider) IsExpired() bool { return true }
+
+func (p keyProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return p.Retrieve()
+}
+
+func (p keyProvider) Retrieve() (credentials.Value, error) {
+	getValue := os.Getenv
+	missingKeysError := errors.New("an S3 archive needs keys; pass --archive-credentials FILE, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	if p.path != "" {
+		contents, err := os.ReadFile(p.path)
+		if err != nil {
+			return credentials.Value{}, fmt.Errorf("--archive-credentials: %w", err)
+		}
+		missingKeysError = fmt.Errorf("--archive-credentials %s needs the lines [default], aws_access_key_id = ID and aws_secret_access_key = SECRET", p.path)
+		file, err := ini.LoadSources(ini.LoadOptions{InsensitiveKeys: true, IgnoreInlineComment: true}, contents)
+		if err != nil {
+			return credentials.Value{}, missingKeysError // The parser's error quotes the line.
+		}
+		getValue = func(name string) string { return file.Section("default").Key(name).Value() }
+	}
+	keys := credentials.Value{
+		AccessKeyID: getValue("AWS_ACCESS_KEY_ID"), SecretAccessKey: getValue("AWS_SECRET_ACCESS_KEY"), SessionToken: getValue("AWS_SESSION_TOKEN"),
+		SignerType: credentials.SignatureV4,
+	}
+	if keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
+		return credentials.Value{}, missingKeysError
+	}
+	return keys, nil
+}

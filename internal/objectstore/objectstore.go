@@ -1,0 +1,50 @@
+// Package objectstore keeps immutable objects in an S3-compatible bucket or in a directory.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+)
+
+// ErrMissing is wrapped when the store answers and lacks an object, or the requested part of it.
+var ErrMissing = errors.New("the object is missing or truncated")
+
+// Store is safe for concurrent use. Keys are relative paths with forward slashes.
+type Store interface {
+	// PutObject durably and atomically creates or replaces an object.
+	PutObject(ctx context.Context, key string, contents io.Reader, size int64) error
+	// OpenRange reads up to length bytes, at least 1, from offset.
+	OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
+	// ListKeys calls visit for every key below directory, which is "" for all keys.
+	ListKeys(ctx context.Context, directory string, visit func(key string)) error
+	// String names the location, without credentials.
+	String() string
+}
+
+// Config holds the flags that select a Store.
+type Config struct {
+	// Location is a directory, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION.
+	Location string
+	// CredentialsFile is an AWS credentials file. If it is empty, the environment has the keys.
+	CredentialsFile string
+}
+
+// IsDirectory reports whether Location is a path and not a URL.
+func (c Config) IsDirectory() bool { return !strings.Contains(c.Location, ":/") }
+
+// Open validates config. It does not contact the store, which may be down.
+func Open(config Config) (Store, error) {
+	switch {
+	case config.Location == "":
+		return nil, errors.New("--archive is empty; use " + locationSyntax)
+	case !config.IsDirectory():
+		return openBucket(config)
+	case config.CredentialsFile != "":
+		return nil, errors.New("--archive-credentials does not apply to a directory; remove it, or start --archive with s3://")
+	}
+	root, err := filepath.Abs(config.Location)
+	return directoryStore{root: root}, err
+}

@@ -1,0 +1,94 @@
+package restore
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/voterstore"
+)
+
+// target is a data directory that is being built.
+type target struct {
+	directory  string
+	lock       io.Closer
+	index      *dedup.Index
+	isFinished bool
+}
+
+func drawSecret() uint64 {
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return binary.LittleEndian.Uint64(secret[:])
+}
+
+func openTarget(directory string) (_ *target, err error) {
+	if err := vfs.OS.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	t := &target{directory: directory}
+	if t.lock, err = vfs.OS.Lock(directory); err != nil {
+		return nil, fmt.Errorf("%w; stop the member that uses it, and restore into an empty --data-dir", err)
+	}
+	names, err := vfs.OS.List(directory)
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
+		err = fmt.Errorf("%s is not empty, and may hold events that the archive lacks; move its contents away, or name another --data-dir", directory)
+	}
+	if err == nil {
+		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: t.getIndexDirectory(), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
+	}
+	if err != nil {
+		t.lock.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *target) getIndexDirectory() string { return filepath.Join(t.directory, dedup.DirectoryName) }
+
+func (t *target) indexBatch(batch event.Batch) error {
+	if t.index.IsMaintenanceDue() {
+		if err := t.maintainIndex(); err != nil {
+			return err
+		}
+	}
+	return t.index.Insert(batch)
+}
+
+func (t *target) maintainIndex() (err error) {
+	for backlog := 1; backlog > 0 && err == nil; {
+		backlog, err = t.index.Maintain()
+	}
+	return err
+}
+
+// finish takes the archive's last object, and the state after the batch that follows it.
+func (t *target) finish(last archive.Reference, state *logstate.Machine, batch event.Batch) error {
+	t.index.SealTable()
+	if err := t.maintainIndex(); err != nil {
+		return err
+	}
+	if err := logstate.WriteCheckpoint(vfs.OS, t.directory, event.ClusterID{}, state); err != nil {
+		return err
+	}
+	err := voterstore.WriteRestoredLog(vfs.OS, t.directory, last.ClusterID, last.End, batch, drawSecret())
+	t.isFinished = err == nil
+	return err
+}
+
+// close removes the index of an unfinished directory, so that the restore can be repeated.
+func (t *target) close() {
+	if t.index.Close(); !t.isFinished {
+		_ = os.RemoveAll(t.getIndexDirectory()) // The next restore reports what is left.
+	}
+	t.lock.Close()
+}

@@ -1,0 +1,102 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/voterstore"
+)
+
+var errNoArchive = errors.New("the cluster has an archive and this voter has no --archive, so it can neither read nor remove archived events; " +
+	"restart it with the other voters' --archive")
+
+// tieredLog is a voter's segments with the archive before them. It implements feed.Store,
+// feed.Archive and archive.Voter.
+type tieredLog struct {
+	*segment.Log
+	host      *member.Host
+	store     *voterstore.Store
+	consensus *consensus
+	// archiver is nil without --archive.
+	archiver *archive.Archiver
+	holds    holdTable
+	// checkpointProgress is nil unless this voter is copying a checkpoint.
+	checkpointProgress atomic.Pointer[service.CatchUpProgress]
+}
+
+func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*tieredLog, error) {
+	t, options := &tieredLog{Log: store.Log(), host: host, store: store, consensus: c}, host.Config.Archive
+	if !options.IsEnabled() {
+		return t, nil
+	}
+	objects, err := objectstore.Open(options.Config)
+	t.archiver = archive.NewArchiver(archive.Config{Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, Logger: c.logger})
+	return t, err
+}
+
+// runArchiver calls fail if a write to the disk fails. A hung archive mount can keep it from returning.
+func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
+	if t.archiver != nil {
+		if err := t.archiver.Run(ctx); err != nil {
+			fail(err)
+		}
+	}
+}
+
+func (t *tieredLog) addArchiveStatus(status *service.Status) {
+	var warnings []string
+	if t.archiver != nil {
+		status.Archive, warnings = t.archiver.GetStatus()
+	} else if len(t.ListState(archive.StateKey)) > 0 {
+		warnings = append(warnings, errNoArchive.Error())
+	}
+	status.Warnings = append(status.Warnings, warnings...)
+	if progress := t.checkpointProgress.Load(); progress != nil {
+		status.CatchUp = progress
+	}
+}
+
+func (t *tieredLog) IsArchived(position feedplan.Position) bool {
+	base := t.Base()
+	return base.Index > 0 && position.IsReachedBy(base)
+}
+
+func (t *tieredLog) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
+	if t.archiver == nil {
+		return nil, errNoArchive
+	}
+	return t.archiver.ReadArchive(ctx, query)
+}
+
+func (t *tieredLog) GetClusterID() event.ClusterID {
+	t.consensus.mutex.Lock()
+	defer t.consensus.mutex.Unlock()
+	return t.consensus.replica.GetClusterID()
+}
+
+func (t *tieredLog) GetLeadership() service.Leadership { return t.consensus.getLeadership() }
+
+func (t *tieredLog) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
+	return t.consensus.log.ReadBatches(ctx, from, maxBytes)
+}
+
+func (t *tieredLog) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
+	return t.consensus.log.ReadBatchAt(ctx, offset)
+}
+
+func (t *tieredLog) ListState(prefix string) []service.StateEntry {
+	entries, _ := t.consensus.state.List(prefix)
+	return entries
+}
+
+func (t *tieredLog) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
+	return t.host.State.WriteState(ctx, write)
+}

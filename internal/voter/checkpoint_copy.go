@@ -1,0 +1,194 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+const (
+	holdRenewalInterval = time.Second
+	// A copy has one chunk in flight, so it builds no queue. While commits are slow, it also pauses
+	// for slowCommitPauseFactor times the duration of each chunk.
+	slowCommitPauseFactor = 4
+	maxChunkPause         = 100 * time.Millisecond
+)
+
+// errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
+// store opens, so a running voter never sees its log, index or state jump.
+var errCheckpointStaged = errors.New("a checkpoint is staged")
+
+// peerRange is the committed batches on another voter's disk: those after baseIndex, through storedIndex.
+type peerRange struct {
+	id                     raft.VoterID
+	baseIndex, storedIndex event.Index
+}
+
+// copyCheckpoints stages a checkpoint if the other voters have removed batches that this one lacks.
+func (s *storage) copyCheckpoints(ctx context.Context) error {
+	c := s.consensus
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, holdRenewalInterval) {
+		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp != raft.CatchUpNone }); err != nil {
+			break
+		}
+		peers := c.renewHolds(ctx)
+		sources := selectCheckpointSources(peers, c.getSummary())
+		if len(sources) == 0 && len(peers) == len(c.names)-1 {
+			_ = s.store.DiscardCheckpointCopy() // The next catch-up repeats a failed removal.
+		}
+		for _, source := range sources {
+			err := s.stageCheckpoint(ctx, source.id)
+			if err == nil {
+				s.fail(errCheckpointStaged)
+				return nil
+			} else if ctx.Err() == nil {
+				c.logger.Warn("cannot copy a checkpoint; retrying", "source", c.names[source.id], "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+// selectCheckpointSources returns nothing if the peers' disks together continue this voter's log.
+// Its order is stable, so that an interrupted copy resumes at the same source, and the leader is last.
+func selectCheckpointSources(peers []peerRange, own raft.Summary) []peerRange {
+	reachableIndex := own.Commit.Index
+	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }) {
+		if peer.baseIndex <= reachableIndex {
+			reachableIndex = max(reachableIndex, peer.storedIndex)
+		}
+	}
+	var replicas, leader []peerRange
+	for _, peer := range peers {
+		switch {
+		case peer.baseIndex <= reachableIndex:
+		case peer.id == own.Leader:
+			leader = append(leader, peer)
+		default:
+			replicas = append(replicas, peer)
+		}
+	}
+	return append(replicas, leader...)
+}
+
+// renewHolds asks every other voter to keep the batches that this one lacks, and returns the answers.
+func (c *consensus) renewHolds(ctx context.Context) []peerRange {
+	ctx, cancel := context.WithTimeout(ctx, holdRenewalInterval)
+	defer cancel()
+	peers := make([]peerRange, len(c.names))
+	var requests sync.WaitGroup
+	for id := range raft.VoterID(len(c.names)) {
+		if peers[id].id = raft.NoVoter; id == c.self {
+			continue
+		}
+		requests.Go(func() {
+			_ = c.useCheckpointConn(ctx, id, func(conn *transport.Conn) error { // A voter that fails is left out.
+				reply, err := callSource(conn, frameHold, uint64(c.getSummary().Commit.Index))
+				if decoder := wire.NewDecoder(reply); err == nil {
+					peers[id] = peerRange{id: id, baseIndex: event.Index(decoder.ReadUvarint()), storedIndex: event.Index(decoder.ReadUvarint())}
+				}
+				return err
+			})
+		})
+	}
+	requests.Wait()
+	return slices.DeleteFunc(peers, func(peer peerRange) bool { return peer.id == raft.NoVoter })
+}
+
+func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use func(*transport.Conn) error) error {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := c.links.host.Dialer.Dial(dialCtx, c.links.listAddresses(id)[0], transport.ChannelCheckpoint)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Abort)()
+	return use(conn)
+}
+
+func callSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) ([]byte, error) {
+	var request wire.Encoder
+	for _, argument := range arguments {
+		request.PutUvarint(argument)
+	}
+	if err := conn.Send(kind, request.Buffer); err != nil {
+		return nil, err
+	}
+	conn.SetReceiveDeadline(time.Now().Add(checkpointRequestTimeout))
+	reply, err := conn.Receive()
+	if err == nil && (reply.Kind != kind || len(reply.Payload) == 0) {
+		err = fmt.Errorf("%w: unexpected reply of kind %d", wire.ErrMalformed, reply.Kind)
+	}
+	return reply.Payload, err
+}
+
+func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) error {
+	c := s.consensus
+	defer c.history.checkpointProgress.Store(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for notify.Sleep(ctx, holdRenewalInterval) {
+			c.renewHolds(ctx)
+		}
+	}()
+	return c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
+		reply, err := callSource(conn, frameOpen)
+		if err != nil {
+			return err
+		}
+		checkpoint, err := voterstore.DecodeCheckpoint(reply)
+		if err != nil {
+			return err
+		}
+		staged, err := s.store.BeginCheckpointCopy(checkpoint)
+		if err != nil {
+			return err
+		}
+		_, remainingBytes := staged.GetNextPosition()
+		c.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
+			"source", c.names[source], "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
+		if err := c.copyChunks(ctx, conn, staged, checkpoint.Base); err != nil {
+			return err
+		}
+		return staged.Finish()
+	})
+}
+
+func (c *consensus) copyChunks(ctx context.Context, conn *transport.Conn, staged *voterstore.CheckpointCopy, base event.Tip) error {
+	progress, startTime := service.CatchUpProgress{TargetEndOffset: base.EndOffset}, time.Now()
+	for position, remainingBytes := staged.GetNextPosition(); remainingBytes > 0; position, remainingBytes = staged.GetNextPosition() {
+		requestTime := time.Now()
+		reply, err := callSource(conn, frameRead, uint64(position.FileIndex), uint64(position.Offset))
+		if err != nil {
+			return err
+		}
+		isCommitSlow, chunk, summary := reply[0] != 0, reply[1:], c.getSummary()
+		if err := staged.WriteChunk(chunk); err != nil {
+			return err
+		}
+		if progress.CopiedBytes += int64(len(chunk)); conn.Peer().Name == c.getName(summary.Leader) {
+			progress.BytesFromLeader += int64(len(chunk))
+		}
+		progress.EndOffset, progress.BytesPerSecond = summary.Commit.EndOffset, float64(progress.CopiedBytes)/time.Since(startTime).Seconds()
+		progress.RemainingSeconds = float64(remainingBytes) / progress.BytesPerSecond
+		c.history.checkpointProgress.Store(new(progress))
+		if isCommitSlow && summary.CatchUp != raft.CatchUpUrgent {
+			notify.Sleep(ctx, min(slowCommitPauseFactor*time.Since(requestTime), maxChunkPause))
+		}
+	}
+	return nil
+}

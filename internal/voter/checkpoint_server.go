@@ -1,0 +1,85 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// transport.ChannelCheckpoint carries one request at a time. A reply has the kind of its request,
+// and a failure closes the connection.
+//
+//	kind        request                               reply
+//	frameHold   the receiver's commit index uvarint   base index uvarint | stored index uvarint
+//	frameOpen   empty                                 voterstore.Checkpoint
+//	frameRead   file index uvarint | offset uvarint   is commit slow bool | the file's next bytes
+const (
+	frameHold transport.Kind = iota + 1
+	frameOpen
+	frameRead
+)
+
+const (
+	checkpointChunkBytes     = 256 << 10
+	checkpointRequestTimeout = 10 * time.Second
+)
+
+// checkpointSession serves one connection.
+type checkpointSession struct {
+	log  *tieredLog
+	peer raft.VoterID
+	// source is empty before frameOpen.
+	source *voterstore.CheckpointSource
+}
+
+// serveCheckpoints is the handler of transport.ChannelCheckpoint. It needs neither a leader nor the archive.
+func (t *tieredLog) serveCheckpoints(conn *transport.Conn) {
+	session := checkpointSession{log: t, peer: raft.VoterID(slices.Index(t.consensus.names, conn.Peer().Name)), source: &voterstore.CheckpointSource{}}
+	defer func() { session.source.Close() }()
+	for session.peer != raft.NoVoter && conn.Peer().ClusterID == t.GetClusterID() {
+		conn.SetReceiveDeadline(time.Now().Add(checkpointRequestTimeout))
+		request, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		reply, err := session.answerRequest(request)
+		if err != nil {
+			t.consensus.logger.Warn("cannot serve a checkpoint", "receiver", conn.Peer().Name, "error", err)
+		}
+		if err != nil || conn.Send(request.Kind, reply...) != nil {
+			return
+		}
+	}
+}
+
+func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]byte, err error) {
+	var reply wire.Encoder
+	switch decoder := wire.NewDecoder(request.Payload); request.Kind {
+	case frameHold:
+		s.log.holds.renewHold(s.peer, event.Index(decoder.ReadUvarint()))
+		reply.PutUvarint(uint64(s.log.Base().Index))
+		reply.PutUvarint(uint64(s.log.consensus.getSummary().StoredIndex))
+		return [][]byte{reply.Buffer}, decoder.Finish()
+	case frameOpen:
+		opened, err := s.log.store.OpenCheckpoint(s.log.GetClusterID())
+		if err != nil {
+			return nil, err
+		}
+		s.source.Close()
+		s.source = opened
+		return [][]byte{opened.Encode()}, decoder.Finish()
+	case frameRead:
+		position := voterstore.CheckpointPosition{FileIndex: int(decoder.ReadUvarint()), Offset: int64(decoder.ReadUvarint())}
+		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)
+		reply.PutBool(s.log.consensus.log.IsCommitSlow())
+		return [][]byte{reply.Buffer, chunk}, errors.Join(decoder.Finish(), err)
+	}
+	return nil, fmt.Errorf("%w: unexpected frame kind %d", wire.ErrMalformed, request.Kind)
+}

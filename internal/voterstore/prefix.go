@@ -1,0 +1,52 @@
+package voterstore
+
+import (
+	"path/filepath"
+
+	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// FindIndexedPrefix returns the last batch that the durable request ID index will not read again.
+func (s *Store) FindIndexedPrefix() event.Index {
+	index, _ := dedup.ReadCheckpoint(s.config.FS, s.getPath(dedup.DirectoryName)) // An unreadable index covers nothing.
+	return max(index.Tip.Index, 1) - 1
+}
+
+// RemovePrefix deletes the sealed segments that end at or before limit, as far as the durable
+// request ID index covers them. The stored batches through limit must be committed and archived.
+// Its errors are those of Repair.
+func (s *Store) RemovePrefix(limit event.Index) error {
+	limit = min(limit, s.FindIndexedPrefix())
+	removeFiles := func() error { return nil }
+	err := s.runRepair(func() error {
+		base := s.log.Base()
+		for _, candidate := range s.log.ListSegmentBases() {
+			if candidate.Index <= limit {
+				base = candidate
+			}
+		}
+		if base == s.log.Base() {
+			return nil
+		}
+		if record := s.state.current; base.Index > record.logBase.Index {
+			record.logBase = base
+			if err := s.state.write(record); err != nil {
+				return err
+			}
+		}
+		removeFiles = s.log.DetachPrefix(base)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return removeFiles()
+}
+
+// GetSegmentBytes returns the size of new segments.
+func (s *Store) GetSegmentBytes() int64 { return s.config.SegmentBytes }
+
+func (s *Store) getPath(names ...string) string {
+	return filepath.Join(s.config.DataDirectory, filepath.Join(names...))
+}
