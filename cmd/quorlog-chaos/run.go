@@ -30,6 +30,7 @@ type runOptions struct {
 	config          chaos.Config
 	repeatCount     int
 	historySize     string
+	windowSize      string
 	isPeak          bool
 	enforcesTargets bool
 }
@@ -59,6 +60,7 @@ and a failed one also the members' logs.`,
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
 	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
+	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
 	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
@@ -89,6 +91,12 @@ func (o *runOptions) completeConfig() error {
 		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.historySize)
 	}
 	config.History = &chaos.PrebuiltLog{MinBytes: int64(historyBytes)}
+	if o.windowSize != "" {
+		windowBytes, err := humanize.ParseBytes(o.windowSize)
+		if config.WindowBytes = int64(windowBytes); err != nil || config.WindowBytes < humanize.MiByte {
+			return fmt.Errorf("--local-window is %q; use a size of at least 1MiB", o.windowSize)
+		}
+	}
 	if config.Seed == 0 {
 		config.Seed = 1 + rand.Uint64N(1e9)
 	}

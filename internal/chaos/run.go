@@ -47,6 +47,8 @@ type Config struct {
 	Duration time.Duration
 	// History is the log that some scenarios start with. The caller removes it after the last run.
 	History *PrebuiltLog
+	// WindowBytes, unless 0, turns archiving on in every scenario, with this local window.
+	WindowBytes int64
 	// Log receives a line for each fault and each expectation.
 	Log io.Writer
 }

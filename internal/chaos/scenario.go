@@ -36,13 +36,15 @@ type Scenario struct {
 	usesRelays bool
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
 	hasMemoryDisks bool
+	// hasArchive turns archiving on, with a small window unless Config.WindowBytes is set.
+	hasArchive bool
 	// losesLog means that the cluster must never again answer a leader read.
 	losesLog bool
 }
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, archiveScenarios, randomScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

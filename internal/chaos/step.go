@@ -105,15 +105,17 @@ func replayLog(members selector) step {
 
 // appendSegment appends a segment's worth of the largest events, so that the voters have to seal
 // a segment and allocate another even at a low rate.
-func appendSegment(r *run) error {
-	r.logf("append %d bytes", segment.DefaultSegmentBytes)
+func appendSegment(r *run) error { return r.appendBytes(segment.DefaultSegmentBytes) }
+
+func (r *run) appendBytes(byteCount int) error {
+	r.logf("append %d bytes", byteCount)
 	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Timeout: progressTimeout})
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	data := make([]byte, client.MaxEventBytes)
-	for range segment.DefaultSegmentBytes / len(data) {
+	for range byteCount / len(data) {
 		_, _ = rand.Read(data) // It never fails.
 		if _, err := connection.Append(r.ctx, rand.Text(), client.Event{Data: data}); err != nil {
 			return fmt.Errorf("append an event of %d bytes: %w", len(data), err)

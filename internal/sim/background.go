@@ -27,6 +27,7 @@ func (v *voter) runBackgroundWork() {
 			v.step(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
 		})
 	}
+	v.runArchiveWork(v.summary.CatchUp != raft.CatchUpNone)
 	if d.pendingScrubCount > 0 {
 		progress, err := d.store.ScrubNext(16 * historyChunkBytes)
 		if err == nil && progress.IsPassComplete && d.hasMarker && v.isVerified() && len(d.store.ListDamage()) == 0 {
@@ -68,7 +69,9 @@ func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
 // readCommitted returns batches from memory or the disk, or nil if the voter cannot supply them.
 func (v *voter) readCommitted(from event.Index) []event.Batch {
 	batches := v.view.ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes))
-	if batches == nil && from <= v.summary.StoredIndex {
+	if batches == nil && from <= v.disk.store.Log().Base().Index {
+		batches = v.cluster.readArchive(from)
+	} else if batches == nil && from <= v.summary.StoredIndex {
 		batches, _ = v.disk.store.Log().Read(from, v.summary.StoredIndex, historyChunkBytes) // The store lists the damage.
 	}
 	v.cluster.checker.observeServedBatches(v.name, batches)

@@ -33,6 +33,7 @@ type cluster struct {
 	random  *rand.Rand
 	network network
 	checker checker
+	archive archiveModel
 	trace   io.Writer
 
 	hosts []*host

@@ -40,16 +40,21 @@ type disk struct {
 	pendingScrubCount int
 }
 
-func (v *voter) openStore() raft.DiskImage {
+func (v *voter) getStoreConfig() voterstore.Config {
 	c, d := v.cluster, &v.disk
 	var names []string
 	for _, peer := range c.voters {
 		names = append(names, peer.name)
 	}
-	store, image, err := voterstore.Open(voterstore.Config{
+	return voterstore.Config{
 		FS: d.data, RuntimeFS: d.runtime, DataDirectory: dataDirectory, RuntimeDirectory: "/run",
 		BootID: fmt.Sprint(d.bootCount), Name: v.name, VoterNames: names, SegmentBytes: c.segmentBytes,
-	})
+	}
+}
+
+func (v *voter) openStore() raft.DiskImage {
+	c, d := v.cluster, &v.disk
+	store, image, err := voterstore.Open(v.getStoreConfig())
 	c.checker.requireSuccess(err)
 	c.tracef("%s has term %d, commit index %d, %d more batches, freshness %d", v.name, image.State.Term, image.Committed.Index, len(image.Tail), image.Freshness)
 	c.checker.observeRestart(v, image)

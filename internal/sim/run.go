@@ -18,6 +18,8 @@ import (
 const (
 	faultDuration  = 10 * time.Second
 	healingTimeout = 30 * time.Second
+	// From firstArchiveSeed on, voters remove archived segments and start from checkpoints.
+	firstArchiveSeed = 1_000_000_000
 )
 
 // Result describes a run. Equal seeds give equal results.
@@ -37,6 +39,9 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 		c.startAll()
 		c.startRelayChanges()
 		load, faults := c.startWorkload(drawElement(random, 10*time.Millisecond, 40*time.Millisecond)), c.startFaults()
+		if c.archive.isEnabled = seed >= firstArchiveSeed; c.archive.isEnabled {
+			faults.startArchiveFaults()
+		}
 		c.runFor(faultDuration)
 		load.isStopped, faults.isStopped = true, true
 		c.heal()
@@ -84,6 +89,7 @@ func drawSettings(random *rand.Rand) settings {
 func (c *cluster) heal() {
 	c.tracef("all faults end")
 	c.network.healCuts()
+	c.archive.isDown = false
 	c.network.networkConditions = healthyNetwork
 	for _, v := range c.machines {
 		v.disk.isStalled, v.disk.isRepairStalled = false, false

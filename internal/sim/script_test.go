@@ -89,7 +89,7 @@ func (s *script) verifyStorage() {
 		if !v.isRunning {
 			continue
 		}
-		for next := event.Index(1); next <= v.summary.StoredIndex; {
+		for next := v.disk.store.Log().Base().Index + 1; next <= v.summary.StoredIndex; {
 			batches, err := v.disk.store.Log().Read(next, v.summary.StoredIndex, historyChunkBytes)
 			s.checker.requireSuccess(err)
 			s.checker.observeServedBatches(v.name, batches)

@@ -25,6 +25,16 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
+	runSeeds(t, *firstSeed)
+}
+
+func TestSeedsWithAnArchive(t *testing.T) {
+	if *seedCount > 1 {
+		runSeeds(t, firstArchiveSeed+*firstSeed)
+	}
+}
+
+func runSeeds(t *testing.T, lowestSeed uint64) {
 	maxFailureCount := uint64(10)
 	if *isSafetyOnly {
 		maxFailureCount = 1
@@ -34,7 +44,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
-				seed := *firstSeed + number - 1
+				seed := lowestSeed + number - 1
 				result, err := RunSeed(seed, nil)
 				if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
 					failureCount.Add(1)
