@@ -63,6 +63,8 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 		}
 		return checkContains(page.MustElement("#latency").MustText(), "p99")
 	})
+	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing", "", `{"next_offset": 1}`), http.StatusOK)
+	waitForText(t, page, "#cursors", fmt.Sprintf("billing\t1\t%d", appendCount-1))
 
 	requireNoError(t, cluster.Kill(oldLeader))
 	newLeader, replicas := cluster.findLeader()

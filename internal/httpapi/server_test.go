@@ -140,7 +140,7 @@ func (r testResponse) expectProblem(status int, code problem.Code, detail string
 
 func TestUnknownPathsAndMethodsAreProblems(t *testing.T) {
 	server := startServer(t, servicetest.NewLog().NewBackend())
-	server.getTarget("/").expectProblem(404, problem.NotFound, "/v1/events")
+	server.getTarget("/events").expectProblem(404, problem.NotFound, "/v1/events")
 	server.getTarget("/v1//events").expectProblem(404, problem.NotFound, "/v1//events")
 	response := server.sendRequest("DELETE", "/v1/events", "")
 	response.expectProblem(405, problem.InvalidRequest, "DELETE")

@@ -51,6 +51,20 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 		w.writeGauge("quorlog_catch_up_bytes_per_second", "The rate of the running catch-up.", progress.BytesPerSecond, nil)
 		w.writeGauge("quorlog_catch_up_remaining_seconds", "The estimated time until the running catch-up ends.", progress.RemainingSeconds, nil)
 	}
+	for _, cursor := range status.Cursors {
+		labels := prometheus.Labels{"cursor": cursor.Name}
+		w.writeGauge("quorlog_cursor_next_offset", "The offset at which a cursor's reader resumes.", float64(cursor.NextOffset), labels)
+		w.writeGauge("quorlog_cursor_lag_events", "The number of committed events from a cursor's offset.", float64(cursor.Lag), labels)
+	}
+	if archive := status.Archive; archive != nil {
+		w.writeGauge("quorlog_archive_end_offset", "The end of the archived events.", float64(archive.EndOffset), nil)
+		w.writeGauge("quorlog_archive_size_bytes", "The total size of the archived objects.", float64(archive.TotalBytes), nil)
+		w.writeGauge("quorlog_archive_lag_seconds", "The age of the oldest event that is not archived.", archive.LagSeconds, nil)
+		w.writeFlag("quorlog_archive_failing", "1 while this voter cannot write or verify the archive.", archive.IsFailing)
+	}
+	if status.Credentials != nil {
+		w.writeGauge("quorlog_certificate_expiry_timestamp_seconds", "When this member's certificate expires.", float64(status.Credentials.CertificateExpiresAt.Unix()), nil)
+	}
 }
 
 func (w gaugeWriter) writeMembers(members []service.Member) {

@@ -1,0 +1,86 @@
+# Example Prometheus alert rules for one cluster, scraped as the job "quorlog".
+groups:
+  - name: quorlog
+    rules:
+      - alert: QuorlogNoLeader
+        expr: absent(quorlog_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No voter leads, so appends are refused. Run `quorlog status`.
+      - alert: QuorlogVoterDown
+        expr: min(sum by (instance) (quorlog_members{role="voter", state!="alive"})) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the voters are down. Run `quorlog status`."
+      - alert: QuorlogMemberUnavailable
+        expr: up{job="quorlog"} == 0 or quorlog_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+      - alert: QuorlogFrequentElections
+        expr: max(quorlog_term) - max(quorlog_term offset 15m) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The term rose by {{ $value }} in 15 minutes. Run `quorlog elections`."
+      - alert: QuorlogAppendsFailing
+        expr: >
+          sum(rate(quorlog_appends_total{result=~"overloaded|no_quorum|outcome_unknown|storage_full|lagging"}[5m]))
+          / sum(rate(quorlog_appends_total[5m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of appends fail."
+      - alert: QuorlogAppendsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(quorlog_append_duration_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of appends is {{ $value | humanizeDuration }}."
+      - alert: QuorlogDiskSlow
+        expr: histogram_quantile(0.99, rate(quorlog_disk_sync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: QuorlogDiskFilling
+        expr: >
+          (quorlog_disk_free_bytes / quorlog_disk_size_bytes < 0.15 or predict_linear(quorlog_disk_free_bytes[1h], 6 * 3600) < 0)
+          and on (instance) quorlog_member_info{role="voter"}
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 85% full, or fills within 6 hours."
+      - alert: QuorlogArchiveBehind
+        expr: quorlog_archive_failing == 1 or quorlog_archive_lag_seconds > 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive, or it is an hour behind. Run `quorlog status`."
+      - alert: QuorlogReplicaBehind
+        expr: >
+          quorlog_end_offset < scalar(max(quorlog_end_offset offset 5m))
+          and on (instance) quorlog_member_info{role!="gateway"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over 5 minutes behind the log."
+      - alert: QuorlogCursorBehind
+        expr: max by (cursor) (quorlog_cursor_next_offset) < scalar(max(quorlog_end_offset offset 15m))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cursor {{ $labels.cursor }} is over 15 minutes behind the log."
+      - alert: QuorlogCertificateExpiring
+        expr: quorlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: QuorlogWarning
+        expr: quorlog_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a warning. Read its /v1/status."
