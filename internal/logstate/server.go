@@ -100,7 +100,8 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 	}
 	var reply []byte
 	err = s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
-		if machine.Tip() == commit || machine.Tip().Index > commit.Index {
+		// A checkpoint beyond the end of the log has not been compared with the checksum chain yet.
+		if tip := machine.Tip(); tip == commit || tip.Index > commit.Index && tip.Index <= s.Replica.config.Log.Tip().Index {
 			reply = encodeReadReply(machine, operation, key)
 		}
 		return reply != nil

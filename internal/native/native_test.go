@@ -22,6 +22,8 @@ func listSampleRequests(t testing.TB) []Request {
 		{Kind: KindTail, ID: 3, Timeout: time.Second, Read: service.ReadRequest{From: 300}},
 		{Kind: KindFind, ID: 4, Timeout: time.Second, RequestID: "é"},
 		{Kind: KindAttest, ID: 5, Timeout: time.Second, Attestation: service.AttestTakeover},
+		{Kind: KindGetCursor, ID: 7, Timeout: time.Second, Cursor: &service.CursorWrite{Name: "billing"}},
+		{Kind: KindWriteCursor, ID: 8, Timeout: time.Second, Cursor: &service.CursorWrite{Name: "billing", NextOffset: 9, ExpectedVersion: new(event.Index(3))}},
 		{Kind: KindPing, ID: 6, Timeout: time.Second},
 	}
 }
