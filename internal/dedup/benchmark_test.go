@@ -55,7 +55,7 @@ func BenchmarkIndex(b *testing.B) {
 	candidateCount := 0
 	for i := range requestIDs {
 		requestIDs[i] = generateRequestID()
-		for _, candidate := range index.collectCandidates(index.hashRequestID(requestIDs[i])).runs {
+		for _, candidate := range index.collectCandidates(requestIDs[i], index.hashRequestID(requestIDs[i])).runs {
 			candidate.release()
 			candidateCount++
 		}

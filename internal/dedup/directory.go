@@ -64,7 +64,14 @@ func (d directory) openRun(descriptor runDescriptor) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return newRun(descriptor, file), nil
+	scanFile, err := d.fs.Open(d.getPath(name))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if err := scanFile.EnableDirectIO(); err != nil {
+		return nil, errors.Join(err, file.Close(), scanFile.Close())
+	}
+	return newRun(descriptor, file, scanFile), nil
 }
 
 // removeFilesExcept removes the index's files other than retainedNames. It syncs the directory

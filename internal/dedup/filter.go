@@ -1,96 +1,121 @@
 package dedup
 
-// A filter is a split-block Bloom filter: a hash selects one 64-byte block, which is one cache
-// line, and one bit in each of its eight words.
+import "math"
+
+// A run's filter is filterLayerCount independent Bloom filters, called layers. In each, a hash
+// selects one 64-byte block, which is one cache line, and two of its bits. A layer takes
+// filterLayerBits an entry and passes about a quarter of the absent hashes, so any number of
+// layers is close to the best Bloom filter of that size.
 const (
+	filterLayerCount = 6
+	filterLayerBits  = 3
+
 	filterBlockWords = 8
+	filterBlockBits  = filterBlockWords * wordBytes * 8
 	filterPageBlocks = 63
 	filterPageWords  = filterPageBlocks * filterBlockWords
 	filterPageBytes  = filterPageWords * wordBytes
 
-	// Every run adds its false positives to a lookup, but only large runs cost much memory.
-	// A run gets smallRunFilterBits an entry if that takes at most 1/smallRunBudgetDivisor of
-	// the budget.
-	largeRunFilterBits    = 12
-	smallRunFilterBits    = 24
-	smallRunBudgetDivisor = 16
+	// filterReadPages is large because, after a restart, each read waits behind hundreds of lookups.
+	filterReadPages = 512
 )
 
-func chooseFilterPageCount(entryCount int, budgetBytes int64) int {
-	bitCount := entryCount * smallRunFilterBits
-	if int64(bitCount/8) > budgetBytes/smallRunBudgetDivisor {
-		bitCount = entryCount * largeRunFilterBits
-	}
-	return divideRoundingUp(bitCount, 8*filterPageBytes)
+func getLayerPageCount(entryCount int) int {
+	return divideRoundingUp(entryCount*filterLayerBits, 8*filterPageBytes)
 }
 
-// filterMask holds the bits that one hash sets in its block.
-type filterMask [filterBlockWords]uint64
-
-// selectFilterBit multiplies to spread the low bits of hash, since the hashes of one block
-// share their high bits.
-func selectFilterBit(hash uint64, word int) uint64 {
-	return (hash * 0x9e3779b97f4a7c15) >> ((58 - 6*word) & 63) & 63
+// selectFilterBits multiplies to spread the low bits of hash, since the hashes of one block
+// share their high bits. Its last result is the argument for the next layer.
+func selectFilterBits(hash uint64) (first, second, nextHash uint64) {
+	hash *= 0x9e3779b97f4a7c15
+	return hash >> 55, hash >> 46 % filterBlockBits, hash
 }
 
-func newFilterMask(hash uint64) (mask filterMask) {
-	for word := range mask {
-		mask[word] = 1 << selectFilterBit(hash, word)
-	}
-	return mask
+func (p *page) setFilterBits(block int, first, second uint64) {
+	blockBytes := (*[filterBlockBits / 8]byte)(p[block*filterBlockBits/8:])
+	blockBytes[first/8] |= 1 << (first % 8)
+	blockBytes[second/8] |= 1 << (second % 8)
 }
 
-func (p *page) addToFilter(block int, hash uint64) {
-	blockBytes := (*[filterBlockWords * wordBytes]byte)(p[block*filterBlockWords*wordBytes:])
-	for word := range filterBlockWords {
-		bit := selectFilterBit(hash, word)
-		blockBytes[word*wordBytes+int(bit/8)] |= 1 << (bit % 8)
-	}
-}
-
-// filter is the part of a run's filter that is in memory. Blocks are in hash order, so a prefix
-// is a complete filter for a range of hashes, and any amount of memory is useful.
+// filter is the part of a run's filter that is in memory: some whole layers, and a prefix of the
+// next. Blocks are in hash order, so that prefix is a complete layer for a range of hashes.
 type filter struct {
-	blockCount int
+	layerBlockCount int
 	// resident is the verified prefix of memory.words. Index.mutex guards it.
 	resident []uint64
 	memory   wordArray
 }
 
-// getBlock returns nil if the block of hash is not resident.
-func (f *filter) getBlock(hash uint64) *filterMask {
-	if start := scaleHash(hash, f.blockCount) * filterBlockWords; start < len(f.resident) {
-		return (*filterMask)(f.resident[start:])
-	}
-	return nil
+// locateBlocks returns the first word of the block of hash in the first layer, and the distance
+// to the next layer's.
+func (f *filter) locateBlocks(hash uint64) (start, stride int) {
+	return scaleHash(hash, f.layerBlockCount) * filterBlockWords, f.layerBlockCount * filterBlockWords
 }
 
-// mayContain is true for every hash whose block is not resident.
-func (f *filter) mayContain(hash uint64, mask *filterMask) bool {
-	block := f.getBlock(hash)
-	return block == nil || mask[0]&^block[0]|mask[1]&^block[1]|mask[2]&^block[2]|mask[3]&^block[3]|
-		mask[4]&^block[4]|mask[5]&^block[5]|mask[6]&^block[6]|mask[7]&^block[7] == 0
+func (f *filter) mayContain(hash uint64) bool {
+	for start, stride := f.locateBlocks(hash); start < len(f.resident); start += stride {
+		var first, second uint64
+		first, second, hash = selectFilterBits(hash)
+		if block := (*[filterBlockWords]uint64)(f.resident[start:]); block[first/64]>>(first%64)&(block[second/64]>>(second%64))&1 == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *filter) getResidentPageCount() int { return len(f.resident) / filterPageWords }
 
-// balanceFilters gives the budget to runs in order, smallest first, because a byte saves the
-// most reads there. It evicts before it loads, so the budget holds throughout.
-func (x *Index) balanceFilters(runs []*run) error {
-	pageCounts := make([]int, len(runs))
-	remainingPages := int(x.filterBudgetBytes / filterPageBytes)
+// getLayerPassRate returns the share of absent hashes that one layer passes.
+func getLayerPassRate(entryCount int) float64 {
+	fill := -math.Expm1(-2 * float64(entryCount) / float64(8*filterPageBytes*getLayerPageCount(entryCount)))
+	return fill * fill
+}
+
+// planFilters divides budgetBytes among runs: each step takes the layer that saves the most reads
+// for each byte. It returns each run's resident pages, and its expected reads for an absent ID.
+func planFilters(runs []*run, budgetBytes int64) (pageCounts []int, readRates []float64) {
+	pageCounts, readRates = make([]int, len(runs)), make([]float64, len(runs))
+	pageSavings := make([]float64, len(runs))
 	for i, current := range runs {
-		pageCounts[i] = min(current.filterPageCount, remainingPages)
-		remainingPages -= pageCounts[i]
+		readRates[i], pageSavings[i] = 1, (1-getLayerPassRate(current.entryCount))/float64(getLayerPageCount(current.entryCount))
+	}
+	for remainingPages := int(budgetBytes / filterPageBytes); remainingPages > 0; {
+		best, bestSaving := -1, 0.0
+		for i, current := range runs {
+			if saving := readRates[i] * pageSavings[i]; saving > bestSaving && pageCounts[i] < current.getFilterPageCount() {
+				best, bestSaving = i, saving
+			}
+		}
+		if best < 0 {
+			break
+		}
+		pageCount := min(getLayerPageCount(runs[best].entryCount), remainingPages)
+		pageCounts[best] += pageCount
+		readRates[best] -= bestSaving * float64(pageCount)
+		remainingPages -= pageCount
+	}
+	return pageCounts, readRates
+}
+
+// balanceFilters evicts before it loads, so the budget holds throughout.
+func (x *Index) balanceFilters(runs []*run) error {
+	pageCounts, _ := planFilters(runs, x.filterBudgetBytes)
+	for i, current := range runs {
 		if pageCounts[i] < current.filter.getResidentPageCount() {
 			x.setResidentPages(&current.filter, pageCounts[i])
 			current.filter.memory.releaseFrom(len(current.filter.resident))
 		}
+		if err := x.loadBounds(current); err != nil {
+			return err
+		}
 	}
-	for i, current := range runs {
-		if pageCounts[i] > current.filter.getResidentPageCount() {
-			if err := x.loadFilter(current, pageCounts[i]); err != nil {
-				return err
+	// Each run gets its first layer before any gets its second, so that reads fall quickly after Open.
+	for layerCount := 1; layerCount <= filterLayerCount; layerCount++ {
+		for i, current := range runs {
+			if pageCount := min(pageCounts[i], layerCount*getLayerPageCount(current.entryCount)); pageCount > current.filter.getResidentPageCount() {
+				if err := x.loadFilter(current, pageCount); err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -100,9 +125,9 @@ func (x *Index) balanceFilters(runs []*run) error {
 func (x *Index) loadFilter(source *run, pageCount int) error {
 	target := &source.filter
 	if target.memory.words == nil {
-		target.memory = allocateWords(min(source.filterPageCount*filterPageWords, int(x.filterBudgetBytes/wordBytes)))
+		target.memory = allocateWords(min(source.getFilterPageCount()*filterPageWords, int(x.filterBudgetBytes/wordBytes)))
 	}
-	for scanner := newPageScanner(source, target.getResidentPageCount(), pageCount); scanner.hasNext(); {
+	for scanner := newPageScanner(source, target.getResidentPageCount(), pageCount, filterReadPages); scanner.hasNext(); {
 		words := target.memory.words[scanner.nextPage*filterPageWords:][:filterPageWords]
 		current, err := scanner.readNext()
 		if err != nil {

@@ -33,30 +33,44 @@ func newWeakHash(bitCount int) HashFunction {
 
 // testLog is a committed log with a map of its request IDs, which is the model of the index.
 type testLog struct {
-	idPrefix  string
-	batches   []event.Batch
-	tip       event.Tip
-	originals map[string]Original
+	idPrefix      string
+	maxEventCount int
+	batches       []event.Batch
+	tip           event.Tip
+	originals     map[string]Original
 }
 
 func newTestLog(idPrefix string) *testLog {
-	return &testLog{idPrefix: idPrefix, originals: make(map[string]Original)}
+	return &testLog{idPrefix: idPrefix, maxEventCount: 3, originals: make(map[string]Original)}
 }
 
 func (l *testLog) formatID(number int) string { return fmt.Sprintf("%s-%d", l.idPrefix, number) }
 
+// formatAbsentID returns an ID that is below the bounds of a run with IDs of three digits.
+func (l *testLog) formatAbsentID(number int) string {
+	return fmt.Sprintf("%s-0%c%c", l.idPrefix, '`'+number/32, '`'+number%32)
+}
+
 func (l *testLog) appendBatches(batchCount, appendsPerBatch int) {
 	for range batchCount {
-		appends, offset := make([]event.Append, appendsPerBatch), l.tip.EndOffset
-		for i := range appends {
-			number := len(l.originals)
-			appends[i] = event.Append{RequestID: l.formatID(number), EventCount: 1 + number%3, Payload: fmt.Append(nil, number)}
-			l.originals[appends[i].RequestID] = Original{Offset: offset, EventCount: appends[i].EventCount, ContentHash: appends[i].HashContent()}
-			offset += event.Offset(appends[i].EventCount)
+		requestIDs := make([]string, appendsPerBatch)
+		for i := range requestIDs {
+			requestIDs[i] = l.formatID(len(l.originals) + i)
 		}
-		batch := event.BuildBatch(l.tip, 1, 0, 0, appends)
-		l.batches, l.tip = append(l.batches, batch), batch.Tip()
+		l.appendBatch(requestIDs)
 	}
+}
+
+func (l *testLog) appendBatch(requestIDs []string) {
+	appends, offset := make([]event.Append, len(requestIDs)), l.tip.EndOffset
+	for i, requestID := range requestIDs {
+		number := len(l.originals)
+		appends[i] = event.Append{RequestID: requestID, EventCount: 1 + number%l.maxEventCount, Payload: fmt.Append(nil, number)}
+		l.originals[requestID] = Original{Offset: offset, EventCount: appends[i].EventCount, ContentHash: appends[i].HashContent()}
+		offset += event.Offset(appends[i].EventCount)
+	}
+	batch := event.BuildBatch(l.tip, 1, 0, 0, appends)
+	l.batches, l.tip = append(l.batches, batch), batch.Tip()
 }
 
 func (l *testLog) readBatch(offset event.Offset) (event.Batch, error) {
@@ -159,7 +173,7 @@ func (f *fixture) verifyAllIDs() {
 		f.verifyID(requestID)
 	}
 	for number := range 20 {
-		f.verifyID(fmt.Sprint("absent-", number))
+		f.verifyID(f.log.formatAbsentID(number))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeManifest(f *testing.F) {
-	runs := []runDescriptor{{number: 1, salt: 2, entryCount: 300, filterPageCount: 1, entryPageCount: 2}}
+	runs := []runDescriptor{{number: 1, salt: 2, entryCount: 300, boundPageCount: 1, entryPageCount: 2}}
 	f.Add(manifest{key: Key{1, 2}, tip: event.Tip{Index: 3, EndOffset: 300}, runs: runs}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := decodeManifest(encoded)
@@ -27,7 +27,7 @@ func FuzzReadRun(f *testing.F) {
 	f.Add([]byte{0xff}, ^uint64(0), uint16(300))
 	f.Add([]byte{1, 2, 3}, uint64(0), uint16(60_000))
 	f.Fuzz(func(t *testing.T, pattern []byte, hash uint64, entryCount uint16) {
-		descriptor := runDescriptor{entryCount: int(entryCount) + 1, filterPageCount: 1, entryPageCount: 2}
+		descriptor := runDescriptor{entryCount: int(entryCount) + 1, boundPageCount: 1, entryPageCount: 2}
 		contents := newPageBuffer(descriptor.getPageCount())
 		for start := 0; len(pattern) > 0 && start < len(contents); start += len(pattern) {
 			copy(contents[start:], pattern)

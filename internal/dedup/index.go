@@ -5,7 +5,7 @@
 // collision costs a read and never a wrong answer. The index is derived data: after damage or a
 // mismatch with the log it becomes empty, and its owner inserts the log again.
 //
-// The package starts no goroutines and reads no clock. One goroutine may call Insert, one may
+// Only Build starts goroutines, and nothing reads a clock. One goroutine may call Insert, one may
 // call Maintain, and any number may call the other methods.
 package dedup
 
@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// DefaultMemoryBytes holds the filters of about 500 million request IDs.
+	// DefaultMemoryBytes holds the whole filters of about 350 million request IDs.
 	DefaultMemoryBytes = 1 << 30
 	// maxTableBudgetBytes holds 11 million entries, for the time that a flush is stalled.
 	maxTableBudgetBytes = 256 << 20
@@ -57,7 +57,7 @@ type Config struct {
 	// Key is used unless Directory holds an index, which keeps its own.
 	Key Key
 	// MemoryBytes bounds tables plus filters, except that one batch always fits. Cached batch
-	// directories take an eighth more.
+	// directories take an eighth more, and each run's bounds up to 1 MiB.
 	// Zero selects DefaultMemoryBytes.
 	MemoryBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
@@ -76,6 +76,7 @@ type Index struct {
 	// insertMutex excludes Insert while the index is emptied. It is locked before mutex.
 	insertMutex       sync.Mutex
 	batchEntries      []entry
+	batchBounds       []bound
 	nextTableCapacity int
 
 	// mutex is never held during I/O. Lookups read-lock it while they access the memory of

@@ -2,7 +2,6 @@ package dedup
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -81,8 +80,9 @@ func TestDiskReadsForAbsentIDs(t *testing.T) {
 		memoryBytes   int64
 		maxReadsPerID float64
 	}{
-		"filters within the budget":      {memoryBytes: 4 << 20, maxReadsPerID: 0.01},
-		"filters three times the budget": {memoryBytes: 96 << 10, maxReadsPerID: 1.05},
+		"filters within the budget": {memoryBytes: 4 << 20, maxReadsPerID: 0.01},
+		"four bits for each ID":     {memoryBytes: 96 << 10, maxReadsPerID: 1.05},
+		"eight bits for each ID":    {memoryBytes: 200 << 10, maxReadsPerID: 0.3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, Config{MemoryBytes: test.memoryBytes, MaxTableEntries: 1000})
@@ -93,7 +93,7 @@ func TestDiskReadsForAbsentIDs(t *testing.T) {
 				const lookupCount = 1000
 				*readCount = 0
 				for number := range lookupCount {
-					f.verifyID(fmt.Sprint("absent-", number))
+					f.verifyID(f.log.formatAbsentID(number))
 				}
 				if used := f.getMemoryBytes(); float64(*readCount) > test.maxReadsPerID*lookupCount || used > test.memoryBytes {
 					t.Fatalf("%d IDs: %d reads for %d lookups, with %d bytes of memory", len(f.log.originals), *readCount, lookupCount, used)
@@ -144,9 +144,9 @@ func TestFlushPreemptsMerge(t *testing.T) {
 func TestMergeLeavesFreeSpace(t *testing.T) {
 	runs := make([]*run, tierRunCount)
 	for i := range runs {
-		runs[i] = &run{runDescriptor: runDescriptor{entryCount: 100, filterPageCount: 1, entryPageCount: 1}}
+		runs[i] = &run{runDescriptor: runDescriptor{entryCount: 100, boundPageCount: 1, entryPageCount: 1}}
 	}
-	const inputBytes = tierRunCount * 2 * pageBytes
+	const inputBytes = tierRunCount * (filterLayerCount + 2) * pageBytes
 	if len(selectMergeInputs(runs, 1<<20, inputBytes)) != tierRunCount || len(selectMergeInputs(runs, 1<<20, inputBytes-1)) != 0 {
 		t.Fatalf("expected a merge exactly when %d bytes are available", inputBytes)
 	}

@@ -48,9 +48,10 @@ func (x *Index) Insert(batch event.Batch) error {
 		x.markDamaged(x.generation, fmt.Errorf("%w: its checksum chain differs from the log's at batch %d", ErrDamaged, tip.Index))
 		return ErrMaintenanceRequired
 	}
-	x.batchEntries = x.batchEntries[:0]
+	x.batchEntries, x.batchBounds = x.batchEntries[:0], x.batchBounds[:0]
 	for stored := range batch.Directory() {
 		x.batchEntries = append(x.batchEntries, entry{hash: x.hash(x.key, stored.RequestID), offset: stored.Offset})
+		x.batchBounds = append(x.batchBounds, newBound(stored.RequestID))
 	}
 	if len(x.batchEntries) > 0 {
 		active := x.reserveTable(len(x.batchEntries))
@@ -58,6 +59,9 @@ func (x *Index) Insert(batch event.Batch) error {
 			return ErrMaintenanceRequired
 		}
 		active.insertEntries(x.batchEntries)
+		for _, current := range x.batchBounds {
+			active.bounds.addBound(current)
+		}
 		active.tip = tip
 		active.logBytes += len(batch)
 	}

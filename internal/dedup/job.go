@@ -30,25 +30,30 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 	x.maintenance.lastRunNumber++
 	descriptor := runDescriptor{number: x.maintenance.lastRunNumber}
 	var identity wire.Encoder
+	bounds := boundSet{}
 	if sealed != nil {
 		started.cursors = append(started.cursors, cursor{source: &tableSource{table: sealed}})
-		descriptor.entryCount = sealed.entryCount
+		descriptor.entryCount, bounds = sealed.entryCount, sealed.bounds
 		sealed.tip.Encode(&identity)
 	}
 	for _, input := range inputs {
 		started.cursors = append(started.cursors, cursor{source: newRunSource(input)})
 		descriptor.entryCount += input.entryCount
 		identity.PutUint64(input.salt)
+		if err := x.loadBounds(input); err != nil {
+			return err
+		}
+		for _, current := range input.bounds {
+			bounds.addBound(current)
+		}
 	}
-	descriptor.filterPageCount = chooseFilterPageCount(descriptor.entryCount, x.filterBudgetBytes)
 	identity.PutRaw(manifest{key: x.key, runs: []runDescriptor{descriptor}}.encode())
 	descriptor.salt = xxh3.Hash(identity.Buffer)
 
-	file, err := x.directory.fs.Create(x.directory.getPath(formatRunName(descriptor.number)))
-	if err != nil {
+	var err error
+	if started.writer, err = x.directory.createRun(descriptor, bounds.listBounds()); err != nil {
 		return err
 	}
-	started.writer = newRunWriter(descriptor, file)
 	x.maintenance.jobs = append(x.maintenance.jobs, started)
 	return nil
 }

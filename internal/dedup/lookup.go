@@ -28,18 +28,22 @@ type Result struct {
 // BatchReader returns the committed batch that holds the event at offset.
 type BatchReader func(offset event.Offset) (event.Batch, error)
 
-func (x *Index) hashRequestID(requestID string) uint64 {
-	return x.hash(x.key, unsafe.Slice(unsafe.StringData(requestID), len(requestID)))
+// getBytes returns a read-only alias of requestID.
+func getBytes(requestID string) []byte {
+	return unsafe.Slice(unsafe.StringData(requestID), len(requestID))
 }
 
-// prefetchLocked overlaps a search's cache misses, one for each table and run.
+func (x *Index) hashRequestID(requestID string) uint64 { return x.hash(x.key, getBytes(requestID)) }
+
+// prefetchLocked overlaps a search's cache misses, in each table and in two layers of each filter.
 func (x *Index) prefetchLocked(hash uint64) {
 	for _, current := range x.tables {
 		current.prefetchSlot(hash)
 	}
 	for _, current := range x.runs {
-		if block := current.filter.getBlock(hash); block != nil {
-			atomic.LoadUint64(&block[0])
+		if start, stride := current.filter.locateBlocks(hash); start+stride < len(current.filter.resident) {
+			atomic.LoadUint64(&current.filter.resident[start])
+			atomic.LoadUint64(&current.filter.resident[start+stride])
 		}
 	}
 }
@@ -48,14 +52,13 @@ func (x *Index) prefetchLocked(hash uint64) {
 // 0 when only Lookup can tell.
 func (x *Index) Probe(requestID string) (absentBefore event.Offset) {
 	hash := x.hashRequestID(requestID)
-	mask := newFilterMask(hash)
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	// The offset is read first: read last, it could cover a batch inserted during the search.
 	absentBefore = x.getIndexedOffsetLocked()
 	x.prefetchLocked(hash)
 	for _, current := range x.runs {
-		if current.filter.mayContain(hash, &mask) {
+		if current.mayContainLocked(getBytes(requestID), hash) {
 			return 0
 		}
 	}
@@ -77,8 +80,7 @@ type candidates struct {
 	runs []*run
 }
 
-func (x *Index) collectCandidates(hash uint64) candidates {
-	mask := newFilterMask(hash)
+func (x *Index) collectCandidates(requestID string, hash uint64) candidates {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	found := candidates{generation: x.generation, indexedOffset: x.getIndexedOffsetLocked()}
@@ -90,7 +92,7 @@ func (x *Index) collectCandidates(hash uint64) candidates {
 		found.tableOffsets = current.appendOffsets(found.tableOffsets, hash)
 	}
 	for _, current := range x.runs {
-		if current.filter.mayContain(hash, &mask) {
+		if current.mayContainLocked(getBytes(requestID), hash) {
 			current.referenceCount.Add(1)
 			found.runs = append(found.runs, current)
 		}
@@ -102,7 +104,7 @@ func (x *Index) collectCandidates(hash uint64) candidates {
 // On finding damage it returns the zero Result, and IsMaintenanceDue becomes true.
 func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) {
 	hash := x.hashRequestID(requestID)
-	found := x.collectCandidates(hash)
+	found := x.collectCandidates(requestID, hash)
 	defer func() {
 		for _, current := range found.runs {
 			current.release()

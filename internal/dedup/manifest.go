@@ -7,7 +7,7 @@ import (
 
 const (
 	// formatVersion covers the manifest and the run files. Another version causes a rebuild.
-	formatVersion = 1
+	formatVersion = 2
 	// maxStoredCount keeps arithmetic on decoded counts from overflowing.
 	maxStoredCount = 1 << 48
 )
@@ -16,7 +16,7 @@ const (
 // It is the payload of a checksummed file:
 //
 //	version u32 | key 2 x u64 | tip | run count uvarint | runs
-//	run: number uvarint | salt u64 | entry count uvarint | filter pages uvarint | entry pages uvarint
+//	run: number uvarint | salt u64 | entry count uvarint | entry pages uvarint | bound pages uvarint
 type manifest struct {
 	key  Key
 	tip  event.Tip
@@ -34,8 +34,8 @@ func (m manifest) encode() []byte {
 		encoder.PutUvarint(descriptor.number)
 		encoder.PutUint64(descriptor.salt)
 		encoder.PutUvarint(uint64(descriptor.entryCount))
-		encoder.PutUvarint(uint64(descriptor.filterPageCount))
 		encoder.PutUvarint(uint64(descriptor.entryPageCount))
+		encoder.PutUvarint(uint64(descriptor.boundPageCount))
 	}
 	return encoder.Buffer
 }
@@ -48,11 +48,11 @@ func decodeManifest(encoded []byte) (manifest, error) {
 	decoded := manifest{key: Key{decoder.ReadUint64(), decoder.ReadUint64()}, tip: event.DecodeTip(decoder)}
 	for range decoder.ReadCount() {
 		decoded.runs = append(decoded.runs, runDescriptor{
-			number:          decoder.ReadUvarint(),
-			salt:            decoder.ReadUint64(),
-			entryCount:      decodePositiveCount(decoder),
-			filterPageCount: decodePositiveCount(decoder),
-			entryPageCount:  decodePositiveCount(decoder),
+			number:         decoder.ReadUvarint(),
+			salt:           decoder.ReadUint64(),
+			entryCount:     decodePositiveCount(decoder),
+			entryPageCount: decodePositiveCount(decoder),
+			boundPageCount: decodePositiveCount(decoder),
 		})
 	}
 	return decoded, decoder.Finish()

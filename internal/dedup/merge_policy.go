@@ -8,6 +8,8 @@ const (
 	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
 	// only when they add at least 1/maxRewriteRatio to it.
 	maxRewriteRatio = 16
+	// minUsefulLayerCount filter layers avoid 94% of a run's reads.
+	minUsefulLayerCount = 2
 )
 
 func getTier(source *run) int { return bits.Len(uint(source.entryCount)) / 2 }
@@ -30,7 +32,7 @@ func selectMergeInputs(runs []*run, filterBudgetBytes, maxOutputBytes int64) []*
 			inputCount = i + 1
 		}
 		smallerEntryCount += current.entryCount
-		smallerFilterBytes += int64(current.filterPageCount) * filterPageBytes
+		smallerFilterBytes += int64(minUsefulLayerCount*getLayerPageCount(current.entryCount)) * filterPageBytes
 	}
 	return runs[:inputCount]
 }

@@ -7,10 +7,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// A run file is its filter pages followed by its entry pages. The manifest holds the format
-// version and both page counts.
+// A run file is the pages of each filter layer, its entry pages, and its bounds in the format of
+// entry pages. The manifest holds the format version and the counts.
 //
 //	filter page:  0 63 blocks of eight u64 | 4032 zeros            | 4088 checksum u64
 //	entry page:   0 255 x (hash u64, offset u64) | 4080 entry count u8 | zeros | 4088 checksum u64
@@ -20,7 +21,7 @@ import (
 type page [pageBytes]byte
 
 const (
-	pageBytes       = 4096
+	pageBytes       = vfs.BlockBytes
 	maxPageEntries  = 255
 	entryCountField = maxPageEntries * entryBytes
 	checksumField   = pageBytes - wordBytes
@@ -53,16 +54,16 @@ func (p *page) getEntry(index int) entry {
 	return entry{hash: p.getWord(2 * index), offset: event.Offset(p.getWord(2*index + 1))}
 }
 
-func (p *page) appendEntry(added entry) {
+func (p *page) appendPair(first, second uint64) {
 	index := p.getEntryCount()
-	p.setWord(2*index, added.hash)
-	p.setWord(2*index+1, uint64(added.offset))
+	p.setWord(2*index, first)
+	p.setWord(2*index+1, second)
 	p[entryCountField]++
 }
 
 // pageBuffer is consecutive pages.
 type pageBuffer []byte
 
-func newPageBuffer(pageCount int) pageBuffer { return make(pageBuffer, pageCount*pageBytes) }
+func newPageBuffer(pageCount int) pageBuffer { return vfs.NewAlignedBuffer(pageCount * pageBytes) }
 func (b pageBuffer) getPageCount() int       { return len(b) / pageBytes }
 func (b pageBuffer) getPage(index int) *page { return (*page)(b[index*pageBytes:]) }

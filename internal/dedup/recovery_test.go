@@ -118,7 +118,7 @@ func TestCorruptionOfEveryFileCausesRebuildAndNoWrongAnswer(t *testing.T) {
 func TestMergeDetectsDamagedInput(t *testing.T) {
 	f := newFlushedFixture(t)
 	smallest := f.index.runs[0]
-	requireNoError(t, f.disk.FlipBit(f.index.directory.getPath(formatRunName(smallest.number)), int64(smallest.filterPageCount)*pageBytes*8))
+	requireNoError(t, f.disk.FlipBit(f.index.directory.getPath(formatRunName(smallest.number)), int64(smallest.getFilterPageCount())*pageBytes*8))
 	for range tierRunCount {
 		f.log.appendBatches(100, 5)
 		f.indexWholeLog()

@@ -22,36 +22,49 @@ const (
 type runDescriptor struct {
 	number uint64
 	// salt derives from the checksums of the indexed batches, so it identifies the contents.
-	salt            uint64
-	entryCount      int
-	filterPageCount int
-	entryPageCount  int
+	salt           uint64
+	entryCount     int
+	entryPageCount int
+	boundPageCount int
 }
 
-func (d runDescriptor) getPageCount() int     { return d.filterPageCount + d.entryPageCount }
-func (d runDescriptor) getHomePageCount() int { return divideRoundingUp(d.entryCount, meanPageEntries) }
+func (d runDescriptor) getFilterPageCount() int {
+	return filterLayerCount * getLayerPageCount(d.entryCount)
+}
+func (d runDescriptor) getFirstBoundPage() int { return d.getFilterPageCount() + d.entryPageCount }
+func (d runDescriptor) getPageCount() int      { return d.getFirstBoundPage() + d.boundPageCount }
+func (d runDescriptor) getHomePageCount() int  { return divideRoundingUp(d.entryCount, meanPageEntries) }
 
 // getHomePage returns the first page that may hold hash. An entry is in a later page only if
 // all pages from its home page to that one are full. The position is computed, so a run needs
 // no page index in memory.
 func (d runDescriptor) getHomePage(hash uint64) int {
-	return d.filterPageCount + scaleHash(hash, d.getHomePageCount())
+	return d.getFilterPageCount() + scaleHash(hash, d.getHomePageCount())
 }
 
 // run is an immutable file of entries in hash order.
 type run struct {
 	runDescriptor
-	file   vfs.File
-	filter filter
-	// referenceCount counts the index and each lookup that is reading file.
+	// lookupFile uses the page cache, which helps while the index is small. scanFile bypasses it.
+	lookupFile, scanFile vfs.File
+	filter               filter
+	// bounds is guarded by Index.mutex.
+	bounds boundList
+	// referenceCount counts the index and each lookup that is reading lookupFile.
 	referenceCount atomic.Int32
 }
 
-func newRun(descriptor runDescriptor, file vfs.File) *run {
-	created := &run{runDescriptor: descriptor, file: file, filter: filter{blockCount: descriptor.filterPageCount * filterPageBlocks}}
+func newRun(descriptor runDescriptor, lookupFile, scanFile vfs.File) *run {
+	created := &run{runDescriptor: descriptor, lookupFile: lookupFile, scanFile: scanFile}
+	created.filter.layerBlockCount = getLayerPageCount(descriptor.entryCount) * filterPageBlocks
 	created.referenceCount.Store(1)
-	_ = file.DisableReadahead() // Advisory: a lookup needs one page, and scans read in large units.
+	_ = lookupFile.DisableReadahead() // Advisory: a lookup needs one page.
 	return created
+}
+
+// mayContainLocked answers from memory.
+func (r *run) mayContainLocked(requestID []byte, hash uint64) bool {
+	return r.filter.mayContain(hash) && r.bounds.mayContain(requestID)
 }
 
 // insertRun returns a copy of runs, which is ordered smallest first, that includes added.
@@ -62,7 +75,7 @@ func insertRun(runs []*run, added *run) []*run {
 
 func (r *run) release() {
 	if r.referenceCount.Add(-1) == 0 {
-		_ = r.file.Close() // The contents were synced when the run was written.
+		_, _ = r.lookupFile.Close(), r.scanFile.Close() // Both are read-only.
 	}
 }
 
@@ -73,8 +86,8 @@ func (r *run) retire() {
 }
 
 // readPages fills buffer with verified pages. Its errors wrap ErrDamaged.
-func (r *run) readPages(buffer pageBuffer, firstPage int) error {
-	_, err := r.file.ReadAt(buffer, int64(firstPage)*pageBytes)
+func (r *run) readPages(file vfs.File, buffer pageBuffer, firstPage int) error {
+	_, err := file.ReadAt(buffer, int64(firstPage)*pageBytes)
 	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
 		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
 	}
@@ -90,8 +103,8 @@ var pagePool = sync.Pool{New: func() any { return new(page) }}
 func (r *run) findOffsets(hash uint64) (offsets []event.Offset, err error) {
 	current, _ := pagePool.Get().(*page)
 	defer pagePool.Put(current)
-	for pageNumber := r.getHomePage(hash); pageNumber < r.getPageCount(); pageNumber++ {
-		if err := r.readPages(current[:], pageNumber); err != nil {
+	for pageNumber := r.getHomePage(hash); pageNumber < r.getFirstBoundPage(); pageNumber++ {
+		if err := r.readPages(r.lookupFile, current[:], pageNumber); err != nil {
 			return nil, err
 		}
 		entryCount := current.getEntryCount()
@@ -113,8 +126,8 @@ type pageScanner struct {
 	buffer, unread    pageBuffer
 }
 
-func newPageScanner(source *run, firstPage, endPage int) *pageScanner {
-	return &pageScanner{run: source, nextPage: firstPage, endPage: endPage, buffer: newPageBuffer(min(transferPages, endPage-firstPage))}
+func newPageScanner(source *run, firstPage, endPage, readPages int) *pageScanner {
+	return &pageScanner{run: source, nextPage: firstPage, endPage: endPage, buffer: newPageBuffer(min(readPages, endPage-firstPage))}
 }
 
 func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
@@ -123,7 +136,7 @@ func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
 func (s *pageScanner) readNext() (*page, error) {
 	if len(s.unread) == 0 {
 		filled := s.buffer[:min(len(s.buffer), (s.endPage-s.nextPage)*pageBytes)]
-		if err := s.run.readPages(filled, s.nextPage); err != nil {
+		if err := s.run.readPages(s.run.scanFile, filled, s.nextPage); err != nil {
 			return nil, err
 		}
 		s.unread = filled
@@ -138,7 +151,7 @@ func (s *pageScanner) readNext() (*page, error) {
 type runSource struct{ scanner *pageScanner }
 
 func newRunSource(source *run) runSource {
-	return runSource{scanner: newPageScanner(source, source.filterPageCount, source.getPageCount())}
+	return runSource{scanner: newPageScanner(source, source.getFilterPageCount(), source.getFirstBoundPage(), transferPages)}
 }
 
 func (s runSource) appendNext(buffer []entry) ([]entry, error) {

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -32,8 +33,6 @@ func (w *pageWriter) finish(lastPage int) {
 	w.writePages(lastPage + 1 - w.firstPage)
 }
 
-// writePages starts writeback at once, so that the final sync does not queue a whole run
-// ahead of the log's next fsync.
 func (w *pageWriter) writePages(pageCount int) {
 	for i := range pageCount {
 		w.buffer.getPage(i).writeChecksum(w.salt, w.firstPage+i)
@@ -42,39 +41,56 @@ func (w *pageWriter) writePages(pageCount int) {
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(filled, fileOffset)
 	}
-	if w.err == nil {
-		w.err = w.file.StartWriteback(fileOffset, int64(len(filled)))
-	}
 	clear(filled)
 	w.firstPage += pageCount
 }
 
-// runWriter writes a run and its filter in one pass, in constant memory.
+// runWriter writes a run and its filter in one pass, in constant memory. It uses direct I/O, so
+// that the final sync does not queue a whole run ahead of the log's next fsync.
 type runWriter struct {
-	descriptor              runDescriptor
-	file                    vfs.File
-	filterPages, entryPages pageWriter
+	descriptor runDescriptor
+	directory  directory
+	file       vfs.File
+	bounds     boundList
+	layers     [filterLayerCount]pageWriter
+	// entryPages writes the bounds too.
+	entryPages pageWriter
 	// lastPage is the page of the last added entry.
 	lastPage int
 }
 
-// newRunWriter takes a descriptor that is complete except for entryPageCount.
-func newRunWriter(descriptor runDescriptor, file vfs.File) *runWriter {
+// createRun takes a descriptor that is complete except for its page counts.
+func (d directory) createRun(descriptor runDescriptor, bounds boundList) (*runWriter, error) {
+	file, err := d.fs.Create(d.getPath(formatRunName(descriptor.number)))
+	if err != nil {
+		return nil, err
+	}
+	if err := file.EnableDirectIO(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	newPageWriter := func(firstPage, pageCount int) pageWriter {
-		return pageWriter{file: file, salt: descriptor.salt, firstPage: firstPage, buffer: newPageBuffer(min(transferPages, pageCount))}
+		return pageWriter{file: file, salt: descriptor.salt, firstPage: firstPage, buffer: newPageBuffer(pageCount)}
 	}
-	return &runWriter{
-		descriptor:  descriptor,
-		file:        file,
-		filterPages: newPageWriter(0, descriptor.filterPageCount),
-		entryPages:  newPageWriter(descriptor.filterPageCount, descriptor.getHomePageCount()),
+	w := &runWriter{descriptor: descriptor, directory: d, file: file, bounds: bounds}
+	w.entryPages = newPageWriter(descriptor.getFilterPageCount(), min(transferPages, descriptor.getHomePageCount()))
+	layerPageCount := getLayerPageCount(descriptor.entryCount)
+	for i := range w.layers {
+		// The layers' buffers fill at the same time, so together they make one transfer.
+		w.layers[i] = newPageWriter(i*layerPageCount, min(transferPages/filterLayerCount, layerPageCount))
 	}
+	return w, nil
 }
 
 // addEntry takes entries in hash order. getError reports failed writes.
 func (w *runWriter) addEntry(added entry) {
-	block := scaleHash(added.hash, w.descriptor.filterPageCount*filterPageBlocks)
-	w.filterPages.seekPage(block/filterPageBlocks).addToFilter(block%filterPageBlocks, added.hash)
+	layerPageCount := getLayerPageCount(w.descriptor.entryCount)
+	block, layerHash := scaleHash(added.hash, layerPageCount*filterPageBlocks), added.hash
+	pageInLayer, blockInPage := block/filterPageBlocks, block%filterPageBlocks
+	for i := range w.layers {
+		var first, second uint64
+		first, second, layerHash = selectFilterBits(layerHash)
+		w.layers[i].seekPage(i*layerPageCount+pageInLayer).setFilterBits(blockInPage, first, second)
+	}
 
 	w.lastPage = max(w.lastPage, w.descriptor.getHomePage(added.hash))
 	current := w.entryPages.seekPage(w.lastPage)
@@ -82,22 +98,34 @@ func (w *runWriter) addEntry(added entry) {
 		w.lastPage++
 		current = w.entryPages.seekPage(w.lastPage)
 	}
-	current.appendEntry(added)
+	current.appendPair(added.hash, uint64(added.offset))
 }
 
-func (w *runWriter) getError() error { return errors.Join(w.filterPages.err, w.entryPages.err) }
+func (w *runWriter) getError() error {
+	err := w.entryPages.err
+	for i := range w.layers {
+		err = cmp.Or(err, w.layers[i].err)
+	}
+	return err
+}
 
-// finish makes the file's contents durable. The returned run owns the file.
+// finish makes the file's contents durable, and opens it for reading.
 func (w *runWriter) finish() (*run, error) {
 	descriptor := w.descriptor
-	descriptor.entryPageCount = max(descriptor.getHomePageCount(), w.lastPage+1-descriptor.filterPageCount)
-	w.filterPages.finish(descriptor.filterPageCount - 1)
+	descriptor.entryPageCount = max(descriptor.getHomePageCount(), w.lastPage+1-descriptor.getFilterPageCount())
+	descriptor.boundPageCount = divideRoundingUp(len(w.bounds), maxPageEntries)
+	for i, current := range w.bounds {
+		w.entryPages.seekPage(descriptor.getFirstBoundPage()+i/maxPageEntries).appendPair(current.high, current.low)
+	}
+	for i := range w.layers {
+		w.layers[i].finish((i+1)*getLayerPageCount(descriptor.entryCount) - 1)
+	}
 	w.entryPages.finish(descriptor.getPageCount() - 1)
 	if err := w.getError(); err != nil {
 		return nil, err
 	}
-	if err := w.file.Sync(); err != nil {
+	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
 		return nil, err
 	}
-	return newRun(descriptor, w.file), nil
+	return w.directory.openRun(descriptor)
 }

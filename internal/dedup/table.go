@@ -18,6 +18,7 @@ type table struct {
 	// Insert writes these fields until it sets isSealed, and Maintain reads them afterwards.
 	entryCount int
 	logBytes   int
+	bounds     boundSet
 	tip        event.Tip
 	isSealed   bool
 }
@@ -28,7 +29,7 @@ func getTableCapacity(tableBytes int64) int { return int(tableBytes/entryBytes-1
 
 func newTable(capacity int) *table {
 	slotCount := getSlotCount(capacity)
-	return &table{memory: allocateWords(2 * slotCount), slotCount: slotCount, capacity: capacity}
+	return &table{memory: allocateWords(2 * slotCount), slotCount: slotCount, capacity: capacity, bounds: boundSet{}}
 }
 
 func (t *table) readSlot(slot int) (stored entry, isOccupied bool) {

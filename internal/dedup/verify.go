@@ -39,7 +39,7 @@ func (d directory) verifyRun(descriptor runDescriptor) error {
 		return err
 	}
 	defer opened.release()
-	for scanner := newPageScanner(opened, 0, opened.getPageCount()); err == nil && scanner.hasNext(); {
+	for scanner := newPageScanner(opened, 0, opened.getPageCount(), transferPages); err == nil && scanner.hasNext(); {
 		_, err = scanner.readNext()
 	}
 	return err
