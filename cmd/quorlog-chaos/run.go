@@ -29,6 +29,7 @@ const (
 type runOptions struct {
 	config          chaos.Config
 	repeatCount     int
+	indexedIDCount  int
 	historySize     string
 	windowSize      string
 	isPeak          bool
@@ -61,12 +62,14 @@ and a failed one also the members' logs.`,
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
 	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
 	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
+	flags.IntVar(&options.indexedIDCount, "indexed-ids", 0, "start every scenario on a log with this many request IDs; each takes 40 bytes of disk, and 24 of memory to build")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
 	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
 	for _, name := range []string{"followers", "gateways", "rate"} {
 		command.MarkFlagsMutuallyExclusive("peak", name)
 	}
+	command.MarkFlagsMutuallyExclusive("indexed-ids", "history-size")
 	return command
 }
 
@@ -79,6 +82,8 @@ func (o *runOptions) completeConfig() error {
 		return fmt.Errorf("--rate is %d; use at least 1", config.Rate)
 	case config.Duration <= 0:
 		return fmt.Errorf("--duration is %v; use a positive duration such as 1m", config.Duration)
+	case o.indexedIDCount < 0 || o.indexedIDCount > chaos.MaxFillerIDCount:
+		return fmt.Errorf("--indexed-ids is %d; use 0 to %d", o.indexedIDCount, chaos.MaxFillerIDCount)
 	case o.repeatCount < 1:
 		return fmt.Errorf("--repeat is %d; use at least 1", o.repeatCount)
 	}
@@ -137,6 +142,15 @@ func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (er
 	}
 	if err := sandbox.Initialize(); err != nil {
 		return err
+	}
+	if o.indexedIDCount > 0 {
+		fmt.Fprintf(os.Stderr, "building a log of %d request IDs\n", o.indexedIDCount)
+		if o.config.History, err = chaos.BuildFillerLog(command.Context(), o.config.DataParent, o.indexedIDCount); err != nil {
+			return err
+		}
+		for i, scenario := range scenarios {
+			scenarios[i] = scenario.AddFillerLog()
+		}
 	}
 	loadgen.LimitThreads()
 	var allSeries []chaos.Series

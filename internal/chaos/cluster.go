@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -71,6 +72,9 @@ func (r *run) planCluster() localcluster.Config {
 		}
 		if r.scenario.usesRelays {
 			member.Command = append(member.Command, "--relay", "always")
+		}
+		if r.scenario.hasDefaultIndexMemory && member.Role == service.RoleVoter {
+			member.Command = append(member.Command, "--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes))
 		}
 		if member.Role == service.RoleGateway {
 			return member.Command

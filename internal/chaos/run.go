@@ -143,7 +143,7 @@ func (r *run) executeScenario(interruption context.Context) {
 	}
 	r.addFailure(healMembers(selectRemainingMembers)(r))
 	if err == nil && !r.scenario.losesLog {
-		r.addStepFailure(expectRecovery(r))
+		r.addStepFailure(chainSteps(expectRecovery, chainSteps(r.scenario.finalSteps...))(r))
 	}
 	for _, permanent := range r.activeFaults {
 		r.recordFault(permanent, permanent.names)

@@ -20,6 +20,10 @@ type Scenario struct {
 	steps []step
 	// setupSteps run before the baseline of latency is taken.
 	setupSteps []step
+	// finalSteps run after the cluster has recovered and the load has stopped.
+	finalSteps []step
+	// hasDefaultIndexMemory gives voters the --index-memory of `serve`, and not the smaller one of `dev`.
+	hasDefaultIndexMemory bool
 	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.
 	maxRate int
 	// logsViews has every member log each change of its member list, and not only its own accusations.
@@ -44,7 +48,7 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, archiveScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, indexScenarios, archiveScenarios, randomScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.
