@@ -15,7 +15,7 @@ const Never Instant = math.MaxInt64
 var origin = time.Now()
 
 // Now reads the process's monotonic clock. Only drivers call it; protocol packages never do.
-func Now() Instant { return FromTime(time.Now()) }
+func Now() Instant { return Instant(time.Since(origin)) }
 
 // FromTime converts a time that was derived from time.Now.
 func FromTime(t time.Time) Instant { return Instant(t.Sub(origin)) }
