@@ -139,3 +139,13 @@ func appendRandomBytes(buffer []byte, size int, random *splitMix) []byte {
 	}
 	return buffer[:end]
 }
+
+// GenerateEventData returns count different JSON events of eventBytes each.
+func GenerateEventData(count, eventBytes int) [][]byte {
+	events := make([][]byte, count)
+	var random splitMix
+	for i := range events {
+		events[i] = appendParcelEvent(nil, eventBytes, &random)
+	}
+	return events
+}
