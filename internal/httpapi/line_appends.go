@@ -6,10 +6,13 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/problem"
 )
+
+const uploadBufferBytes = 128 << 10
 
 var (
 	errUploadInterrupted = &problem.Error{Code: problem.NoQuorum, Detail: shutdownDetail}
@@ -24,21 +27,26 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	}
 	var lines lineReader
 	pipeline := newLinePipeline(h.backend)
-	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + pipeline.getHeldBytes() })
+	pipelineBytes := 0
+	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + lines.reader.Size() + pipelineBytes })
 	defer body.memory.Release()
-	lines.reader = bufio.NewReaderSize(body, minReadProgressBytes)
-	for line := lines.readLine(); line != nil; line = lines.readLine() {
-		body.resetTimeout()
-		if pipeline.results.isFull() {
-			pipeline.addRefusal(errTooManyResults)
-		} else if h.serving.Err() != nil {
-			pipeline.addRefusal(errUploadInterrupted)
-		} else if decoded, err := decodeLine(line); err != nil {
-			pipeline.addRefusal(problem.Convert(err, problem.InvalidRequest))
-		} else {
-			pipeline.addAppend(decoded)
-		}
+	bufferBytes := minReadProgressBytes
+	if request.ContentLength < 0 || request.ContentLength > uploadBufferBytes {
+		bufferBytes = uploadBufferBytes
 	}
+	lines.reader = bufio.NewReaderSize(body, bufferBytes)
+	// Decoding and submitting take about the same time, so a group is submitted while the next is decoded.
+	var submission sync.WaitGroup
+	for group := lines.decodeGroup(); len(group) > 0; group = lines.decodeGroup() {
+		body.resetTimeout()
+		submission.Wait()
+		pipelineBytes = pipeline.getHeldBytes()
+		for _, line := range group {
+			pipelineBytes += line.request.Size() + lineOverheadBytes
+		}
+		submission.Go(func() { h.submitLines(pipeline, group) })
+	}
+	submission.Wait()
 	lines.line = nil
 	pipeline.collectResults(0)
 	body.memory.Resize(pipeline.getHeldBytes()) // The results are sent even if they do not fit.
@@ -57,4 +65,19 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	response.Header().Set("Content-Type", "application/x-ndjson")
 	_ = writeChunks(response, pipeline.results.writeLines) // A failed write closes the connection.
 	return nil
+}
+
+func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
+	for _, line := range lines {
+		switch {
+		case pipeline.results.isFull():
+			pipeline.addRefusal(errTooManyResults)
+		case h.serving.Err() != nil:
+			pipeline.addRefusal(errUploadInterrupted)
+		case line.err != nil:
+			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest))
+		default:
+			pipeline.addAppend(line.request)
+		}
+	}
 }

@@ -60,6 +60,29 @@ func (r *lineReader) readLine() []byte {
 	return nil
 }
 
+type decodedLine struct {
+	request event.Append
+	err     error
+}
+
+// decodeGroup waits for one line, and adds those that have arrived with it. It returns none once the body has ended.
+func (r *lineReader) decodeGroup() (group []decodedLine) {
+	const maxGroupLines = 512
+	for line := r.readLine(); line != nil; line = r.readLine() {
+		request, err := decodeLine(line)
+		if group = append(group, decodedLine{request, err}); len(group) == maxGroupLines || !r.hasBufferedLine() {
+			break
+		}
+	}
+	return group
+}
+
+// hasBufferedLine is true only if readLine would not block.
+func (r *lineReader) hasBufferedLine() bool {
+	buffered, _ := r.reader.Peek(r.reader.Buffered()) // Buffered bytes need no read.
+	return bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"+byteOrderMark), '\n') >= 0
+}
+
 // In these types, a nil slice or pointer is a field that is absent or null.
 type (
 	appendLine struct {
