@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -158,6 +159,53 @@ func TestInvalidConfigNamesTheParameter(t *testing.T) {
 		config.Servers = []string{"unused"}
 		if _, err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestLargeEventsAreVerifiedWhenConnectingUnderLoad(t *testing.T) {
+	for _, protocol := range []Protocol{ProtocolNative, ProtocolHTTP} {
+		config := new(fakeCluster).startServers(t)
+		config.Protocol, config.Rate, config.EventBytes, config.ConnectsUnderLoad = protocol, 40, event.MaxEventBytes, true
+		if result := runSuccessfully(t.Context(), t, config); !result.DrainTime.IsFinite() {
+			t.Errorf("result is %+v", result)
+		}
+	}
+}
+
+func TestRefusalsAreFinalWithoutRetries(t *testing.T) {
+	cluster := new(fakeCluster)
+	cluster.interceptAppend = func(member service.Member, request event.Append, callback service.AppendCallback) {
+		if member.Name == "gateway-1" {
+			callback(event.Receipt{}, problem.Errorf(problem.Overloaded, "saturated"))
+		} else {
+			callback(cluster.storeAppend(request))
+		}
+	}
+	config := cluster.startServers(t)
+	config.SkipsRetries = true
+	result, err := Run(t.Context(), config)
+	if err != nil || !result.IsVerified || result.AcknowledgedCount == 0 || result.FailedCount != result.RefusedAttemptCount ||
+		!result.RefusalP99.IsFinite() || !result.ConnectTime.IsFinite() || result.MinServerAcknowledgedPercent != 0 {
+		t.Errorf("error %v with result %+v", err, result)
+	}
+}
+
+func TestAttemptWindowAgreesWithAMap(t *testing.T) {
+	var window attemptWindow
+	expected, random := map[native.CorrelationID]operation{}, splitMix(1)
+	for number := range history.AppendNumber(20_000) {
+		if random.drawInt(0, 8) == 0 {
+			added := operation{number: number, attemptCount: 1}
+			expected[window.addAttempt(added)] = added
+		}
+		id := native.CorrelationID(random.drawInt(int(window.oldestID)-2, int(window.nextID)+2))
+		removed, _ := window.removeAttempt(id)
+		if removed != expected[id] {
+			t.Fatalf("ID %d has %+v, expected %+v", id, removed, expected[id])
+		}
+		if delete(expected, id); window.unansweredCount != len(expected) {
+			t.Fatalf("%d attempts are unanswered, expected %d", window.unansweredCount, len(expected))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -41,6 +42,9 @@ func (r Registry) InstrumentAppender(next chain.Appender) chain.Appender {
 	for _, code := range []problem.Code{problem.Overloaded, problem.NoQuorum, problem.OutcomeUnknown, problem.StorageFull} {
 		results.WithLabelValues(string(code))
 	}
+	promauto.With(r.registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "quorlog_cpu_refusals_total", Help: "Appends that this member refused without decoding them, because its CPU was saturated.",
+	}, func() float64 { return float64(budget.CPURefusalCount.Load()) })
 	a := &appender{
 		next: next, results: results, stored: results.WithLabelValues("stored"), duplicate: results.WithLabelValues("duplicate"),
 		duration: r.NewDurationHistogram("quorlog_append_duration_seconds", "Time from an append's arrival at this member to its answer."),

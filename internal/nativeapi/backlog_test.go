@@ -1,0 +1,48 @@
+package nativeapi
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+)
+
+func TestFloodedConnectionGetsRefusalsUntilItsSocketIsEmpty(t *testing.T) {
+	const floodCount = 20_000
+	var storedCount atomic.Int64
+	backend := servicetest.NewLog().NewBackend()
+	backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		if storedCount.Add(1)%100 == 0 {
+			time.Sleep(2 * budget.MaxQueueDelay)
+		}
+		callback(event.Receipt{Count: 1}, nil)
+	})
+	_, address := startServer(t, backend)
+	conn := dialServer(t, address)
+	for id := range native.CorrelationID(floodCount) {
+		conn.sendRequest(native.Request{Kind: native.KindAppend, ID: id, Append: servicetest.NewAppend(t, "a", make([]byte, 500))})
+	}
+	var receiptCount int64
+	for id := range native.CorrelationID(floodCount) {
+		frame, receiveErr := conn.Receive()
+		reply, err := native.DecodeReply(frame)
+		if err = errors.Join(receiveErr, err); err != nil || reply.ID != id || reply.Err() != nil && !errors.Is(reply.Err(), problem.Overloaded) {
+			t.Fatalf("reply %d is %+v with error %v", id, reply, err)
+		}
+		if reply.Err() == nil {
+			receiptCount++
+		}
+	}
+	if receiptCount != storedCount.Load() || receiptCount == 0 || receiptCount == floodCount {
+		t.Fatalf("%d of %d appends were stored and %d acknowledged, expected the same proper subset", storedCount.Load(), floodCount, receiptCount)
+	}
+	conn.sendAppend(floodCount)
+	conn.expectReply(floodCount, nil)
+}
