@@ -3,35 +3,29 @@ package chaos
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// The highest resident memory that any member of a role has had.
-const (
-	figureGatewayMemory = "gateway_peak_mib"
-	figureVoterMemory   = "voter_peak_mib"
-)
+const figureGatewayMemory = "gateway_peak_memory_mb"
 
+// measurePeakMemory adds the highest resident memory that any running voter, and any gateway, has had.
 func measurePeakMemory(r *run) error {
-	for role, name := range map[service.Role]string{service.RoleGateway: figureGatewayMemory, service.RoleVoter: figureVoterMemory} {
-		for _, member := range r.cluster.ListMembers().FilterByRole(role) {
-			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", member.PID))
+	for role, figure := range map[service.Role]string{service.RoleGateway: figureGatewayMemory, service.RoleVoter: figureVoterMemory} {
+		for _, name := range filterNames(r.listNames(role), r.cluster.IsRunning) {
+			process, err := procfs.NewProc(r.cluster.GetMember(name).PID)
 			if err != nil {
 				return err
 			}
-			var kibibytes int
-			_, field, _ := strings.Cut(string(status), "VmHWM:")
-			if _, err := fmt.Sscan(field, &kibibytes); err != nil {
-				return fmt.Errorf("read the peak memory of %s: %w", member.Name, err)
+			status, err := process.NewStatus()
+			if err != nil {
+				return err
 			}
-			r.result.Figures[name] = max(r.result.Figures[name], Figure(kibibytes>>10))
+			r.result.Figures[figure] = max(r.result.Figures[figure], Figure(status.VmHWM)/megabyte)
 		}
 	}
 	return nil
@@ -71,10 +65,9 @@ func restrictCPUs(members selector) step {
 }
 
 func setProcessAffinity(pid int, set *unix.CPUSet) error {
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	threads, err := procfs.AllThreads(pid)
 	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name()) // Every name is a number.
-		if err := unix.SchedSetaffinity(threadID, set); err != nil && !errors.Is(err, unix.ESRCH) {
+		if err := unix.SchedSetaffinity(thread.PID, set); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 	}

@@ -43,7 +43,7 @@ func (s Scenario) AddFillerLog() Scenario {
 	s.hasHistory, s.hasDefaultIndexMemory = true, true
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
-	s.finalSteps = []step{expectOldDuplicates, measureVoterMemory}
+	s.finalSteps = []step{expectOldDuplicates, measurePeakMemory}
 	return s
 }
 
@@ -89,21 +89,6 @@ func expectOldDuplicates(r *run) error {
 		}
 	}
 	r.logf("saw    the oldest request ID as a duplicate")
-	return nil
-}
-
-func measureVoterMemory(r *run) error {
-	for _, name := range selectRemainingVoters(r) {
-		process, err := procfs.NewProc(r.cluster.GetMember(name).PID)
-		if err != nil {
-			return err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return err
-		}
-		r.result.Figures[figureVoterMemory] = max(r.result.Figures[figureVoterMemory], Figure(status.VmHWM)/megabyte)
-	}
 	return nil
 }
 
