@@ -2,7 +2,6 @@ package event
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -19,10 +18,6 @@ type Selection struct {
 
 // Add copies record.
 func (s *Selection) Add(record Record) {
-	// append grows a large slice by a quarter, which would copy a page about five times.
-	if cap(s.Encoded)-len(s.Encoded) < record.Size()+2*MaxRequestIDBytes {
-		s.Encoded = slices.Grow(s.Encoded, len(s.Encoded)+record.Size())
-	}
 	encoder := wire.Encoder{Buffer: s.Encoded}
 	encoder.PutUvarint(uint64(record.Offset))
 	encoder.PutUint64(uint64(record.Timestamp))
