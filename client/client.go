@@ -39,6 +39,9 @@ type Config struct {
 	SilenceTimeout time.Duration
 	// DisableDiscovery restricts the client to Servers.
 	DisableDiscovery bool
+	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
+	// [ErrHistoryMismatch]. See [Client.GetClusterID].
+	ClusterID string
 }
 
 // Client is a handle to one cluster. It is safe for concurrent use.
@@ -70,6 +73,9 @@ func New(config Config) (*Client, error) {
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.sessions = newSessionPool(client.servers)
+	if err := client.pinCluster(config.ClusterID); err != nil {
+		return nil, err
+	}
 	return client, nil
 }
 

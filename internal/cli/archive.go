@@ -1,11 +1,19 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 func addArchiveStoreFlags(flags *pflag.FlagSet, config *objectstore.Config) {
@@ -36,3 +44,40 @@ func (f *clusterIDFlag) String() string {
 }
 
 func (*clusterIDFlag) Type() string { return "ID" }
+
+// checkStartOffset applies the service.HistoryGuard to --from.
+func checkStartOffset(ctx context.Context, cluster *client.Client, from event.Offset, pinned clusterIDFlag) error {
+	if from == 0 {
+		return nil
+	}
+	text, err := cluster.GetClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	actual, err := event.ParseClusterID(text)
+	guard := service.HistoryGuard{GetClusterID: func() event.ClusterID { return actual }}
+	return cmp.Or(err, guard.CheckPosition(from, event.ClusterID(pinned), "--cluster-id"))
+}
+
+// printHistory prints the cluster's identity, and the archive as the most current voter knows it.
+func printHistory(output io.Writer, voters []voterReport) {
+	var clusterID clusterIDFlag
+	var newest *service.ArchiveStatus
+	for _, voter := range voters {
+		if voter.Status == nil || !voter.HasQuorum || clusterID.Set(voter.ClusterID) != nil {
+			continue
+		}
+		if voter.Archive != nil && (newest == nil || voter.Archive.ObjectCount > newest.ObjectCount) {
+			newest = voter.Archive
+		}
+	}
+	if restoreOffset, isRestored := event.ClusterID(clusterID).GetRestoreOffset(); isRestored {
+		fmt.Fprintf(output, "\nThe cluster ID is %s. It was restored at offset %d.\n", &clusterID, restoreOffset)
+	} else if clusterID.String() != "" {
+		fmt.Fprintf(output, "\nThe cluster ID is %s.\n", &clusterID)
+	}
+	if newest != nil {
+		fmt.Fprintf(output, "The archive %s ends at offset %d, %.0f s behind, and holds %s.\n",
+			escapeText(newest.Location), newest.EndOffset, newest.LagSeconds, humanize.Bytes(uint64(newest.TotalBytes)))
+	}
+}

@@ -17,6 +17,7 @@ const defaultClientTimeout = 10 * time.Second
 // connectionFlags select the cluster of a client command.
 type connectionFlags struct {
 	servers     []string
+	clusterID   clusterIDFlag
 	clusterFile string
 	timeout     time.Duration
 }
@@ -61,5 +62,5 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Servers: servers, Timeout: f.timeout})
+	return client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String()})
 }

@@ -33,6 +33,7 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields, with bytes in base64")
 	flags.StringVar(&options.keyPrefix, "key-prefix", "", "print only events whose key starts with `PREFIX`")
 	flags.StringArrayVar(&options.headers, "header", nil, "print only events with this `NAME=VALUE` header, or NAME with any value; repeatable")
+	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it beyond the end of its archive")
 	markAlternatives(command, "from", "since")
 	return options
 }
@@ -60,6 +61,9 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	defer cluster.Close()
+	if err := checkStartOffset(command.Context(), cluster, start.From, o.connection.clusterID); err != nil {
+		return err
+	}
 	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
 	if err = printEvents(command.Context(), cluster, start, printer); err != nil && printer.nextOffset > 0 {
 		return fmt.Errorf("%w\nTo resume, pass --from %d", err, printer.nextOffset)

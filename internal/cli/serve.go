@@ -81,6 +81,9 @@ func newServeCommand() *cobra.Command {
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
 	addArchiveFlags(flags, &config.Archive)
+	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
+	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
+	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let HTTP readers resume beyond the restored offset without cluster_id")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}

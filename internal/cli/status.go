@@ -72,6 +72,7 @@ func printReport(output io.Writer, report clusterReport) error {
 	if err := printTable(output, roleRows); err != nil {
 		return err
 	}
+	printHistory(output, report.Voters)
 	if len(report.Cursors) > 0 {
 		fmt.Fprintln(output)
 		if err := printCursors(output, report.Cursors); err != nil {

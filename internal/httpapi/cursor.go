@@ -57,6 +57,9 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), service.DefaultTimeout)
 	defer cancel()
+	if err := h.checkCursorHistory(ctx, response, query, write.NextOffset); err != nil {
+		return err
+	}
 	cursor, err := h.backend.WriteCursor(ctx, write)
 	if err != nil {
 		return err

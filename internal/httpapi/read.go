@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -38,8 +39,11 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
+	if err := h.checkHistory(response, query, max(read.From, read.MinEndOffset)); err != nil {
+		return err
+	}
 	page, err := h.readPage(request.Context(), response, read)
-	if err != nil {
+	if err = cmp.Or(h.checkHistory(response, query, max(read.From, read.MinEndOffset)), err); err != nil {
 		return err
 	}
 	memory := newMemoryReservation(request.Context())
@@ -83,7 +87,7 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 		return err
 	}
 	page, err := h.readPage(request.Context(), response, read)
-	if err != nil {
+	if err = cmp.Or(h.checkHistory(response, query, read.MinEndOffset), err); err != nil {
 		return err
 	}
 	memory := newMemoryReservation(request.Context())

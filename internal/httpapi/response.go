@@ -29,6 +29,7 @@ var statusCodes = map[problem.Code]int{
 	problem.Forbidden:          http.StatusForbidden,
 	problem.NotFound:           http.StatusNotFound,
 	problem.PredecessorMissing: http.StatusPreconditionFailed,
+	problem.HistoryMismatch:    http.StatusConflict,
 	problem.VersionConflict:    http.StatusPreconditionFailed,
 	problem.RequestIDConflict:  http.StatusUnprocessableEntity,
 	problem.Overloaded:         http.StatusTooManyRequests,

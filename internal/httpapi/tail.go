@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
@@ -17,7 +19,7 @@ import (
 // after a closed stream but not after another status.
 func (h *handler) serveTail(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseTailRequest(request.Header, query)
-	if err != nil {
+	if err = cmp.Or(err, h.checkHistory(response, query, read.From)); err != nil {
 		return err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
@@ -29,7 +31,11 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	defer cancel()
 	defer context.AfterFunc(h.serving, cancel)()
 	memory := newMemoryReservation(ctx)
+	recheckHistory := sync.OnceValue(func() error { return h.checkHistory(response, query, read.From) })
 	err = readfilter.Tail(ctx, h.backend.Reader, read.From, read.Filter, func(page service.Page) error {
+		if err := recheckHistory(); err != nil {
+			return err
+		}
 		defer memory.Release()
 		if !memory.Resize(estimateResponseBytes(page)) {
 			return budget.ErrMemoryExhausted

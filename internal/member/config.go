@@ -48,6 +48,8 @@ type Config struct {
 
 	// Archive is zero unless a voter has an archive.
 	Archive archive.Options
+	// AllowsUnpinnedReads is as in service.HistoryGuard.
+	AllowsUnpinnedReads bool
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger

@@ -94,6 +94,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend := service.Backend{Appender: h.Metrics.InstrumentAppender(h.Uplink), Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.StateStore = h.State
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
+	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)

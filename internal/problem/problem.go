@@ -21,6 +21,7 @@ const (
 	NotFound           Code = "not_found"
 	PredecessorMissing Code = "predecessor_missing"
 	RequestIDConflict  Code = "request_id_conflict"
+	HistoryMismatch    Code = "history_mismatch"
 	Overloaded         Code = "overloaded"
 	NoQuorum           Code = "no_quorum"
 	Lagging            Code = "lagging"

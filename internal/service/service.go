@@ -25,6 +25,7 @@ type Backend struct {
 	ReplicaReporter
 	Recoverer
 	LeadershipTransferrer
+	HistoryGuard HistoryGuard
 	// Authenticator is nil on a member without credentials.
 	Authenticator *auth.Authenticator
 }
