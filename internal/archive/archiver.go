@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,9 @@ type Archiver struct {
 	// listedCatalog serves reads while the replicated state is rebuilt from the archive.
 	listedCatalog atomic.Pointer[Catalog]
 
-	uploadFailure, checkFailure failure
+	uploadFailure, checkFailure, readFailure failure
+	// damagedRead, unless nil, is the latest read that found damage.
+	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the tip of the first batch with events that are not archived, or of an earlier one.
 	oldestPending atomic.Pointer[event.Tip]
 	freeBytes     atomic.Int64
@@ -86,7 +89,11 @@ func (a *Archiver) Run(ctx context.Context) error {
 
 // ReadArchive returns a non-empty prefix of what query selects.
 func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	return a.reader.ReadBatches(ctx, a.getReadCatalog(), query)
+	batches, err := a.reader.ReadBatches(ctx, a.getReadCatalog(), query)
+	if errors.Is(err, ErrDamaged) {
+		a.damagedRead.Store(&query)
+	}
+	return batches, err
 }
 
 func (a *Archiver) getReadCatalog() Catalog {

@@ -28,6 +28,7 @@ func (a *Archiver) runRetention(ctx context.Context) error {
 		if a.voter.GetClusterID().IsZero() {
 			continue
 		}
+		a.repeatDamagedRead(ctx)
 		err := a.removeArchivedPrefix(ctx, record)
 		if errors.Is(err, vfs.ErrWriteFailed) {
 			return err

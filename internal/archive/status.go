@@ -55,6 +55,16 @@ func (f *failure) getError() error {
 	return f.lasting
 }
 
+// repeatDamagedRead keeps up a warning about damage that a reader met, until it is repaired.
+func (a *Archiver) repeatDamagedRead(ctx context.Context) {
+	if query := a.damagedRead.Load(); query != nil {
+		_, err := a.reader.ReadBatches(ctx, a.getReadCatalog(), *query)
+		if a.readFailure.record(a.config.Logger, err); err == nil {
+			a.damagedRead.CompareAndSwap(query, nil)
+		}
+	}
+}
+
 // measureProgress does the I/O that GetStatus needs.
 func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 	a.freeBytes.Store(a.voter.GetFreeBytes())
@@ -71,7 +81,7 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 
 // GetStatus returns the archive's progress, and a warning if it needs an operator. It never blocks.
 func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string) {
-	record, err := a.getRecord(), cmp.Or(a.checkFailure.getError(), a.uploadFailure.getError())
+	record, err := a.getRecord(), cmp.Or(a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError())
 	status = &service.ArchiveStatus{
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,

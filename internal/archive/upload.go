@@ -16,8 +16,10 @@ import (
 const (
 	pollInterval     = 50 * time.Millisecond
 	uploadRetryDelay = time.Second
-	// takeoverDelay, times a voter's rank, is how long it leaves a due object to the others.
-	takeoverDelay = 3 * time.Second
+	// A voter leaves a due object to each one that ranks before it for minTakeoverDelay, plus the
+	// time that the object takes at takeoverBytesPerSecond.
+	minTakeoverDelay       = 2 * time.Second
+	takeoverBytesPerSecond = minBytesPerSecond / 4
 )
 
 // runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and
@@ -76,6 +78,7 @@ func rankUploader(name string, voterNames []string, lastUploader, leader string)
 // awaitDueBatches returns the next object's batches, once it is this voter's turn to upload them.
 func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches []event.Batch, err error) {
 	last, maxBytes, startTime := record.GetLast(), a.config.getObjectBytes(), time.Now()
+	takeoverDelay := minTakeoverDelay + time.Duration(maxBytes)*time.Second/takeoverBytesPerSecond
 	var dueTime time.Time
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, pollInterval) {
 		leadership, clusterID := a.voter.GetLeadership(), a.voter.GetClusterID()

@@ -177,6 +177,7 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	if reply := sendHTTP(t, http.MethodGet, cluster.GetMember("voter-1").HTTPURL+"/v1/events", "", ""); !strings.Contains(reply.Detail, "/000000001-") {
 		t.Errorf("reply = %+v, expected it to name the object", reply)
 	}
+	cluster.waitForStatus(hasWarning("/000000001-"), "voter-1")
 	if _, err := store.OpenRange(t.Context(), "absent", 0, 1); !errors.Is(err, objectstore.ErrMissing) {
 		t.Errorf("OpenRange of an absent key returned %v", err)
 	}

@@ -96,6 +96,11 @@ func startCluster(t testing.TB) testCluster {
 	requireNoError(t, err)
 	config := localcluster.Config{Executable: executable, Directory: createClusterDirectory(t), VoterCount: 5, FollowerCount: 2, GatewayCount: 2}
 	config.BasePort = reserveBasePort(t, config.CountMembers())
+	return startPlannedCluster(t, config)
+}
+
+func startPlannedCluster(t testing.TB, config localcluster.Config) testCluster {
+	t.Helper()
 	cluster, err := localcluster.Start(newWaitContext(t), config)
 	requireNoError(t, err)
 	t.Cleanup(func() {

@@ -19,7 +19,7 @@ import (
 
 var (
 	errNoSource      = errors.New("no other member is known")
-	errNotAtSource   = errors.New("it does not have the batch")
+	errNotAtSource   = errors.New("it does not have the batch, or cannot read it from the archive; see `quorlog status`")
 	errSourcesSilent = fmt.Errorf("no source answered for %s", feedplan.IsolationTimeout)
 )
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -19,7 +20,7 @@ const (
 	scrubPassDelay = 10 * time.Minute
 )
 
-// repairDamage replaces the damage that start-up, reads and the scrubber find with peers' copies.
+// repairDamage replaces the damage that start-up, reads and the scrubber find with the copies of peers or of the archive.
 func (s *storage) repairDamage(ctx context.Context) error {
 	logger := s.consensus.logger
 	wasDamaged := false
@@ -48,6 +49,9 @@ func (s *storage) repairDamage(ctx context.Context) error {
 
 func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error {
 	batches, err := s.consensus.log.FetchBatches(ctx, damaged.First, damaged.Last)
+	if err != nil {
+		batches, err = s.consensus.history.ReadArchive(ctx, feedplan.NewQuery(feedplan.AtIndex(damaged.First), feedplan.ChunkBytes))
+	}
 	if err != nil {
 		return err
 	}

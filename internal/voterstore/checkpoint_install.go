@@ -17,8 +17,10 @@ func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err 
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	// An installation raises the counters, which would hide a rollback from the freshness marker.
-	if err != nil || checkpoint.ClusterID != image.State.ClusterID || image.Freshness == raft.FreshnessLost {
+	// An installation raises the counters and removes damage. That would hide a rollback from the
+	// freshness marker, or a loss that the state does not record yet.
+	hidesLoss := image.Freshness == raft.FreshnessLost && (s.marker.isValid || !image.State.HasLostData)
+	if err != nil || checkpoint.ClusterID != image.State.ClusterID || hidesLoss {
 		return false, s.DiscardCheckpointCopy()
 	}
 	if err := s.moveStagedFiles(checkpoint.Files); err != nil {

@@ -1,0 +1,251 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/segment"
+	. "github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+var testClusterID = event.ClusterID{1}
+
+// memoryStore is an objectstore.Store that counts reads.
+type memoryStore struct {
+	objects   sync.Map
+	readCount atomic.Int64
+	isHung    atomic.Bool
+	// afterPut, unless nil, runs after each write.
+	afterPut func(key string)
+}
+
+func (*memoryStore) String() string { return "memory" }
+
+func (m *memoryStore) PutObject(_ context.Context, key string, contents io.Reader, _ int64) error {
+	stored, err := io.ReadAll(contents)
+	if m.objects.Store(key, stored); m.afterPut != nil {
+		m.afterPut(key)
+	}
+	return err
+}
+
+func (m *memoryStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if m.readCount.Add(1); m.isHung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	stored, exists := m.objects.Load(key)
+	if !exists {
+		return nil, objectstore.ErrMissing
+	}
+	return io.NopCloser(io.NewSectionReader(bytes.NewReader(stored.([]byte)), offset, length)), nil
+}
+
+func (m *memoryStore) ListKeys(_ context.Context, directory string, visit func(string)) error {
+	for key := range m.objects.Range {
+		if strings.HasPrefix(key.(string), directory) {
+			visit(key.(string))
+		}
+	}
+	return nil
+}
+
+// buildArchive stores log in objects of batchCount batches.
+func buildArchive(t testing.TB, log []event.Batch, batchCount int) (store *memoryStore, catalog Catalog, objects []Reference) {
+	store = &memoryStore{}
+	for batches := range slices.Chunk(log, batchCount) {
+		index, contents := buildObject(catalog, batches)
+		catalog = index.extendCatalog(testClusterID)
+		objects = append(objects, catalog.GetLast())
+		RequireNoError(t, store.PutObject(t.Context(), catalog.GetLast().GetKey(), contents, 0))
+	}
+	return store, catalog, objects
+}
+
+func readIndex(t *testing.T, reader *Reader, catalog Catalog, index int) error {
+	_, err := reader.ReadBatches(t.Context(), catalog, feedplan.NewQuery(feedplan.AtIndex(event.Index(index)), 1))
+	return err
+}
+
+func TestReadsEqualAScanOfTheLog(t *testing.T) {
+	log, random := ExtendLog(nil, 1, 3000, 0), NewRandom(1)
+	for _, batchCount := range []int{1, 7, 1000} {
+		store, catalog, _ := buildArchive(t, log, batchCount)
+		for range 500 {
+			tip := log[random.IntN(len(log)-10)].Tip()
+			start := []feedplan.Position{feedplan.AtIndex(tip.Index), feedplan.AtOffset(tip.EndOffset), feedplan.AtTimestamp(tip.Timestamp - 1)}[random.IntN(3)]
+			query := feedplan.NewQuery(start, 1<<random.IntN(19))
+			expected := query.Trim(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }):])
+			store.readCount.Store(0)
+			actual, err := NewReader(store, time.Minute).ReadBatches(t.Context(), catalog, query)
+			if err != nil || len(actual) == 0 || len(actual) > len(expected) || !AreEqual(actual, expected[:len(actual)]) || store.readCount.Load() > 4 {
+				t.Fatalf("%s returned %d batches and %v after %d reads", start, len(actual), err, store.readCount.Load())
+			}
+		}
+		reader := NewReader(store, time.Minute)
+		newest, err := reader.ListNewestObjects(t.Context())
+		RequireNoError(t, err)
+		listed, err := reader.LoadCatalog(t.Context(), newest[testClusterID])
+		RequireNoError(t, err)
+		var scanned []event.Batch
+		RequireNoError(t, reader.ScanBatches(t.Context(), listed, func(batches []event.Batch) error {
+			scanned = append(scanned, batches...)
+			return nil
+		}))
+		if !reflect.DeepEqual(listed, catalog) || !AreEqual(scanned, log) {
+			t.Fatalf("the listed catalog ends with %+v and has %d batches", listed.GetLast(), len(scanned))
+		}
+	}
+}
+
+func TestRecordOfAYearIsSmall(t *testing.T) {
+	var record Record
+	const objectCount = 48e12 / maxObjectBytes
+	// Objects that the final catalog has dropped again are skipped.
+	for number := uint64(4096); float64(number) < objectCount; number++ {
+		if number%256 == 0 || float64(number) > objectCount-512 {
+			end := event.Tip{Index: event.Index(number) << 14, EndOffset: event.Offset(number) << 17, Term: 1000, Timestamp: math.MaxInt64}
+			record.Catalog = record.addObject(Reference{Number: number, End: end, IndexBytes: maxIndexBytes}, maxObjectBytes)
+		}
+	}
+	if size := len(record.Encode()); size > 5000 {
+		t.Errorf("the record has %d bytes", size)
+	}
+}
+
+func TestMissingObjectsHideNoOthers(t *testing.T) {
+	store, catalog, objects := buildArchive(t, ExtendLog(nil, 1, 600, 0), 1)
+	missing := []int{1, 16, 240, 256, 257, 512, 592, 600}
+	for _, number := range missing {
+		store.objects.Delete(objects[number-1].GetKey())
+	}
+	reader := NewReader(store, time.Minute)
+	for number := 1; number <= len(objects); number++ {
+		if err := readIndex(t, reader, catalog, number); slices.Contains(missing, number) != (err != nil) || err != nil && !errors.Is(err, ErrDamaged) {
+			t.Errorf("batch %d returned %v", number, err)
+		}
+	}
+}
+
+func TestEveryChangedByteIsDetected(t *testing.T) {
+	store, catalog, objects := buildArchive(t, ExtendLog(nil, 1, 4, 0), 2)
+	stored, _ := store.objects.Load(objects[1].GetKey())
+	for position := range stored.([]byte) {
+		stored.([]byte)[position]++
+		reader := NewReader(store, time.Minute)
+		if !errors.Is(readIndex(t, reader, catalog, 3), ErrDamaged) || !errors.Is(reader.verifyObject(t.Context(), objects[1]), ErrDamaged) {
+			t.Fatalf("a change of byte %d was not detected", position)
+		}
+		stored.([]byte)[position]--
+	}
+}
+
+func TestHungStoreDelaysOneReadAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, catalog, _ := buildArchive(t, ExtendLog(nil, 1, 3, 0), 1)
+		store.isHung.Store(true)
+		reader := NewReader(store, time.Second)
+		if err := readIndex(t, reader, catalog, 1); err == nil || errors.Is(err, ErrDamaged) {
+			t.Fatalf("the first read returned %v, expected an outage", err)
+		}
+		probed := make(chan error)
+		go func() { probed <- readIndex(t, reader, catalog, 2) }()
+		synctest.Wait()
+		if start := time.Now(); readIndex(t, reader, catalog, 3) == nil || time.Since(start) > 0 {
+			t.Error("a read beside the probe did not fail at once")
+		}
+		<-probed
+		store.isHung.Store(false)
+		RequireNoError(t, readIndex(t, reader, catalog, 3))
+	})
+}
+
+func TestAddObjectFailsUnlessTheClustersStoreHasTheObject(t *testing.T) {
+	log := ExtendLog(nil, 1, 4, 0)
+	for name, damage := range map[string]func(store *memoryStore, previousKey, key string){
+		"dropped write": func(store *memoryStore, _, key string) { store.objects.Delete(key) },
+		"truncated write": func(store *memoryStore, _, key string) {
+			stored, _ := store.objects.Load(key)
+			store.objects.Store(key, stored.([]byte)[:200])
+		},
+		"unmounted in write": func(store *memoryStore, previousKey, _ string) { store.objects.Delete(previousKey) },
+	} {
+		store, catalog, objects := buildArchive(t, log[:2], 2)
+		store.afterPut = func(key string) { damage(store, objects[0].GetKey(), key) }
+		if _, err := (Writer{Reader: NewReader(store, time.Minute)}).AddObject(t.Context(), catalog, log[2:]); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: AddObject returned %v", name, err)
+		}
+	}
+}
+
+func TestLeaderIsTheLastUploader(t *testing.T) {
+	for _, test := range []struct{ lastUploader, leader, expected string }{{"", "", "abc"}, {"", "a", "bca"}, {"c", "a", "cba"}, {"b", "b", "acb"}, {"x", "c", "abc"}} {
+		for expected, name := range strings.Split(test.expected, "") {
+			if rank := rankUploader(name, []string{"a", "b", "c"}, test.lastUploader, test.leader); rank != expected {
+				t.Errorf("%+v: %s has rank %d", test, name, rank)
+			}
+		}
+	}
+}
+
+func TestWindowSelectsWholeSegments(t *testing.T) {
+	for name, test := range map[string]struct {
+		freeBytes                  int64
+		heldIndex, limit, expected event.Index
+		damage                     []segment.Range
+	}{
+		"window":              {freeBytes: 99, heldIndex: 99, limit: 99, expected: 10},
+		"not archived":        {freeBytes: 0, heldIndex: 99, limit: 29, expected: 20},
+		"held":                {freeBytes: 99, heldIndex: 9, limit: 99, expected: 0},
+		"held on a full disk": {freeBytes: 0, heldIndex: 9, limit: 99, expected: 40},
+		"missing prefix":      {freeBytes: 99, heldIndex: 99, limit: 99, expected: 30, damage: []segment.Range{{First: 1, Last: 30}}},
+	} {
+		window := Window{SegmentBytes: 1, MaxBytes: 8, FreeBytes: test.freeBytes, HeldIndex: test.heldIndex, Damage: test.damage}
+		for index := range event.Index(10) {
+			window.SegmentBases = append(window.SegmentBases, event.Tip{Index: 10 * index})
+		}
+		if actual := window.SelectPrefix(test.limit); actual != test.expected {
+			t.Errorf("%s: selected %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func FuzzDecodeObjectIndex(f *testing.F) {
+	log := ExtendLog(nil, 1, 4, 0)
+	_, catalog, _ := buildArchive(f, log[:2], 1)
+	index, _ := buildObject(catalog, log[2:])
+	seed, _ := vfs.DecodeChecksummed(index.encode())
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		encoded := vfs.EncodeChecksummed(payload)
+		if decoded, err := decodeObjectIndex(encoded); err == nil && !bytes.Equal(decoded.encode(), encoded) {
+			t.Fatalf("%x decodes as %+v", payload, decoded)
+		}
+	})
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	_, catalog, _ := buildArchive(f, ExtendLog(nil, 1, 2, 0), 1)
+	f.Add(Record{Catalog: catalog, Uploader: "a"}.Encode())
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if decoded, err := DecodeRecord([]service.StateEntry{{Value: value}}); err == nil && !bytes.Equal(decoded.Encode(), value) {
+			t.Fatalf("%x decodes as %+v", value, decoded)
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+const archivedEventCount = 2000
+
+// archivedVoter has its first events in an archive, whose reads hang until outageEnd and fail while isDown.
+type archivedVoter struct {
+	*fakeVoter
+	outageEnd <-chan struct{}
+	isDown    atomic.Bool
+}
+
+func (*archivedVoter) IsArchived(offset event.Offset) bool { return offset < archivedEventCount }
+
+func (v *archivedVoter) ReadArchivedBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
+	if <-v.outageEnd; v.isDown.Load() {
+		return nil, errors.New("the archive is down")
+	}
+	return v.ReadBatchAt(ctx, offset)
+}
+
+func TestHungArchiveDelaysOnlyArchivedIDs(t *testing.T) {
+	outage, endOutage := context.WithCancel(t.Context())
+	defer endOutage()
+	voter := &archivedVoter{fakeVoter: &fakeVoter{t: t}, outageEnd: outage.Done()}
+	voter.Pipeline, _ = runPipeline(t, Config{FS: vfs.NewMemory(), IndexDirectory: testDirectory, Log: voter, Propose: voter.proposeBatch})
+	voter.becomeLeader()
+	for offset := range archivedEventCount + 1 {
+		voter.requireReceipt(fmt.Sprint(offset), offset, false)
+	}
+	voter.becomeLeader()
+	voter.isDown.Store(true)
+	var repeats []<-chan appendResult
+	for offset := range archivedEventCount {
+		repeats = append(repeats, voter.startAppend(fmt.Sprint(offset), ""))
+	}
+	voter.requireReceipt(fmt.Sprint(archivedEventCount), archivedEventCount, true)
+	voter.requireReceipt("new", archivedEventCount+1, false)
+	endOutage()
+	for _, repeat := range repeats {
+		voter.requireError(repeat, problem.Overloaded)
+	}
+	voter.isDown.Store(false)
+	voter.requireReceipt("7", 7, true)
+}
