@@ -19,7 +19,7 @@ import (
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/segment"
-	. "github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
@@ -73,7 +73,7 @@ func buildArchive(t testing.TB, log []event.Batch, batchCount int) (store *memor
 		index, contents := buildObject(catalog, batches)
 		catalog = index.extendCatalog(testClusterID)
 		objects = append(objects, catalog.GetLast())
-		RequireNoError(t, store.PutObject(t.Context(), catalog.GetLast().GetKey(), contents, 0))
+		segmenttest.RequireNoError(t, store.PutObject(t.Context(), catalog.GetLast().GetKey(), contents, 0))
 	}
 	return store, catalog, objects
 }
@@ -84,7 +84,7 @@ func readIndex(t *testing.T, reader *Reader, catalog Catalog, index int) error {
 }
 
 func TestReadsEqualAScanOfTheLog(t *testing.T) {
-	log, random := ExtendLog(nil, 1, 3000, 0), NewRandom(1)
+	log, random := segmenttest.ExtendLog(nil, 1, 3000, 0), segmenttest.NewRandom(1)
 	for _, batchCount := range []int{1, 7, 1000} {
 		store, catalog, _ := buildArchive(t, log, batchCount)
 		for range 500 {
@@ -94,21 +94,21 @@ func TestReadsEqualAScanOfTheLog(t *testing.T) {
 			expected := query.Trim(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }):])
 			store.readCount.Store(0)
 			actual, err := NewReader(store, time.Minute).ReadBatches(t.Context(), catalog, query)
-			if err != nil || len(actual) == 0 || len(actual) > len(expected) || !AreEqual(actual, expected[:len(actual)]) || store.readCount.Load() > 4 {
+			if err != nil || len(actual) == 0 || len(actual) > len(expected) || !segmenttest.AreEqual(actual, expected[:len(actual)]) || store.readCount.Load() > 4 {
 				t.Fatalf("%s returned %d batches and %v after %d reads", start, len(actual), err, store.readCount.Load())
 			}
 		}
 		reader := NewReader(store, time.Minute)
 		newest, err := reader.ListNewestObjects(t.Context())
-		RequireNoError(t, err)
+		segmenttest.RequireNoError(t, err)
 		listed, err := reader.LoadCatalog(t.Context(), newest[testClusterID])
-		RequireNoError(t, err)
+		segmenttest.RequireNoError(t, err)
 		var scanned []event.Batch
-		RequireNoError(t, reader.ScanBatches(t.Context(), listed, func(batches []event.Batch) error {
+		segmenttest.RequireNoError(t, reader.ScanBatches(t.Context(), listed, func(batches []event.Batch) error {
 			scanned = append(scanned, batches...)
 			return nil
 		}))
-		if !reflect.DeepEqual(listed, catalog) || !AreEqual(scanned, log) {
+		if !reflect.DeepEqual(listed, catalog) || !segmenttest.AreEqual(scanned, log) {
 			t.Fatalf("the listed catalog ends with %+v and has %d batches", listed.GetLast(), len(scanned))
 		}
 	}
@@ -130,7 +130,7 @@ func TestRecordOfAYearIsSmall(t *testing.T) {
 }
 
 func TestMissingObjectsHideNoOthers(t *testing.T) {
-	store, catalog, objects := buildArchive(t, ExtendLog(nil, 1, 600, 0), 1)
+	store, catalog, objects := buildArchive(t, segmenttest.ExtendLog(nil, 1, 600, 0), 1)
 	missing := []int{1, 16, 240, 256, 257, 512, 592, 600}
 	for _, number := range missing {
 		store.objects.Delete(objects[number-1].GetKey())
@@ -144,7 +144,7 @@ func TestMissingObjectsHideNoOthers(t *testing.T) {
 }
 
 func TestEveryChangedByteIsDetected(t *testing.T) {
-	store, catalog, objects := buildArchive(t, ExtendLog(nil, 1, 4, 0), 2)
+	store, catalog, objects := buildArchive(t, segmenttest.ExtendLog(nil, 1, 4, 0), 2)
 	stored, _ := store.objects.Load(objects[1].GetKey())
 	for position := range stored.([]byte) {
 		stored.([]byte)[position]++
@@ -158,7 +158,7 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 
 func TestHungStoreDelaysOneReadAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, catalog, _ := buildArchive(t, ExtendLog(nil, 1, 3, 0), 1)
+		store, catalog, _ := buildArchive(t, segmenttest.ExtendLog(nil, 1, 3, 0), 1)
 		store.isHung.Store(true)
 		reader := NewReader(store, time.Second)
 		if err := readIndex(t, reader, catalog, 1); err == nil || errors.Is(err, ErrDamaged) {
@@ -172,12 +172,12 @@ func TestHungStoreDelaysOneReadAtATime(t *testing.T) {
 		}
 		<-probed
 		store.isHung.Store(false)
-		RequireNoError(t, readIndex(t, reader, catalog, 3))
+		segmenttest.RequireNoError(t, readIndex(t, reader, catalog, 3))
 	})
 }
 
 func TestAddObjectFailsUnlessTheClustersStoreHasTheObject(t *testing.T) {
-	log := ExtendLog(nil, 1, 4, 0)
+	log := segmenttest.ExtendLog(nil, 1, 4, 0)
 	for name, damage := range map[string]func(store *memoryStore, previousKey, key string){
 		"dropped write": func(store *memoryStore, _, key string) { store.objects.Delete(key) },
 		"truncated write": func(store *memoryStore, _, key string) {
@@ -227,7 +227,7 @@ func TestWindowSelectsWholeSegments(t *testing.T) {
 }
 
 func FuzzDecodeObjectIndex(f *testing.F) {
-	log := ExtendLog(nil, 1, 4, 0)
+	log := segmenttest.ExtendLog(nil, 1, 4, 0)
 	_, catalog, _ := buildArchive(f, log[:2], 1)
 	index, _ := buildObject(catalog, log[2:])
 	seed, _ := vfs.DecodeChecksummed(index.encode())
@@ -241,7 +241,7 @@ func FuzzDecodeObjectIndex(f *testing.F) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	_, catalog, _ := buildArchive(f, ExtendLog(nil, 1, 2, 0), 1)
+	_, catalog, _ := buildArchive(f, segmenttest.ExtendLog(nil, 1, 2, 0), 1)
 	f.Add(Record{Catalog: catalog, Uploader: "a"}.Encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := DecodeRecord([]service.StateEntry{{Value: value}}); err == nil && !bytes.Equal(decoded.Encode(), value) {

@@ -2,14 +2,20 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/voterstore"
 )
 
 const smallWindowBytes = 4 << 20
@@ -18,7 +24,8 @@ var (
 	isReadyFromCheckpoint = statusCondition{"ready without the oldest events", func(s service.Status) bool { return s.IsReady && s.Archive.LocalStartOffset > 0 }}
 	warnsOfArchive        = statusCondition{"warning of the archive", func(s service.Status) bool { return s.Archive.IsFailing && len(s.Warnings) > 0 }}
 
-	unmountArchive = fault{
+	leaveOnlyReserve = fault{name: "fill disk to its reserve", start: applyToEach(shrinkToReserve), stop: fillDisk.stop}
+	unmountArchive   = fault{
 		name:              "unmount archive",
 		start:             func(r *run, _ []string) error { return os.Rename(r.getArchivePath(), r.getArchivePath()+".unmounted") },
 		stop:              func(r *run, _ []string) error { return os.Rename(r.getArchivePath()+".unmounted", r.getArchivePath()) },
@@ -56,7 +63,26 @@ var archiveScenarios = []Scenario{{
 		repeatSteps(3, injectFor(time.Second, kill, selectLeader), injectFor(time.Second, reboot, selectUploader), expectReadyCluster),
 		expectRemoval(allVoters),
 	},
+}, {
+	Name:           "archive-outage-fills-disks",
+	Description:    "The disks fill while the archive is down, and appends are refused. The archive's return alone ends that.",
+	hasArchive:     true,
+	hasMemoryDisks: true,
+	maxRate:        2000,
+	steps: []step{
+		injectFault(unmountArchive, selectNames(clientsName)), appendSegment, expectStatus(warnsOfArchive, allVoters),
+		injectFault(leaveOnlyReserve, allVoters), expectRefusal(client.ErrStorageFull),
+		healMembers(selectNames(clientsName)), expectProgress,
+	},
 }}
+
+func shrinkToReserve(_ *run, member localcluster.Member) error {
+	usedBytes, err := countAllocatedBytes(member.DataDirectory)
+	if err != nil {
+		return err
+	}
+	return mountMemoryDisk(member.DataDirectory, unix.MS_REMOUNT, fmt.Sprint("size=", usedBytes+voterstore.DefaultReservedBytes))
+}
 
 func (r *run) getArchivePath() string { return filepath.Join(r.directory, "archive") }
 
