@@ -170,7 +170,9 @@ func TestHungStoreDelaysOneReadAtATime(t *testing.T) {
 		if start := time.Now(); readIndex(t, reader, catalog, 3) == nil || time.Since(start) > 0 {
 			t.Error("a read beside the probe did not fail at once")
 		}
-		<-probed
+		if <-probed == nil {
+			t.Error("the probe of a hung store succeeded")
+		}
 		store.isHung.Store(false)
 		segmenttest.RequireNoError(t, readIndex(t, reader, catalog, 3))
 	})
