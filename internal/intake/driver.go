@@ -3,21 +3,27 @@ package intake
 import (
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
+// maxDeliveryCount bounds the goroutines that call callbacks.
+const maxDeliveryCount = 64
+
 // driver is the state of the sequencing goroutine, the only one that calls the sequencer.
 type driver struct {
 	*Pipeline
 	// current and proposer are nil unless the voter leads.
-	current   *sequencer.Sequencer
-	proposer  *proposer
-	admission Admission
-	isStopped bool
-	arrived   inputs
+	current    *sequencer.Sequencer
+	proposer   *proposer
+	admission  Admission
+	isStopped  bool
+	arrived    inputs
+	deliveries errgroup.Group
 	// indexedOffset is what current last received.
 	indexedOffset event.Offset
 
@@ -27,6 +33,7 @@ type driver struct {
 }
 
 func (d *driver) run() {
+	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
 	for {
@@ -68,7 +75,7 @@ func (d *driver) applyInputs(includesRequests bool) {
 			d.current.CompleteLookup(lookup.requestID, lookup.result, lookup.err)
 		}
 	}
-	d.current.DeliverReplies()
+	d.startDelivery()
 	now := clock.Now()
 	for i := range arrived.requests {
 		d.current.Submit(now, arrived.requests[i])
@@ -104,7 +111,9 @@ func (d *driver) applyControl(received control) {
 func (d *driver) endTerm() {
 	if d.current != nil {
 		d.current.StepDown(d.proposer.finishProposals())
-		d.current.DeliverReplies()
+		// Whoever resends an append of a chain must first have the acknowledgements of its predecessors.
+		_ = d.deliveries.Wait()
+		d.current.TakeReplies().Deliver()
 		d.current, d.proposer = nil, nil
 	}
 }
@@ -119,8 +128,19 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 		d.proposer.startProposal(draft)
 	}
 	d.startLookups()
-	d.current.DeliverReplies()
+	d.startDelivery()
 	return draft != nil
+}
+
+// startDelivery calls the callbacks on another goroutine, because they encode replies and may
+// write to sockets.
+func (d *driver) startDelivery() {
+	if replies := d.current.TakeReplies(); len(replies) > 0 {
+		d.deliveries.Go(func() error {
+			replies.Deliver()
+			return nil
+		})
+	}
 }
 
 func (d *driver) startLookups() {

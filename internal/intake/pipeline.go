@@ -2,7 +2,7 @@
 // current. On the leader it drives the sequencer:
 //
 //	Append (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
-//	Commit                    -> inbox -> sequencing goroutine -> callbacks
+//	Commit                    -> inbox -> sequencing goroutine -> delivery goroutines -> callbacks
 //
 // Lookups that need the disk or the log leave that path for a pool of workers.
 package intake

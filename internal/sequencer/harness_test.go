@@ -110,7 +110,7 @@ func (h *harness) drainOutputs() {
 	for requestID, exists := h.NextLookup(); exists; requestID, exists = h.NextLookup() {
 		h.openLookups = append(h.openLookups, requestID)
 	}
-	h.DeliverReplies()
+	h.TakeReplies().Deliver()
 }
 
 func (h *harness) finishLookup(requestID string, result dedup.Result, err error) {

@@ -90,7 +90,7 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 			commits = append(commits, scheduledCommit{instant: busyUntil.Add(scenario.commitLatency), tip: event.Tip{Index: s.lastIndex, EndOffset: s.endOffset}})
 			result.batchCount++
 		}
-		s.DeliverReplies()
+		s.TakeReplies().Deliver()
 	}
 	slices.Sort(result.latencies)
 	return result

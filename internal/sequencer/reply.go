@@ -26,14 +26,20 @@ type reply struct {
 	err      error
 }
 
-// DeliverReplies calls the callbacks of the requests answered since the last call. No other
-// method calls a callback. Callbacks must not call the Sequencer.
-func (s *Sequencer) DeliverReplies() {
-	for _, current := range s.replies {
+// Replies holds the answers to requests, in the order of the decisions.
+type Replies []reply
+
+// Deliver calls the callbacks. Any goroutine may call it, once.
+func (r Replies) Deliver() {
+	for _, current := range r {
 		current.callback(current.receipt, current.err)
 	}
-	clear(s.replies)
-	s.replies = s.replies[:0]
+}
+
+// TakeReplies returns the answers since the last call. No method of Sequencer calls a callback.
+func (s *Sequencer) TakeReplies() (replies Replies) {
+	replies, s.replies = s.replies, nil
+	return replies
 }
 
 func (s *Sequencer) addError(callback service.AppendCallback, err error) {

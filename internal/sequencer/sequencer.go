@@ -3,10 +3,12 @@
 //
 // A driver creates one Sequencer for each term that it leads. After any inputs it calls
 // SetIndexedOffset, then NextBatch and NextLookup until they return nothing, and then
-// DeliverReplies. It does the same when the index advances, and at GetNextExpiry.
+// TakeReplies. It does the same when the index advances, and at GetNextExpiry.
 package sequencer
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -35,7 +37,7 @@ type Request struct {
 	Deadline    clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
-	// Callback is called exactly once, by DeliverReplies.
+	// Callback is called exactly once, by Replies.Deliver.
 	Callback service.AppendCallback
 }
 
@@ -68,7 +70,7 @@ type Sequencer struct {
 	// nextExpiry is not later than any pending attempt's expiry.
 	nextExpiry clock.Instant
 
-	replies      []reply
+	replies      Replies
 	batchAppends []event.Append
 }
 
@@ -173,7 +175,9 @@ func (s *Sequencer) IsWaitingForIndex() bool {
 // Commit acknowledges the appends of all batches through tip.
 func (s *Sequencer) Commit(tip event.Tip) {
 	for ; s.commitIndex < tip.Index && !s.hasSteppedDown; s.commitIndex++ {
-		for _, state := range s.window.removeOldest() {
+		states := s.window.removeOldest()
+		s.replies = slices.Grow(s.replies, len(states))
+		for _, state := range states {
 			s.ids.markCommitted(state)
 			s.routeAttempts(&state.waiters)
 		}

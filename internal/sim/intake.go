@@ -76,7 +76,7 @@ func (v *voter) updateIntake() {
 	switch {
 	case in.sequencer != nil && !summary.IsServing:
 		in.sequencer.StepDown(0)
-		in.sequencer.DeliverReplies()
+		in.sequencer.TakeReplies().Deliver()
 		in.sequencer = nil
 	case in.sequencer == nil && summary.IsServing:
 		in.sequencer, in.tip = sequencer.New(v.cluster.sequencerLimits, summary.Commit), summary.Commit
@@ -121,7 +121,7 @@ func (v *voter) advanceSequencer() {
 		result, err := v.intake.index.Lookup(requestID, v.cluster.checker.getBatchAt)
 		v.schedule(v.cluster.drawDuration(0, 10*v.cluster.maxDiskDelay), v.bindLookup(current, requestID, result, err))
 	}
-	current.DeliverReplies()
+	current.TakeReplies().Deliver()
 }
 
 func (v *voter) bindLookup(requester *sequencer.Sequencer, requestID string, result dedup.Result, err error) func() {
