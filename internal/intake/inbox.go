@@ -76,7 +76,8 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 	isFirst := false
 	b.mutex.Lock()
 	switch {
-	case !b.isLeading:
+	case b.isStopped || !b.isLeading && request.Link.IsZero():
+		// The driver answers an append of a chain, after the acknowledgements of the ended term.
 		err = sequencer.ErrNotLeader
 	case b.requestBytes >= b.maxRequestBytes:
 		err = sequencer.ErrQueueFull

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
@@ -25,6 +26,8 @@ const drainTimeout = service.DefaultTimeout + time.Second
 // Role is what a voter, follower or gateway adds to its Host.
 type Role struct {
 	Reader service.Reader
+	// Appender is nil except on voters.
+	Appender chain.Appender
 	// GetStatus never blocks, and works from the start of Serve.
 	GetStatus func() service.Status
 	// Recoverer is nil except on voters.
@@ -91,7 +94,8 @@ func StartComponent(run func(context.Context)) (stop func()) {
 
 func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
-	backend := service.Backend{Appender: h.Metrics.InstrumentAppender(h.Uplink), Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
+	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.StateStore = h.State
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}

@@ -81,7 +81,8 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	go c.history.runArchiver(serving, stopServing)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
-		Reader: c.log, GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
+		Reader:   c.log, GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
