@@ -26,7 +26,8 @@ type Authenticator struct {
 // NewAuthenticator returns an Authenticator that trusts keys and knows no revocation yet.
 func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
 	a := &Authenticator{revocations: revocationState{
-		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(), startupDeadline: time.Now().Add(StartupTimeout),
+		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(),
+		outdated: notify.NewSignal(), startupDeadline: time.Now().Add(StartupTimeout),
 	}}
 	a.SetKeys(keys)
 	return a

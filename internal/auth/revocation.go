@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -58,6 +59,7 @@ type revocationState struct {
 	ids                 map[TokenID]struct{}
 	received, confirmed latch
 	startupDeadline     time.Time
+	outdated            notify.Signal
 }
 
 func (r *revocationState) waitUntilConfirmed() error {
@@ -98,6 +100,16 @@ func (a *Authenticator) CountRevocations() int {
 	defer a.mutex.Unlock()
 	return len(a.revocations.ids)
 }
+
+// ObservePeerCount takes another member's CountRevocations. It is only a hint to ask a voter.
+func (a *Authenticator) ObservePeerCount(count int) {
+	if count > a.CountRevocations() {
+		a.revocations.outdated.Notify()
+	}
+}
+
+// OutdatedSignal is notified when another member knows more revocations.
+func (a *Authenticator) OutdatedSignal() notify.Signal { return a.revocations.outdated }
 
 // HasConfirmedRevocations reports whether appends and reads can be authorized.
 func (a *Authenticator) HasConfirmedRevocations() bool { return a.revocations.confirmed.isSet() }

@@ -22,6 +22,7 @@ type Member struct {
 // memberFiles is one consistent reading of the directory.
 type memberFiles struct {
 	verifier
+	loadTime    time.Time
 	subject     Subject
 	authorities []*x509.Certificate
 	chain       []*x509.Certificate
@@ -52,6 +53,7 @@ func (m *Member) Reload() error {
 	if files.subject != subject {
 		return fmt.Errorf("%s has credentials of the cluster %q, expected %q", m.directory, files.subject.Cluster, subject.Cluster)
 	}
+	files.loadTime = time.Now()
 	m.current.Store(files)
 	return nil
 }
@@ -110,6 +112,9 @@ func parseTokenVerifier(encoded []byte) (ed25519.PublicKey, error) {
 
 // Subject returns what this member's certificate states. It never changes.
 func (m *Member) Subject() Subject { return m.current.Load().subject }
+
+// GetLoadTime returns the time of the last successful Reload, or zero.
+func (m *Member) GetLoadTime() time.Time { return m.current.Load().loadTime }
 
 // ListTokenKeys returns the keys that verify tokens.
 func (m *Member) ListTokenKeys() []ed25519.PublicKey { return m.current.Load().tokenKeys }

@@ -27,6 +27,7 @@ type Config struct {
 	SeedAddresses []string
 	// Socket must stay open until Run returns. The caller closes it.
 	Socket *net.UDPConn
+	// Dialer supplies the cluster ID and the credentials too.
 	Dialer transport.Dialer
 	Logger *slog.Logger
 }
@@ -51,6 +52,8 @@ type Service struct {
 	packetWarning, exchangeWarning throttledWarning
 
 	// The fields below belong to Run.
+	// envelopes is nil without credentials.
+	envelopes    *envelopeCodec
 	subscribers  []func(service.Member)
 	watchCancels map[service.Endpoint]context.CancelFunc
 	goroutines   sync.WaitGroup
@@ -58,17 +61,22 @@ type Service struct {
 
 // New returns a Service that lists only this member until it runs. config must be valid.
 func New(config Config) *Service {
-	return &Service{
-		config: config,
-		node: swim.New(swim.Config{
-			Profile:       config.getProfile(),
-			ProcessID:     uint64(time.Now().UnixNano()),
-			SeedAddresses: config.SeedAddresses,
-			Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		}, clock.Now()),
-		watchCancels: map[service.Endpoint]context.CancelFunc{},
+	s := &Service{config: config, watchCancels: map[service.Endpoint]context.CancelFunc{}}
+	nodeConfig := swim.Config{
+		Profile:       config.getProfile(),
+		ProcessID:     uint64(time.Now().UnixNano()),
+		SeedAddresses: config.SeedAddresses,
+		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
+	if keys := config.Dialer.Identity.Member; keys != nil {
+		nodeConfig.Signer, s.envelopes = keys, newEnvelopeCodec(keys)
+	}
+	s.node = swim.New(nodeConfig, clock.Now())
+	return s
 }
+
+// RenewSignature must follow each reload of the credentials.
+func (s *Service) RenewSignature() { s.updateNode(func(clock.Instant) { s.node.RenewSignature() }) }
 
 // Subscribe registers a callback for each change of another member's state or address. Call it
 // before Run. Callbacks run in order on one goroutine; they may call the Service and must not block.
@@ -120,18 +128,39 @@ func (s *Service) runLoop(ctx context.Context) error {
 	}
 	var announcements []swim.Message
 	s.updateNode(func(clock.Instant) { announcements = s.node.Leave() })
-	sender.sendPackets(ctx, announcements)
+	sender.sendPackets(ctx, s.sealPackets(announcements))
 	return nil
 }
 
 func (s *Service) handlePacket(payload []byte) {
-	s.mutex.Lock()
-	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
-	err := s.node.HandlePacket(clock.Now(), payload)
-	s.mutex.Unlock()
-	if err != nil {
+	if err := s.deliverPacket(payload); err != nil && !errors.Is(err, errDuplicatePacket) {
 		s.packetWarning.log(s.config.Logger, "ignored a gossip packet", "error", err)
 	}
+}
+
+func (s *Service) deliverPacket(packet []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
+	if s.envelopes == nil {
+		return s.node.HandlePacket(clock.Now(), packet)
+	}
+	opened, err := s.envelopes.openPacket(packet)
+	if err != nil {
+		return err
+	}
+	s.config.Dialer.Identity.Authenticator.ObservePeerCount(opened.revocationCount)
+	return s.node.HandleAuthenticatedPacket(clock.Now(), opened.payload, opened.Envelope)
+}
+
+// sealPackets replaces each payload with its envelope, if this member has credentials.
+func (s *Service) sealPackets(packets []swim.Message) []swim.Message {
+	if s.envelopes != nil {
+		for i := range packets {
+			packets[i].Payload = s.envelopes.sealPacket(packets[i], s.config.Dialer.Identity.Authenticator.CountRevocations())
+		}
+	}
+	return packets
 }
 
 func (s *Service) advanceNode() swim.Effects {
@@ -158,7 +187,7 @@ func (s *Service) setWakeTime(wakeTime time.Time) {
 }
 
 func (s *Service) performEffects(ctx context.Context, sender *sender, effects swim.Effects) {
-	sender.sendPackets(ctx, effects.Packets)
+	sender.sendPackets(ctx, s.sealPackets(effects.Packets))
 	for _, request := range effects.Exchanges {
 		s.goroutines.Go(func() { s.exchangeState(ctx, request) })
 	}

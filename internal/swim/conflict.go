@@ -49,7 +49,7 @@ func (n *Node) mergeOwnRecord(r record) {
 func (n *Node) refuteRecord(r *record) {
 	refutation := n.self.record
 	refutation.incarnation = max(refutation.incarnation, r.incarnation+1)
-	n.setRecord(n.self, refutation)
+	n.setRecord(n.self, signRecord(n.signer, refutation))
 	n.queue.push(n.self)
 	if r.processID != n.self.processID {
 		n.conflict.takeoverIncarnation = refutation.incarnation
@@ -61,7 +61,7 @@ func (n *Node) advanceConflict() {
 	case c.holder == nil:
 	case c.remainingRounds > 0:
 		c.remainingRounds--
-		n.sendPacket(c.holder.Address, packet{kind: kindPing})
+		n.sendPacket(c.holder, packet{kind: kindPing})
 	default:
 		n.refuteRecord(c.holder)
 		c.holder = nil

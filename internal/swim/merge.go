@@ -24,6 +24,9 @@ func (n *Node) mergeGossip(r record) {
 
 // mergeRecord applies r, and returns the peer if its record has a change to gossip, or nil.
 func (n *Node) mergeRecord(r record, origin source) *member {
+	if !n.isAuthentic(&r) {
+		return nil
+	}
 	m := n.byName[r.Name]
 	switch m {
 	case nil:

@@ -44,12 +44,16 @@ type Config struct {
 	ProcessID     uint64
 	SeedAddresses []string
 	Random        *rand.Rand
+	// Signer is nil without credentials.
+	Signer Signer
 }
 
 // Message is a payload and its destination.
 type Message struct {
 	Address string
-	Payload []byte
+	// ProcessID is the process that a packet is meant for.
+	ProcessID uint64
+	Payload   []byte
 }
 
 // Effects is the work that a node asks of its driver.
@@ -73,6 +77,7 @@ type Effects struct {
 type Node struct {
 	view
 	random    *rand.Rand
+	signer    Signer
 	clusterID event.ClusterID
 	effects   Effects
 	// now is the time of the current input.
@@ -99,7 +104,8 @@ type Node struct {
 // New returns a node that knows only itself.
 func New(config Config, now clock.Instant) *Node {
 	return &Node{
-		view:   newView(record{Profile: config.Profile, processID: config.ProcessID}),
+		view:   newView(signRecord(config.Signer, record{Profile: config.Profile, processID: config.ProcessID})),
+		signer: config.Signer,
 		random: config.Random,
 		// A random phase keeps members that start together from sending together.
 		nextTick:      now.Add(time.Duration(config.Random.Int64N(int64(tickInterval)))),
@@ -193,14 +199,14 @@ func (n *Node) encodePacket(p packet) []byte {
 	return p.encode()
 }
 
-func (n *Node) sendPacket(address string, p packet) {
-	n.effects.Packets = append(n.effects.Packets, Message{Address: address, Payload: n.encodePacket(p)})
+func (n *Node) sendPacket(receiver *record, p packet) {
+	n.effects.Packets = append(n.effects.Packets, Message{Address: receiver.Address, ProcessID: receiver.processID, Payload: n.encodePacket(p)})
 }
 
 func (n *Node) multicastPacket(receivers []*member, p packet) {
 	payload := n.encodePacket(p)
 	for _, m := range receivers {
-		n.effects.Packets = append(n.effects.Packets, Message{Address: m.Address, Payload: payload})
+		n.effects.Packets = append(n.effects.Packets, Message{Address: m.Address, ProcessID: m.processID, Payload: payload})
 	}
 }
 
@@ -210,7 +216,7 @@ func (n *Node) sendToMember(receiver *member, p packet) {
 	if receiver.state != stateAlive {
 		p.records = []record{receiver.exportRecord(n.now)}
 	}
-	n.sendPacket(receiver.Address, p)
+	n.sendPacket(&receiver.record, p)
 }
 
 // Leave returns the packets that announce a graceful exit. Advance must not be called afterwards.

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// MaxPacketBytes bounds a UDP payload, so that an ordinary network never fragments it.
-	MaxPacketBytes = 1399
+	// MaxPacketBytes bounds a UDP payload, so that an ordinary network never fragments it,
+	// even with the 112 bytes that authentication adds.
+	MaxPacketBytes = 1287
 	packetVersion  = 1
 	checksumBytes  = 4
 )

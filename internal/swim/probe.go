@@ -26,7 +26,7 @@ type probe struct {
 // relay is a ping sent for another member's probe.
 type relay struct {
 	target                      *member
-	requesterAddress            string
+	requester                   record
 	sequence, requesterSequence uint64
 	remainingRounds             int
 }
@@ -125,7 +125,7 @@ func (n *Node) startRelay(request *packet) {
 	}
 	r := &relay{
 		target:            target,
-		requesterAddress:  request.sender.Address,
+		requester:         request.sender,
 		sequence:          n.allocateSequence(),
 		requesterSequence: request.sequence,
 		remainingRounds:   relayRounds,
@@ -139,7 +139,7 @@ func (n *Node) finishRelay(ack *packet) {
 		if r.sequence != ack.sequence || r.target.Name != ack.sender.Name {
 			return false
 		}
-		n.sendPacket(r.requesterAddress, packet{kind: kindAck, sequence: r.requesterSequence, target: r.target.Name, records: []record{ack.sender}})
+		n.sendPacket(&r.requester, packet{kind: kindAck, sequence: r.requesterSequence, target: r.target.Name, records: []record{ack.sender}})
 		return true
 	})
 }
@@ -150,7 +150,7 @@ func (n *Node) advanceRelays() {
 		if r.remainingRounds > 0 {
 			return false
 		}
-		n.sendPacket(r.requesterAddress, packet{kind: kindNack, sequence: r.requesterSequence, target: r.target.Name})
+		n.sendPacket(&r.requester, packet{kind: kindNack, sequence: r.requesterSequence, target: r.target.Name})
 		return true
 	})
 }

@@ -9,14 +9,26 @@ import (
 // HandlePacket processes a UDP payload, which it does not retain. A packet that is malformed
 // or belongs to another cluster has no effect and returns an error.
 func (n *Node) HandlePacket(now clock.Instant, payload []byte) error {
-	n.now = now
+	p, err := n.decodeOwnClusterPacket(payload)
+	if err == nil {
+		n.applyPacket(now, p)
+	}
+	return err
+}
+
+func (n *Node) decodeOwnClusterPacket(payload []byte) (packet, error) {
 	p, err := decodePacket(payload)
 	if err != nil {
-		return err
+		return p, err
 	}
 	if p.clusterID != n.clusterID && !p.clusterID.IsZero() && !n.clusterID.IsZero() {
-		return fmt.Errorf("member %q at %q belongs to cluster %s, expected %s", p.sender.Name, p.sender.Address, p.clusterID, n.clusterID)
+		return p, fmt.Errorf("member %q at %q belongs to cluster %s, expected %s", p.sender.Name, p.sender.Address, p.clusterID, n.clusterID)
 	}
+	return p, nil
+}
+
+func (n *Node) applyPacket(now clock.Instant, p packet) {
+	n.now = now
 	n.observeNameHolder(&p.sender)
 	sender := n.mergePacket(&p)
 	// A sender whose own record is superseded gets the newer one, to refute it.
@@ -26,11 +38,11 @@ func (n *Node) HandlePacket(now clock.Instant, payload []byte) error {
 	}
 	switch p.kind {
 	case kindPing:
-		n.sendPacket(p.sender.Address, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
+		n.sendPacket(&p.sender, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
 	case kindHeartbeat:
 		n.handleHeartbeat(&p)
 		if correction != nil {
-			n.sendPacket(p.sender.Address, packet{kind: kindGossip, records: correction})
+			n.sendPacket(&p.sender, packet{kind: kindGossip, records: correction})
 		}
 	case kindIndirectPing:
 		n.startRelay(&p)

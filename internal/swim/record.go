@@ -17,8 +17,8 @@ import (
 // These limits let a packet hold its sender's record and one more with all its accusations.
 const (
 	maxNameBytes    = 64
-	maxAddressBytes = 200
-	maxHTTPURLBytes = 220
+	maxAddressBytes = 150
+	maxHTTPURLBytes = 170
 	maxAccusations  = 3
 )
 
@@ -90,7 +90,9 @@ type record struct {
 	// incarnation is raised only by the member itself, to refute a record about its name.
 	incarnation uint64
 	processID   uint64
-	state       state
+	// signature covers the fields above. It is empty without credentials, and for gateways.
+	signature string
+	state     state
 	// accusations has distinct accusers. Its elements are never modified.
 	accusations []accusation
 	// age is the time since a member died or left, on the wire only. Without it, members
@@ -101,7 +103,8 @@ type record struct {
 // compare orders the records of one name; the greater replaces the lesser. Between two
 // processes with the same incarnation, the one that started first is greater.
 func (r *record) compare(other *record) int {
-	return cmp.Or(cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(other.processID, r.processID), cmp.Compare(r.state, other.state))
+	return cmp.Or(cmp.Compare(r.getPrivilege(), other.getPrivilege()),
+		cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(other.processID, r.processID), cmp.Compare(r.state, other.state))
 }
 
 // addAccusation reports whether added is new evidence. The strongest reasons are retained.
@@ -134,7 +137,7 @@ func (r *record) countAccusations(cause reason) int {
 
 // A record:
 //
-//	name | role u8 | address | HTTP URL | incarnation uvarint | process ID u64 | state u8 |
+//	name | role u8 | address | HTTP URL | incarnation uvarint | process ID u64 | signature | state u8 |
 //	age in seconds uvarint | accusation count uvarint | (accuser | reason u8)...
 func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.Name)
@@ -143,6 +146,7 @@ func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.HTTPURL)
 	encoder.PutUvarint(r.incarnation)
 	encoder.PutUint64(r.processID)
+	encoder.PutString(r.signature)
 	encoder.PutUint8(uint8(r.state))
 	encoder.PutUvarint(uint64(r.age / time.Second))
 	encoder.PutUvarint(uint64(len(r.accusations)))
@@ -162,8 +166,12 @@ func decodeRecord(decoder *wire.Decoder) record {
 		},
 		incarnation: decoder.ReadUvarint(),
 		processID:   decoder.ReadUint64(),
+		signature:   decoder.ReadString(),
 		state:       state(decodeEnum(decoder, "state", len(stateNames))),
 		age:         time.Duration(min(decoder.ReadUvarint(), uint64(purgeAge/time.Second))) * time.Second,
+	}
+	if len(r.signature) > maxSignatureBytes {
+		decoder.Failf("signature has %d bytes and the limit is %d", len(r.signature), maxSignatureBytes)
 	}
 	err := r.Validate()
 	for range decoder.ReadCount() {

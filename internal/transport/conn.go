@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"net"
 	"syscall"
+
+	"github.com/quorlog/quorlog/internal/auth"
 )
 
 // Conn is a framed connection. Any goroutine may send or close; one at a time may receive.
@@ -14,6 +17,11 @@ type Conn struct {
 	peer   Hello
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	// tls is nil without TLS. peerChain holds the verified certificates of a member.
+	tls       *tlsStream
+	peerChain []*x509.Certificate
+	grant     *auth.Grant
 
 	receiver receiver
 	sender   sender

@@ -34,9 +34,7 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 		return nil, err
 	}
 	stopCancellation := context.AfterFunc(ctx, conn.Close)
-	if err = conn.sendHello(d.Identity, channel); err == nil {
-		err = conn.receiveHello(d.Identity)
-	}
+	err = d.runHandshake(conn, channel)
 	if !stopCancellation() {
 		err = ctx.Err()
 	}
@@ -45,4 +43,22 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
+}
+
+func (d Dialer) runHandshake(conn *Conn, channel Channel) error {
+	identity, startTime := d.Identity, time.Now()
+	token, err := identity.dialTLS(conn)
+	if err != nil {
+		return err
+	}
+	if err := conn.sendHello(identity, channel, token); err != nil {
+		return err
+	}
+	if _, err := conn.receiveHello(identity); err != nil || conn.tls == nil {
+		return err
+	}
+	if identity.Member != nil {
+		identity.trackMember(conn, startTime)
+	}
+	return checkRoles(channel, identity.getRole(), conn.peer.Role)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"sync"
 	"syscall"
@@ -70,12 +71,12 @@ func TestDialRejectsAnotherCluster(t *testing.T) {
 
 func TestServerAnswersAnInvalidHandshakeOnlyWithItsOwn(t *testing.T) {
 	address, _ := startServer(t)
-	otherVersion := Hello{Channel: ChannelClient}.encode()
+	otherVersion := helloMessage{Hello: Hello{Channel: ChannelClient}}.encode()
 	otherVersion[len(helloMagic)]++
 	for name, hello := range map[string][]byte{
-		"other cluster":   Hello{Channel: ChannelClient, ClusterID: event.ClusterID{2}}.encode(),
-		"unknown channel": Hello{Channel: 99}.encode(),
-		"oversized":       Hello{Channel: ChannelClient, Name: strings.Repeat("x", maxHelloBytes)}.encode(),
+		"other cluster":   helloMessage{Hello: Hello{Channel: ChannelClient, ClusterID: event.ClusterID{2}}}.encode(),
+		"unknown channel": helloMessage{Hello: Hello{Channel: 99}}.encode(),
+		"oversized":       helloMessage{Hello: Hello{Channel: ChannelClient, Name: strings.Repeat("x", maxHelloBytes)}}.encode(),
 		"other version":   otherVersion,
 	} {
 		socket, err := net.Dial("tcp", address)
@@ -124,13 +125,13 @@ func TestSourceIPReservesNoPortAtBind(t *testing.T) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(Hello{Channel: ChannelRaft, ClusterID: event.ClusterID{1}, Name: "voter-1"}.encode())
+	f.Add(helloMessage{Hello: Hello{Channel: ChannelRaft, ClusterID: event.ClusterID{1}, Name: "voter-1"}}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		hello, err := decodeHello(Frame{Kind: helloKind, Payload: payload})
 		if err != nil {
 			return
 		}
-		if decoded, err := decodeHello(Frame{Kind: helloKind, Payload: hello.encode()}); err != nil || decoded != hello {
+		if decoded, err := decodeHello(Frame{Kind: helloKind, Payload: hello.encode()}); err != nil || !reflect.DeepEqual(decoded, hello) {
 			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, hello)
 		}
 	})

@@ -118,6 +118,10 @@ func IsCopied(part []byte) bool { return len(part) < copyThresholdBytes }
 // Flush writes the queue on the calling goroutine as far as the kernel accepts it at once,
 // and leaves the rest to a background goroutine. A write error closes the connection.
 func (c *Conn) Flush() {
+	if c.tls != nil && c.QueuedBytes() > inlineEncryptionBytes {
+		c.FlushAsync()
+		return
+	}
 	if !c.sender.beginFlush() {
 		return
 	}
@@ -185,7 +189,7 @@ func (c *Conn) writeOnce(mayBlock bool) (isDone bool) {
 	if s.writingIndex == len(s.writing) {
 		s.takeQueue()
 	}
-	count, err := c.writeSocket(s.writing[s.writingIndex:], mayBlock)
+	count, err := c.writeChunks(s.writing[s.writingIndex:], mayBlock)
 	if err != nil {
 		c.Close()
 		return true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/problem"
 )
 
 const (
@@ -34,6 +35,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 		<-ctx.Done()
 		_ = listener.Close()
 	})
+	admission := newAdmission(identity)
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -44,7 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 			continue
 		}
 		accepted := reserveDescriptor(socket.(*net.TCPConn))
-		goroutines.Go(func() { accepted.serve(ctx, identity, handlers) })
+		goroutines.Go(func() { accepted.serve(ctx, admission, handlers) })
 	}
 }
 
@@ -65,7 +67,7 @@ func reserveDescriptor(socket *net.TCPConn) *acceptedSocket {
 	return accepted
 }
 
-func (a *acceptedSocket) serve(ctx context.Context, identity *Identity, handlers Handlers) {
+func (a *acceptedSocket) serve(ctx context.Context, admission *admission, handlers Handlers) {
 	defer a.descriptor.Release()
 	conn, err := newConn(a.socket)
 	if err != nil {
@@ -74,15 +76,22 @@ func (a *acceptedSocket) serve(ctx context.Context, identity *Identity, handlers
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	conn.SetReceiveDeadline(time.Now().Add(handshakeTimeout))
-	handshakeError := conn.receiveHello(identity)
+	handshakeError := admission.admitPeer(conn)
 	conn.SetReceiveDeadline(time.Time{})
+	if rejection, isRejected := errors.AsType[*problem.Error](handshakeError); isRejected {
+		_ = conn.Send(helloKind, helloMessage{rejection: rejection}.encode()) // The connection ends in either case.
+		return
+	}
+	if conn.grant != nil {
+		defer context.AfterFunc(conn.grant.Context(), conn.Abort)()
+	}
 	if conn.peer.Channel != ChannelClient {
 		a.descriptor.Release()
 	} else if !a.mayServeClient {
 		return
 	}
-	// A rejected peer also gets the reply, from which it reports the version or cluster mismatch.
-	if conn.sendHello(identity, conn.peer.Channel) != nil || handshakeError != nil {
+	// A mismatched peer also gets the reply, from which it reports the version or cluster mismatch.
+	if conn.sendHello(admission.identity, conn.peer.Channel, "") != nil || handshakeError != nil {
 		return
 	}
 	if handler := handlers[conn.peer.Channel]; handler != nil {

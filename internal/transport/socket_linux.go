@@ -33,7 +33,7 @@ func (c *Conn) readSocket() error {
 // The socket is non-blocking, so RawSyscall is safe. It avoids waking the runtime's monitor
 // thread, which dominates the CPU time of a process that handles one packet at a time.
 func (c *Conn) readDescriptor(descriptor uintptr) (isDone bool) {
-	c.platform.readError = c.receiver.extendPending(func(target []byte) (int, error) {
+	c.platform.readError = c.extendPending(func(target []byte) (int, error) {
 		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
 		switch isDone = errno != syscall.EAGAIN; {
 		case !isDone:

@@ -24,7 +24,7 @@ func (c *Conn) initializePlatform() {
 }
 
 func (c *Conn) readSocket() error {
-	return c.receiver.extendPending(func(target []byte) (int, error) {
+	return c.extendPending(func(target []byte) (int, error) {
 		count, err := c.socket.Read(target)
 		c.platform.receivedBytes.Add(uint64(count))
 		return count, err

@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+var errTLSRequired = problem.Errorf(problem.Unauthenticated, "this member accepts only TLS; pass --credentials with a directory from `quorlog init`, or --ca-file and --token-file")
+
+// admission runs the accepting side of handshakes.
+type admission struct {
+	identity *Identity
+	// gates has a queue for each role, so that a voter's redial never waits behind clients or gateways.
+	gates map[service.Role]*handshakeGate
+}
+
+func newAdmission(identity *Identity) *admission {
+	a := &admission{identity: identity, gates: map[service.Role]*handshakeGate{}}
+	for _, role := range allRoles {
+		a.gates[role] = newHandshakeGate()
+	}
+	return a
+}
+
+// admitPeer receives the peer's handshake and checks its credentials.
+func (a *admission) admitPeer(conn *Conn) error {
+	security, startTime := &a.identity.Security, time.Now()
+	if security.Member == nil {
+		_, err := conn.receiveHello(a.identity)
+		return err
+	}
+	if err := a.acceptTLS(conn); err != nil {
+		return err
+	}
+	token, err := conn.receiveHello(a.identity)
+	if err == nil {
+		err = checkRoles(conn.peer.Channel, conn.peer.Role, security.getRole())
+	}
+	if err != nil {
+		return err
+	}
+	if conn.peer.Role != RoleClient {
+		conn.grant = auth.MemberGrant
+		security.trackMember(conn, startTime)
+		return nil
+	}
+	conn.grant, err = security.Authenticator.Authenticate(token)
+	return err
+}
+
+func (a *admission) acceptTLS(conn *Conn) error {
+	socket := &gatedConn{Conn: conn.socket}
+	defer socket.releaseSlot()
+	err := conn.startTLS(socket, tls.Server, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		role, newConfig := RoleClient, a.identity.Member.NewClientAcceptConfig
+		for _, memberRole := range memberRoles {
+			if slices.Contains(hello.SupportedProtos, getProtocolName(memberRole)) {
+				role, newConfig = memberRole, a.identity.Member.NewMemberAcceptConfig
+			}
+		}
+		return newConfig(), socket.acquireSlot(a.gates[role])
+	}})
+	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+		return errTLSRequired
+	}
+	if err != nil {
+		conn.Close() // The peer has a TLS alert, and no plaintext may follow it.
+	}
+	return err
+}

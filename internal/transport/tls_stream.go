@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+const (
+	// encryptionChunkBytes bounds the plaintext of one write, and so the ciphertext that a stalled
+	// connection holds.
+	encryptionChunkBytes = 128 << 10
+	// inlineEncryptionBytes is what Flush encrypts on the calling goroutine, in about 10 µs. A leader
+	// would otherwise encrypt each large batch for one voter after another.
+	inlineEncryptionBytes = 32 << 10
+)
+
+// errNoCiphertext is a temporary net.Error, after which a tls.Conn can read again.
+var errNoCiphertext error = syscall.EAGAIN
+
+// tlsStream uses a tls.Conn as a codec between buffers. After the handshake the tls.Conn never
+// touches the socket, so that writes need not block and an idle connection holds no read buffer.
+type tlsStream struct {
+	session *tls.Conn
+	pipe    ciphertextPipe
+
+	// The flushing goroutine owns unsent, which is the end of the ciphertext of unsentPlaintextBytes.
+	unsent               []byte
+	unsentPlaintextBytes int
+}
+
+// ciphertextPipe is the net.Conn below a tlsStream's session.
+type ciphertextPipe struct {
+	// Conn carries the handshake.
+	net.Conn
+	isEstablished bool
+
+	// input is the part of inputScratch that the session has not read.
+	input        []byte
+	inputScratch *[scratchBytes]byte
+
+	// outputMutex is needed because the receiving goroutine writes alerts and key updates.
+	outputMutex sync.Mutex
+	output      []byte
+}
+
+func (p *ciphertextPipe) Read(target []byte) (int, error) {
+	if !p.isEstablished {
+		return p.Conn.Read(target)
+	}
+	if p.inputScratch == nil {
+		return 0, errNoCiphertext
+	}
+	count := copy(target, p.input)
+	if p.input = p.input[count:]; len(p.input) == 0 {
+		scratchPool.Put(p.inputScratch)
+		p.input, p.inputScratch = nil, nil
+	}
+	return count, nil
+}
+
+func (p *ciphertextPipe) Write(ciphertext []byte) (int, error) {
+	if !p.isEstablished {
+		return p.Conn.Write(ciphertext)
+	}
+	p.outputMutex.Lock()
+	defer p.outputMutex.Unlock()
+	// Only a peer that requests key updates without end reaches this limit.
+	if len(p.output) > scratchBytes {
+		return 0, ErrQueueFull
+	}
+	p.output = append(p.output, ciphertext...)
+	return len(ciphertext), nil
+}
+
+func (p *ciphertextPipe) moveOutput(buffer []byte) {
+	p.outputMutex.Lock()
+	defer p.outputMutex.Unlock()
+	p.output = append(buffer[:0], p.output...)
+}
+
+func (p *ciphertextPipe) takeOutput() (output []byte) {
+	p.outputMutex.Lock()
+	defer p.outputMutex.Unlock()
+	output, p.output = p.output, nil
+	return output
+}
+
+// startTLS runs the handshake on socket, which is c.socket or wraps it. newSession is tls.Client or tls.Server.
+func (c *Conn) startTLS(socket net.Conn, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	stream := &tlsStream{pipe: ciphertextPipe{Conn: socket}}
+	stream.session = newSession(&stream.pipe, config)
+	if err := stream.session.Handshake(); err != nil {
+		return err
+	}
+	stream.pipe.isEstablished = true
+	c.tls, c.peerChain = stream, stream.session.ConnectionState().PeerCertificates
+	return nil
+}
+
+// extendPending adds what readSocket supplies to the pending bytes, decrypted if the connection has TLS.
+func (c *Conn) extendPending(readSocket func([]byte) (int, error)) error {
+	if c.tls == nil {
+		return c.receiver.extendPending(readSocket)
+	}
+	return c.receiver.extendPending(func(target []byte) (int, error) { return c.tls.readPlaintext(target, readSocket) })
+}
+
+// readPlaintext returns a positive count or an error. It calls readSocket only when no complete
+// record is buffered, because the poller reports nothing for bytes that have left the kernel.
+func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, error)) (int, error) {
+	for length := 0; ; {
+		count, err := s.session.Read(target[length:])
+		switch length += count; {
+		case err == nil && length < len(target):
+			continue
+		case length > 0:
+			return length, nil // The session repeats a permanent error.
+		case !errors.Is(err, errNoCiphertext):
+			return 0, err
+		}
+		scratch := scratchPool.Get().(*[scratchBytes]byte)
+		if count, err = readSocket(scratch[:]); err != nil {
+			scratchPool.Put(scratch)
+			return 0, err
+		}
+		s.pipe.input, s.pipe.inputScratch = scratch[:count], scratch
+	}
+}
+
+// writeChunks is writeSocket, with encryption if the connection has TLS. Plaintext counts as
+// written once the kernel has all of its ciphertext.
+func (c *Conn) writeChunks(chunks [][]byte, mayBlock bool) (count int, err error) {
+	s := c.tls
+	if s == nil {
+		return c.writeSocket(chunks, mayBlock)
+	}
+	usesScratch := s.unsent == nil
+	if usesScratch {
+		scratch := scratchPool.Get().(*[scratchBytes]byte)
+		defer scratchPool.Put(scratch)
+		s.pipe.moveOutput(scratch[:])
+		s.unsentPlaintextBytes, err = s.encryptPrefix(chunks)
+		if s.unsent = s.pipe.takeOutput(); err != nil {
+			return 0, err
+		}
+	}
+	count, err = c.writeSocket([][]byte{s.unsent}, mayBlock && !usesScratch)
+	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
+		s.unsent = nil
+		return s.unsentPlaintextBytes, err
+	}
+	if usesScratch {
+		s.unsent = slices.Clone(s.unsent)
+	}
+	return 0, err
+}
+
+func (s *tlsStream) encryptPrefix(chunks [][]byte) (length int, err error) {
+	for _, chunk := range chunks {
+		count, err := s.session.Write(chunk[:min(len(chunk), encryptionChunkBytes-length)])
+		if length += count; err != nil || length == encryptionChunkBytes {
+			return length, err
+		}
+	}
+	return length, nil
+}
