@@ -18,6 +18,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/credentials"
 )
 
 // Defaults of [Config].
@@ -42,7 +44,14 @@ type Config struct {
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
 	// [ErrHistoryMismatch]. See [Client.GetClusterID].
 	ClusterID string
+	// Credentials are required by members that run with --credentials.
+	Credentials Credentials
 }
+
+// Credentials holds the cluster's CA certificates, as CAFile or CAPEM, and a token, as TokenFile
+// or Token. Files are read again for each new connection, so they can be replaced while the
+// client runs. With the zero value, the client uses no TLS.
+type Credentials = credentials.ClientSource
 
 // Client is a handle to one cluster. It is safe for concurrent use.
 type Client struct {
@@ -68,10 +77,15 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 || config.SilenceTimeout < 0 {
 		return nil, fmt.Errorf("the timeout is %s and the silence timeout is %s; neither may be negative", config.Timeout, config.SilenceTimeout)
 	}
+	loaded, err := credentials.LoadClient(config.Credentials)
+	if err != nil {
+		return nil, err
+	}
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, DefaultSilenceTimeout)
 	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout)}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
+	client.servers.identity.Client = loaded
 	client.sessions = newSessionPool(client.servers)
 	if err := client.pinCluster(config.ClusterID); err != nil {
 		return nil, err

@@ -29,6 +29,9 @@ func (s *serverSet) dialServer(ctx context.Context, address string) (*session, e
 	if errors.Is(err, transport.ErrClusterMismatch) {
 		return nil, fmt.Errorf("%w: %w", ErrHistoryMismatch, err)
 	}
+	if errors.Is(err, ErrUnauthenticated) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

@@ -20,6 +20,7 @@ var (
 var (
 	ErrInvalidRequest     error = problem.InvalidRequest
 	ErrTooLarge           error = problem.TooLarge
+	ErrUnauthenticated    error = problem.Unauthenticated
 	ErrForbidden          error = problem.Forbidden
 	ErrNotFound           error = problem.NotFound
 	ErrPredecessorMissing error = problem.PredecessorMissing

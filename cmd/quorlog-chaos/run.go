@@ -64,6 +64,7 @@ and a failed one also the members' logs.`,
 	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
 	flags.IntVar(&options.indexedIDCount, "indexed-ids", 0, "start every scenario on a log with this many request IDs; each takes 40 bytes of disk, and 24 of memory to build")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
+	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
 	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
 	for _, name := range []string{"followers", "gateways", "rate"} {

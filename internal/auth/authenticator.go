@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -65,6 +66,9 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	a.revocations.received.waitUntil(a.revocations.startupDeadline)
 	return a.addGrant(digest, decoded.Claims)
 }
+
+// HasKey reports whether the key with id is trusted.
+func (a *Authenticator) HasKey(id string) bool { return a.findKey(id) != nil }
 
 func (a *Authenticator) findKey(id string) ed25519.PublicKey {
 	a.mutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"strings"
 	"time"
 
@@ -16,8 +15,7 @@ import (
 
 // A token is "qlt_" and the unpadded base64url encoding of:
 //
-//	version u8 | ID 8 bytes | key ID | cluster | name | expiry in Unix seconds, or 0, uvarint |
-//	scope count uvarint | scope... | Ed25519 signature of the preceding bytes
+//	version u8 | claims | Ed25519 signature of the preceding bytes
 const (
 	tokenPrefix  = "qlt_"
 	tokenVersion = 1
@@ -47,16 +45,6 @@ func (id TokenID) String() string { return hex.EncodeToString(id[:]) }
 // MarshalText returns 16 hexadecimal digits.
 func (id TokenID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
-// UnmarshalText does not quote invalid text, which may be a token.
-func (id *TokenID) UnmarshalText(text []byte) error {
-	decoded, err := hex.DecodeString(string(text))
-	if err != nil || len(decoded) != len(id) {
-		return errors.New("a token ID has 16 hexadecimal digits; see `quorlog token list`")
-	}
-	*id = TokenID(decoded)
-	return nil
-}
-
 // ComputeKeyID returns a short public name for a key or a certificate.
 func ComputeKeyID(key []byte) string {
 	digest := sha256.Sum256(key)
@@ -80,19 +68,40 @@ func (c Claims) HasExpired(now time.Time) bool {
 	return !c.ExpiresAt.IsZero() && !now.Before(c.ExpiresAt)
 }
 
+// Encode writes:
+//
+//	ID 8 bytes | key ID | cluster | name | expiry in Unix seconds, or 0, uvarint | scope count uvarint | scope...
+func (c Claims) Encode(encoder *wire.Encoder) {
+	encoder.PutRaw(c.ID[:])
+	encoder.PutString(c.KeyID)
+	encoder.PutString(c.Cluster)
+	encoder.PutString(c.Name)
+	encoder.PutUvarint(uint64(max(0, c.ExpiresAt.Unix())))
+	encoder.PutUvarint(uint64(len(c.Scopes)))
+	for _, scope := range c.Scopes {
+		encoder.PutString(string(scope))
+	}
+}
+
+// DecodeClaims reads what Encode wrote.
+func DecodeClaims(decoder *wire.Decoder) (decoded Claims) {
+	copy(decoded.ID[:], decoder.ReadRaw(len(decoded.ID)))
+	decoded.KeyID, decoded.Cluster, decoded.Name = decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
+	if seconds := decoder.ReadUvarint(); seconds != 0 {
+		decoded.ExpiresAt = time.Unix(int64(seconds), 0).UTC()
+	}
+	for range decoder.ReadCount() {
+		decoded.Scopes = append(decoded.Scopes, Scope(decoder.ReadString()))
+	}
+	return decoded
+}
+
 // SignToken returns the token for claims, with the KeyID of key.
 func SignToken(claims Claims, key ed25519.PrivateKey) string {
 	var encoder wire.Encoder
 	encoder.PutUint8(tokenVersion)
-	encoder.PutRaw(claims.ID[:])
-	encoder.PutString(ComputeKeyID(key.Public().(ed25519.PublicKey)))
-	encoder.PutString(claims.Cluster)
-	encoder.PutString(claims.Name)
-	encoder.PutUvarint(uint64(max(0, claims.ExpiresAt.Unix())))
-	encoder.PutUvarint(uint64(len(claims.Scopes)))
-	for _, scope := range claims.Scopes {
-		encoder.PutString(string(scope))
-	}
+	claims.KeyID = ComputeKeyID(key.Public().(ed25519.PublicKey))
+	claims.Encode(&encoder)
 	encoder.PutRaw(ed25519.Sign(key, encoder.Buffer))
 	return tokenPrefix + tokenEncoding.EncodeToString(encoder.Buffer)
 }
@@ -119,14 +128,7 @@ func decodeToken(token string) (decoded decodedToken, err error) {
 	if !hasPrefix || err != nil || len(token) > MaxTokenBytes || len(text) != tokenEncoding.EncodedLen(len(encoded)) || decoder.ReadUint8() != tokenVersion {
 		return decodedToken{}, errMalformedToken
 	}
-	copy(decoded.ID[:], decoder.ReadRaw(len(decoded.ID)))
-	decoded.KeyID, decoded.Cluster, decoded.Name = decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
-	if seconds := decoder.ReadUvarint(); seconds != 0 {
-		decoded.ExpiresAt = time.Unix(int64(seconds), 0).UTC()
-	}
-	for range decoder.ReadCount() {
-		decoded.Scopes = append(decoded.Scopes, Scope(decoder.ReadString()))
-	}
+	decoded.Claims = DecodeClaims(decoder)
 	if decoded.signature = decoder.ReadRaw(ed25519.SignatureSize); decoder.Finish() != nil {
 		return decodedToken{}, errMalformedToken
 	}

@@ -3,10 +3,12 @@ package authority
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -33,7 +35,7 @@ func (a *Authority) saveAndExport() error {
 		verifiersPEM = append(verifiersPEM, encodePEM(credentials.PublicKeyBlock, encoded)...)
 	}
 	gossipPEMs := map[service.Role][]byte{}
-	for _, role := range credentials.Roles {
+	for _, role := range service.Roles {
 		for _, secret := range a.state.GossipSecrets {
 			gossipPEMs[role] = append(gossipPEMs[role], encodePEM(credentials.GossipKeyBlock, credentials.DeriveGossipKey(secret, role))...)
 		}
@@ -86,6 +88,14 @@ func writeDirectory(directory string, contentsByName map[string][]byte) (err err
 	return err
 }
 
+// WriteTokenFile replaces a regular file atomically, so that a running client never reads part of a token.
+func WriteTokenFile(path, token string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; name another", path)
+	}
+	return replaceFile(path, []byte(token+"\n"), os.O_SYNC)
+}
+
 // writePrivateFile leaves an unchanged file alone, so that deployment tools copy only what changed.
 func writePrivateFile(path string, content []byte) error {
 	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, content) {
@@ -96,8 +106,8 @@ func writePrivateFile(path string, content []byte) error {
 
 // replaceFile is atomic, and gives access to the owner only.
 func replaceFile(path string, content []byte, openFlags int) error {
-	temporaryPath := path + ".tmp"
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.RemoveAll(temporaryPath)); err != nil {
+	temporaryPath := path + "." + rand.Text()
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL|openFlags, 0o600)
@@ -106,7 +116,7 @@ func replaceFile(path string, content []byte, openFlags int) error {
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return os.Rename(temporaryPath, path)
 }

@@ -40,7 +40,7 @@ func (a *Authority) RunRotationStep(step Step, rotation Rotation) (err error) {
 	case StepActivate:
 		slices.Reverse(s.GossipSecrets)
 		slices.Reverse(s.TokenSeeds)
-		if slices.Reverse(s.CAs); len(s.CAs) > 1 {
+		if slices.Reverse(s.CAs); a.IsReplacingCA() {
 			err = a.writeCertificates(s.Members)
 		}
 	case StepFinish:
@@ -51,6 +51,9 @@ func (a *Authority) RunRotationStep(step Step, rotation Rotation) (err error) {
 	}
 	return a.saveAndExport()
 }
+
+// IsReplacingCA reports whether a rotation of the CA is in progress.
+func (a *Authority) IsReplacingCA() bool { return len(a.state.CAs) > 1 }
 
 func (a *Authority) addGenerations(rotation Rotation) error {
 	if rotation.ReplacesGossipKey {

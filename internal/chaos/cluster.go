@@ -53,7 +53,7 @@ func (r *run) planCluster() localcluster.Config {
 	config := localcluster.Config{
 		Executable: r.config.Executable, Directory: r.directory,
 		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount,
-		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, Archive: r.planArchive(),
+		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, IsSecure: r.config.IsSecure, Archive: r.planArchive(),
 	}
 	if r.scenario.hasLaggingVoter {
 		config.DeferredNames = []string{laggingVoterName}

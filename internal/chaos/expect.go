@@ -64,7 +64,7 @@ func expectNewLeader(r *run) error {
 // expectOutcome waits until `quorlog elections` has an episode of voter A with the expected outcome.
 func expectOutcome(expected service.ElectionOutcome) step {
 	return func(r *run) error {
-		inspector, err := client.New(client.Config{Servers: r.listVoterAddresses()})
+		inspector, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource()})
 		if err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func expectFsyncFaults(members selector) step {
 // expectRefusal waits until a new append is refused with the error code expected.
 func expectRefusal(expected error) step {
 	return func(r *run) error {
-		probe, err := client.New(client.Config{Servers: r.listVoterAddresses(), Timeout: time.Second})
+		probe, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: time.Second})
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,8 @@ type Config struct {
 	FollowerCount, GatewayCount int
 	Rate                        int
 	Payload                     loadgen.Payload
+	// IsSecure runs the cluster with TLS and tokens.
+	IsSecure bool
 	// Seed determines the workload and the random choices of faults, but not the timing of processes.
 	Seed uint64
 	// Duration is the length of the scenarios that have no fixed length.
@@ -119,7 +121,8 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 
 func startLoad(r *run) (err error) {
 	config := loadgen.Config{
-		Servers: r.listVoterAddresses(), Rate: r.config.Rate, Payload: r.config.Payload, Seed: r.config.Seed,
+		Credentials: r.cluster.GetClientSource(),
+		Servers:     r.listVoterAddresses(), Rate: r.config.Rate, Payload: r.config.Payload, Seed: r.config.Seed,
 		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
 	}
 	if r.scenario.losesLog {

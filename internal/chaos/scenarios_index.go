@@ -74,7 +74,7 @@ func evictIndexPages(r *run) error {
 // expectOldDuplicates resends the oldest append, and others from all over the filler log.
 func expectOldDuplicates(r *run) error {
 	const sampleCount = 200
-	producer, err := client.New(client.Config{Servers: r.listVoterAddresses(), Timeout: progressTimeout})
+	producer, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: progressTimeout})
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func appendSegment(r *run) error { return r.appendBytes(segment.DefaultSegmentBy
 
 func (r *run) appendBytes(byteCount int) error {
 	r.logf("append %d bytes", byteCount)
-	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Timeout: progressTimeout})
+	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: progressTimeout})
 	if err != nil {
 		return err
 	}

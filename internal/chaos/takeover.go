@@ -28,7 +28,7 @@ func (r *run) planReplacement() localcluster.Member {
 	)
 	replacement := localcluster.Member{
 		Name:    "the new " + replaced.Name,
-		HTTPURL: replacer.Replace(replaced.HTTPURL),
+		HTTPURL: replacer.Replace(replaced.HTTPURL), ClientCredentials: replaced.ClientCredentials,
 		LogFile: filepath.Join(r.getLogDirectory(), replaced.Name+"-replacement.log"),
 	}
 	for _, argument := range replaced.Command {

@@ -51,6 +51,9 @@ append failed.`,
 		case flags.Changed("readers") && config.Readers == 0:
 			config.Readers = loadgen.NoReaders
 		}
+		if config.Credentials, err = connection.selectCredentials(); err != nil {
+			return err
+		}
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}

@@ -1,18 +1,25 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const defaultClientTimeout = 10 * time.Second
+const (
+	defaultClientTimeout = 10 * time.Second
+	// tokenVariable has no flag, because every user can read the arguments of a process.
+	tokenVariable = "QUORLOG_TOKEN"
+)
 
 // connectionFlags select the cluster of a client command.
 type connectionFlags struct {
@@ -20,9 +27,11 @@ type connectionFlags struct {
 	clusterID   clusterIDFlag
 	clusterFile string
 	timeout     time.Duration
+
+	credentialsDirectory, caFile, tokenFile string
 }
 
-// addConnectionFlags registers --servers, --cluster-file and --timeout.
+// addConnectionFlags registers the flags for the servers, the timeout and the credentials.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	connection, flags := &connectionFlags{}, command.Flags()
 	devConfig := localcluster.Config{BasePort: localcluster.DefaultBasePort, VoterCount: localcluster.DefaultVoterCount}
@@ -30,6 +39,9 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags.Lookup("servers").DefValue = "the voters of quorlog dev"
 	flags.StringVar(&connection.clusterFile, "cluster-file", "", "cluster.json `FILE` that lists the members, instead of --servers")
 	flags.DurationVar(&connection.timeout, "timeout", defaultClientTimeout, "how long to retry without progress")
+	flags.StringVar(&connection.credentialsDirectory, "credentials", "", "`DIR` with the files ca.pem and token (default that of --cluster-file)")
+	flags.StringVar(&connection.caFile, "ca-file", "", "`FILE` with the cluster's CA certificates, instead of that in --credentials")
+	flags.StringVar(&connection.tokenFile, "token-file", "", "`FILE` with the token, instead of $"+tokenVariable+" or that in --credentials")
 	markAlternatives(command, "servers", "cluster-file")
 	return connection
 }
@@ -62,5 +74,30 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String()})
+	source, err := f.selectCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String(), Credentials: source})
+}
+
+func (f *connectionFlags) selectCredentials() (client.Credentials, error) {
+	source := credentials.NewDirectorySource(f.credentialsDirectory)
+	if f.credentialsDirectory == "" && f.clusterFile != "" {
+		manifest, err := localcluster.ReadManifest(f.clusterFile)
+		if err != nil {
+			return source, fmt.Errorf("--cluster-file: %w", err)
+		}
+		source = manifest.Members[0].GetClientSource()
+	}
+	source.CAFile = cmp.Or(f.caFile, source.CAFile)
+	if token := os.Getenv(tokenVariable); f.tokenFile != "" {
+		source.TokenFile = f.tokenFile
+	} else if token != "" {
+		source.TokenFile, source.Token = "", token
+	}
+	if hasToken := source.TokenFile != "" || source.Token != ""; hasToken != (source.CAFile != "") {
+		return source, fmt.Errorf("a secure connection needs both --ca-file and a token from --token-file or $%s; pass both, or --credentials", tokenVariable)
+	}
+	return source, nil
 }

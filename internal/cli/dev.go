@@ -35,6 +35,7 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.StringVar(&config.Directory, "data-dir", "quorlog-data", "`DIR` for the members' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of the members' consecutive ports")
 	addArchiveFlags(flags, &config.Archive)
+	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens, with credentials in DIR/credentials")
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
 	return command
 }
@@ -73,7 +74,11 @@ func printExamples(output io.Writer, config localcluster.Config, cluster *localc
 	if path, _ := exec.LookPath("quorlog"); path == config.Executable {
 		program = "quorlog"
 	}
-	if config.BasePort != localcluster.DefaultBasePort {
+	curl := "curl"
+	if config.IsSecure {
+		curl += " --config " + quoteForShell(members[0].GetCurlConfigPath())
+	}
+	if config.BasePort != localcluster.DefaultBasePort || config.IsSecure {
 		connection = " --cluster-file " + quoteForShell(cluster.ManifestPath())
 	}
 	fmt.Fprintf(output, `Members: %[1]s
@@ -81,12 +86,12 @@ Logs:    %[2]s
 
 Try these in another terminal:
 
-  curl -H 'Idempotency-Key: hello-1' --data-binary 'hello' %[3]s/v1/events
-  curl '%[4]s/v1/events?from=0'
+  %[7]s -H 'Idempotency-Key: hello-1' --data-binary 'hello' %[3]s/v1/events
+  %[7]s '%[4]s/v1/events?from=0'
   %[5]s append%[6]s --request-id hello-2 'hello again'
   %[5]s read%[6]s
   %[5]s status%[6]s
 
 Press Ctrl-C to stop.
-`, cluster.ManifestPath(), filepath.Dir(members[0].LogFile), getURL(service.RoleGateway), getURL(service.RoleFollower), program, connection)
+`, cluster.ManifestPath(), filepath.Dir(members[0].LogFile), getURL(service.RoleGateway), getURL(service.RoleFollower), program, connection, curl)
 }

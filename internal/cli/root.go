@@ -55,6 +55,9 @@ QUORLOG_DATA_DIR sets --data-dir, and so on.`,
 	})
 	root.AddCommand(
 		newDevCommand(),
+		newInitCommand(),
+		newCredentialsCommand(),
+		newTokenCommand(),
 		newServeCommand(),
 		newAppendCommand(),
 		newReadCommand(),

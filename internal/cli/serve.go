@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime"
@@ -65,6 +66,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprint("127.0.0.1:", localcluster.DefaultBasePort), "`ADDRESS` of the native protocol (TCP) and of gossip (UDP)")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
+	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners off loopback, with no encryption or authentication")
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
@@ -105,6 +107,11 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	runtime.GOMAXPROCS(int(o.threadCount))
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)
+	if config.CredentialsDirectory != "" {
+		reloadSignals := make(chan os.Signal, 1)
+		signal.Notify(reloadSignals, syscall.SIGHUP)
+		config.ReloadSignals = reloadSignals
+	}
 	logOutput := &logWriter{output: command.ErrOrStderr(), isJSON: o.logFormat.value == "json"}
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)

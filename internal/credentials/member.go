@@ -15,8 +15,9 @@ import (
 
 // Member holds the content of a member's credentials directory. It is safe for concurrent use.
 type Member struct {
-	directory string
-	current   atomic.Pointer[memberFiles]
+	directory   string
+	reloadError atomic.Pointer[error]
+	current     atomic.Pointer[memberFiles]
 }
 
 // memberFiles is one consistent reading of the directory.
@@ -45,6 +46,12 @@ func LoadMember(directory string, role service.Role, name string) (*Member, erro
 
 // Reload reads the directory again. After an error, the previous content stays in use.
 func (m *Member) Reload() error {
+	err := m.replaceFiles()
+	m.reloadError.Store(&err)
+	return err
+}
+
+func (m *Member) replaceFiles() error {
 	subject := m.Subject()
 	files, err := readMemberFiles(m.directory, subject.Role, subject.Name)
 	if err != nil {
@@ -108,6 +115,19 @@ func parseTokenVerifier(encoded []byte) (ed25519.PublicKey, error) {
 		err = fmt.Errorf("the key has type %T, expected Ed25519", parsed)
 	}
 	return key, err
+}
+
+// ReadTokenKey reads the key that signs tokens.
+func ReadTokenKey(path string) (ed25519.PrivateKey, error) {
+	keys, err := ReadPEMFile(path, PrivateKeyBlock, x509.ParsePKCS8PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	key, isEd25519 := keys[0].(ed25519.PrivateKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("the key in %s has type %T, expected Ed25519", path, keys[0])
+	}
+	return key, checkPrivateMode(path)
 }
 
 // Subject returns what this member's certificate states. It never changes.

@@ -28,8 +28,8 @@ func (m *Member) GetStatus() *service.CredentialsStatus {
 	return status
 }
 
-// ListExpiryWarnings describes the loaded certificates that expire within ExpiryWarningPeriod of now.
-func (m *Member) ListExpiryWarnings(now time.Time) (warnings []string) {
+// ListWarnings describes a failed reload, and the loaded certificates that expire within ExpiryWarningPeriod of now.
+func (m *Member) ListWarnings(now time.Time) (warnings []string) {
 	files := m.current.Load()
 	for index, certificate := range slices.Concat(files.chain, files.authorities) {
 		kind, remedy := "CA certificate", "quorlog credentials rotate"
@@ -40,6 +40,9 @@ func (m *Member) ListExpiryWarnings(now time.Time) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the %s %q expires at %s, and new connections fail from then on; replace it with `%s`",
 				kind, certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339), remedy))
 		}
+	}
+	if err := m.reloadError.Load(); err != nil && *err != nil {
+		warnings = append(warnings, fmt.Sprintf("the previous credentials stay in use, because reloading failed (%v); correct the files and send SIGHUP again", *err))
 	}
 	return slices.Compact(warnings)
 }

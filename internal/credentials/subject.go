@@ -13,9 +13,6 @@ import (
 
 const subjectScheme = "quorlog"
 
-// Roles lists the roles that a certificate can have.
-var Roles = []service.Role{service.RoleVoter, service.RoleFollower, service.RoleGateway}
-
 // Subject is what a certificate states about a member, as the subject alternative name
 // quorlog://CLUSTER/ROLE/NAME. Cluster separates clusters that share a CA.
 type Subject struct {
@@ -33,7 +30,7 @@ func (s Subject) URI() *url.URL {
 func ReadSubject(certificate *x509.Certificate) (Subject, error) {
 	for _, uri := range certificate.URIs {
 		role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-		if uri.Scheme == subjectScheme && name != "" && slices.Contains(Roles, service.Role(role)) {
+		if uri.Scheme == subjectScheme && name != "" && slices.Contains(service.Roles, service.Role(role)) {
 			return Subject{Cluster: uri.Host, Role: service.Role(role), Name: name}, nil
 		}
 	}

@@ -127,6 +127,13 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 		writeProblem(response, request, http.StatusMethodNotAllowed, &problem.Error{Code: problem.InvalidRequest, Detail: detail})
 		return nil
 	}
+	grant, err := h.authorizeRequest(request, matched)
+	if err != nil {
+		return err
+	}
+	if grant != nil {
+		defer closeWithGrant(request, grant)()
+	}
 	query, err := parseQuery(request.URL.RawQuery, selected.parameters)
 	if err != nil {
 		return err

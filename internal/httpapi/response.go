@@ -48,6 +48,9 @@ func writeProblem(response http.ResponseWriter, request *http.Request, statusCod
 	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
 		response.Header().Set("Retry-After", retryAfterSeconds)
 	}
+	if statusCode == http.StatusUnauthorized {
+		response.Header().Set("WWW-Authenticate", "Bearer")
+	}
 	mayPrecedeBody := statusCode <= http.StatusRequestEntityTooLarge || failure == budget.ErrMemoryExhausted
 	if hasLargeBody := request.ContentLength < 0 || request.ContentLength > minReadProgressBytes; hasLargeBody && mayPrecedeBody {
 		response.Header().Set("Connection", "close")

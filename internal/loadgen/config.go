@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Servers []string
 	// MemberHost, unless empty, restricts producers and readers to the gateways and followers that advertise it.
 	MemberHost string
+	// Credentials need the append and read scopes, if the cluster is secure.
+	Credentials credentials.ClientSource
 	// Rate is the mean number of new appends a second. Resent duplicates are additional.
 	Rate int
 	// Duration is the length of the load. With 0 it lasts until the context ends.

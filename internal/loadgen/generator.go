@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/service"
@@ -30,10 +31,12 @@ var ErrNoLeaderRead = errors.New("no voter answered a leader read")
 
 // Generator is a running load.
 type Generator struct {
-	config   Config
-	workload workload
-	protocol appendProtocol
-	topology topology
+	config Config
+	// credentials is nil without TLS.
+	credentials *credentials.Client
+	workload    workload
+	protocol    appendProtocol
+	topology    topology
 	// servers are the members that producers connect to.
 	servers []service.Member
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
@@ -82,16 +85,21 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
+	loaded, err := credentials.LoadClient(config.Credentials)
+	if err != nil {
+		return nil, err
+	}
 	g := &Generator{
-		config:    config,
-		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
-		protocol:  newNativeProtocol(config.getAttemptTimeout()),
-		dialSlots: make(chan struct{}, maxConcurrentDials),
+		credentials: loaded,
+		config:      config,
+		workload:    workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
+		protocol:    newNativeProtocol(config.getAttemptTimeout()),
+		dialSlots:   make(chan struct{}, maxConcurrentDials),
 	}
 	if config.Protocol == ProtocolHTTP {
 		g.protocol = httpProtocol
 	}
-	if g.topology, err = discoverTopology(ctx, config.Servers, config.getAttemptTimeout()); err != nil {
+	if g.topology, err = discoverTopology(ctx, loaded, config.Servers, config.getAttemptTimeout()); err != nil {
 		return nil, err
 	}
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -31,29 +32,40 @@ var httpProtocol = appendProtocol{dial: dialHTTP, maxInFlight: 1, serverTimeout:
 // httpConn writes each request on the scheduler's goroutine. http.Client passes it through a
 // pool and two more goroutines, and runs late at peak load.
 type httpConn struct {
-	stream  polledStream
-	host    string
-	request []byte
+	stream polledStream
+	// plaintext is stream, or the TLS session on it.
+	plaintext                 io.ReadWriter
+	host, authorizationHeader string
+	request                   []byte
 	// received holds the incomplete response.
 	received   []byte
 	inFlightID native.CorrelationID
 }
 
-func dialHTTP(ctx context.Context, server service.Member) (appendConn, error) {
-	conn := &httpConn{host: strings.TrimPrefix(server.HTTPURL, "http://")}
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", conn.host)
-	if err == nil {
-		_, err = conn.stream.socket.adoptSocket(socket.(*net.TCPConn))
+func dialHTTP(ctx context.Context, client *credentials.Client, server service.Member) (appendConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	_, host, _ := strings.Cut(server.HTTPURL, "://")
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", host)
+	if err != nil {
+		return nil, err
 	}
+	conn := &httpConn{host: host}
+	if client == nil {
+		conn.plaintext = &conn.stream
+	} else if err := conn.startTLS(ctx, socket, client); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	_, err = conn.stream.socket.adoptSocket(socket.(*net.TCPConn))
 	return conn, err
 }
 
 func (c *httpConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, _ *connBuffers) {
 	c.inFlightID = id
 	body := events[0].Data
-	c.request = fmt.Appendf(c.request[:0], "POST /v1/events HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		c.host, requestID, len(body), body)
+	c.request = fmt.Appendf(c.request[:0], "POST /v1/events HTTP/1.1\r\nHost: %s\r\n%sIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+		c.host, c.authorizationHeader, requestID, len(body), body)
 }
 
 // flush leaves a request that may exceed the socket's empty buffer to another goroutine.
@@ -67,7 +79,7 @@ func (c *httpConn) flush() {
 }
 
 func (c *httpConn) writeRequest(request []byte) {
-	if _, err := c.stream.Write(request); err != nil {
+	if _, err := c.plaintext.Write(request); err != nil {
 		c.getSocket().shutDown()
 	}
 }
@@ -77,7 +89,7 @@ func (c *httpConn) getSocket() *polledSocket { return &c.stream.socket }
 func (c *httpConn) receiveReply(buffers *connBuffers) (appendReply, error) {
 	for len(c.received) < maxHTTPResponseBytes {
 		c.received = slices.Grow(c.received, minHTTPReadBytes)
-		count, err := c.stream.Read(c.received[len(c.received):cap(c.received)])
+		count, err := c.plaintext.Read(c.received[len(c.received):cap(c.received)])
 		if count == 0 {
 			return appendReply{}, err
 		}

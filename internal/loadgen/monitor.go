@@ -17,7 +17,7 @@ const statusInterval = 50 * time.Millisecond
 
 // watchVoter records the leaders that one voter reports.
 func (g *Generator) watchVoter(address string) {
-	source := &session{addresses: []string{address}, timeout: readTimeout}
+	source := &session{credentials: g.credentials, addresses: []string{address}, timeout: readTimeout}
 	defer source.close()
 	for isActive := true; isActive; isActive = sleepFor(g.ctx, statusInterval) {
 		var status service.Status

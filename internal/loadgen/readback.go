@@ -18,7 +18,7 @@ import (
 const readBackRangeCount = 10
 
 func (g *Generator) newVoterSession(firstIndex int) *session {
-	return &session{addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
+	return &session{credentials: g.credentials, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
 }
 
 // fetchEndOffset makes a leader read at the offset where the run started.

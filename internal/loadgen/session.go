@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -18,10 +19,11 @@ const (
 	redialDelay = 50 * time.Millisecond
 )
 
-func dialNative(ctx context.Context, address string) (*transport.Conn, error) {
+func dialNative(ctx context.Context, client *credentials.Client, address string) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return transport.Dialer{Identity: new(transport.Identity)}.Dial(ctx, address, transport.ChannelClient)
+	identity := &transport.Identity{Security: transport.Security{Client: client}}
+	return transport.Dialer{Identity: identity}.Dial(ctx, address, transport.ChannelClient)
 }
 
 // sleepFor reports whether ctx is still active after duration.
@@ -36,6 +38,7 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 // session sends one native request at a time, and moves to its next address after any error.
 // Unlike the Go client it neither hides nor corrects a wrong reply, which has to be recorded.
 type session struct {
+	credentials  *credentials.Client
 	addresses    []string
 	addressIndex int
 	timeout      time.Duration
@@ -59,7 +62,7 @@ func (s *session) selectAddress(index int) {
 // sendRequest returns the first reply. A problem reply is an error.
 func (s *session) sendRequest(ctx context.Context, request native.Request) (reply native.Reply, err error) {
 	if s.conn == nil {
-		s.conn, err = dialNative(ctx, s.addresses[s.addressIndex])
+		s.conn, err = dialNative(ctx, s.credentials, s.addresses[s.addressIndex])
 	}
 	if err == nil {
 		request.Timeout = s.timeout

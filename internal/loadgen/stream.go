@@ -42,9 +42,9 @@ func (g *Generator) startStreams() {
 func (s *stream) runProducer() {
 	g := s.generator
 	servers := []string{g.servers[rand.IntN(len(g.servers))].Address}
-	connection, err := client.New(client.Config{Servers: servers, Timeout: g.config.Timeout})
+	connection, err := client.New(client.Config{Servers: servers, Timeout: g.config.Timeout, Credentials: g.config.Credentials})
 	if err != nil {
-		panic(err) // The address is a member's, and the timeout is positive.
+		panic(err) // The address is a member's, and Start has checked the rest.
 	}
 	defer connection.Close()
 	producer := connection.NewProducer(client.ProducerConfig{})

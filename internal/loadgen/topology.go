@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -16,8 +17,8 @@ import (
 type topology map[service.Role][]service.Member
 
 // discoverTopology asks each server in turn until one returns a member list with a voter.
-func discoverTopology(ctx context.Context, servers []string, timeout time.Duration) (topology, error) {
-	source := session{addresses: servers, timeout: timeout}
+func discoverTopology(ctx context.Context, client *credentials.Client, servers []string, timeout time.Duration) (topology, error) {
+	source := session{credentials: client, addresses: servers, timeout: timeout}
 	defer source.close()
 	var err error
 	for index, address := range servers {

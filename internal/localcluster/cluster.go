@@ -71,6 +71,7 @@ func (c *Cluster) launch(ctx context.Context, config Config) error {
 		func() error { return checkVoterCount(config) },
 		func() error { return checkPorts(config) },
 		func() error { return recordVoterCount(config) },
+		func() error { return issueCredentials(config, c.planned) },
 		func() error { return c.startMembers(voters) },
 		// Members that find no voter listening would back off before they join.
 		func() error { return c.waitUntilAll(ctx, voters.ListNames(), checkListening) },

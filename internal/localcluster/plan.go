@@ -7,6 +7,7 @@
 //	voter-count    the size of the voter set, which is fixed at the first start
 //	data/NAME/     a member's data directory
 //	run/NAME/      a member's runtime directory
+//	credentials/   what `quorlog init` creates, if the cluster is secure
 //	logs/NAME.log  a member's standard output and error
 package localcluster
 
@@ -49,6 +50,8 @@ type Config struct {
 	HasDistinctIPs bool
 	// Archive is for every voter. Start creates it if it is a directory.
 	Archive archive.Options
+	// IsSecure gives every member credentials.
+	IsSecure bool
 	// WrapCommand, unless nil, returns the command to run instead of member.Command. A wrapper
 	// program must exec the member, so that signals reach it.
 	WrapCommand func(member Member) []string
@@ -126,6 +129,9 @@ func planMembers(config Config, cpus []int) []Member {
 				listRoleFlags(config, member),
 				listSizingFlags(config, role, cpus),
 			)
+			if config.IsSecure {
+				member.addCredentials(config.GetAuthorityDirectory())
+			}
 			if config.WrapCommand != nil {
 				member.Command = config.WrapCommand(member)
 			}

@@ -17,17 +17,15 @@ import (
 const (
 	pollInterval       = 20 * time.Millisecond
 	maxConcurrentPolls = 16
+	requestTimeout     = 2 * time.Second
 )
-
-// httpClient uses no proxy, and leaves no idle connection at the members.
-var httpClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (m Member) fetchJSON(ctx context.Context, path string, result any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.HTTPURL+path, nil)
 	if err != nil {
 		return err
 	}
-	response, err := httpClient.Do(request)
+	response, err := m.sendRequest(request)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package member
 import (
 	"log/slog"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/quorlog/quorlog/internal/archive"
@@ -23,6 +24,10 @@ type Config struct {
 	HTTPListenAddress string
 	// IsInsecure permits listeners off loopback.
 	IsInsecure bool
+	// CredentialsDirectory is empty on a member without TLS and tokens, which must listen on loopback.
+	CredentialsDirectory string
+	// ReloadSignals requests that CredentialsDirectory be read again.
+	ReloadSignals <-chan os.Signal
 
 	// DataDirectory holds a voter's log or a follower's cache. Gateways store nothing.
 	DataDirectory string

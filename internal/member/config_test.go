@@ -60,14 +60,14 @@ func TestValidateNamesTheInvalidFlag(t *testing.T) {
 	}
 }
 
-func TestListenersOffLoopbackNeedInsecure(t *testing.T) {
+func TestListenersOffLoopbackNeedCredentials(t *testing.T) {
 	native, http := makeVoterConfig(), makeVoterConfig()
 	native.ListenAddress, native.AdvertiseAddress, http.HTTPListenAddress = "0.0.0.0:0", "127.0.0.1:2", ":0"
 	for _, config := range []Config{native, http} {
 		_, err := Open(config)
-		requireErrorText(t, err, "--insecure")
+		requireErrorText(t, err, "quorlog init")
 	}
 	if _, err := resolveListenAddress("--listen", native.ListenAddress, true); err != nil {
-		t.Errorf("with --insecure: %v", err)
+		t.Errorf("with credentials: %v", err)
 	}
 }

@@ -39,12 +39,16 @@ func Open(config Config) (*Host, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	identity, err := loadIdentity(config)
+	if err != nil {
+		return nil, err
+	}
 	bound, err := bindSockets(config)
 	if err != nil {
 		return nil, err
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
-	h := &Host{Config: config, Identity: &transport.Identity{Name: config.Name}, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
+	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
 	h.Metrics = metrics.NewRegistry()
 	h.gossipContext, h.LeaveGossip = context.WithCancel(context.Background())
 	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}

@@ -57,11 +57,12 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer StartComponent(h.Uplink.Run)()
 	defer StartComponent(h.runGossip)()
+	defer StartComponent(h.maintainCredentials)()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
 	apis, serving := errgroup.WithContext(ctx)
 	apis.Go(func() error {
-		return httpapi.Serve(serving, h.sockets.http, backend, h.Metrics.NewHandler(), h.Config.Logger)
+		return httpapi.Serve(serving, h.WrapListener(h.sockets.http), backend, h.Metrics.NewHandler(), h.Config.Logger)
 	})
 	<-serving.Done()
 	draining, cancel := context.WithTimeout(context.Background(), drainTimeout)
@@ -99,6 +100,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.StateStore = h.State
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
+	backend.Authenticator = h.Identity.Authenticator
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
@@ -117,7 +119,7 @@ type roleAdapter struct {
 	getStatus func() service.Status
 }
 
-func (a roleAdapter) GetStatus() service.Status { return a.getStatus() }
+func (a roleAdapter) GetStatus() service.Status { return a.host.addSecurityStatus(a.getStatus()) }
 
 func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }
 

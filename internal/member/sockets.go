@@ -14,18 +14,23 @@ type sockets struct {
 	// gossip has the same address as native.
 	gossip *net.UDPConn
 	http   *net.TCPListener
+	// urlPrefix has the scheme of http.
+	urlPrefix string
 }
 
 func bindSockets(config Config) (*sockets, error) {
-	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.IsInsecure)
+	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.CredentialsDirectory != "" || config.IsInsecure)
 	if err != nil {
 		return nil, err
 	}
-	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.IsInsecure)
+	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.CredentialsDirectory != "" || config.IsInsecure)
 	if err != nil {
 		return nil, err
 	}
-	s := &sockets{}
+	s := &sockets{urlPrefix: "http://"}
+	if config.CredentialsDirectory != "" {
+		s.urlPrefix = "https://"
+	}
 	if s.native, err = net.ListenTCP("tcp", nativeAddress); err != nil {
 		return nil, describeBindError("--listen", err)
 	}
@@ -42,14 +47,14 @@ func bindSockets(config Config) (*sockets, error) {
 }
 
 // resolveListenAddress checks the IP address that will be bound, because a host name can resolve to any.
-func resolveListenAddress(flag, address string, isInsecure bool) (*net.TCPAddr, error) {
+func resolveListenAddress(flag, address string, hasCredentials bool) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s %q: %w", flag, address, err)
 	}
-	if !resolved.IP.IsLoopback() && !isInsecure {
+	if !resolved.IP.IsLoopback() && !hasCredentials {
 		return nil, fmt.Errorf("%s %q is not a loopback address, and anyone who reaches it could read and change the log; "+
-			"use 127.0.0.1, or pass --insecure on a trusted network", flag, address)
+			"create credentials with `quorlog init` and pass --credentials DIR, or use 127.0.0.1", flag, address)
 	}
 	return resolved, nil
 }
@@ -75,10 +80,10 @@ func (s *sockets) getSourceIP() net.IP {
 func (s *sockets) getHTTPURL(advertiseAddress string) string {
 	address := getAddress(s.http)
 	if !address.IP.IsUnspecified() {
-		return "http://" + address.String()
+		return s.urlPrefix + address.String()
 	}
 	host, _, _ := net.SplitHostPort(advertiseAddress)
-	return "http://" + net.JoinHostPort(host, strconv.Itoa(address.Port))
+	return s.urlPrefix + net.JoinHostPort(host, strconv.Itoa(address.Port))
 }
 
 func (s *sockets) closeAll() {

@@ -17,7 +17,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate returns an error that names the first invalid flag and its remedy. It opens no socket.
 func (c Config) Validate() error {
-	return cmp.Or(c.validateRoleFlags(), validateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive())
+	return cmp.Or(c.validateRoleFlags(), ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive())
 }
 
 func (c Config) validateRoleFlags() error {
@@ -42,7 +42,8 @@ func (c Config) validateRoleFlags() error {
 	return nil
 }
 
-func validateName(parameter, name string) error {
+// ValidateName returns an error that names parameter unless name suits a member or a token.
+func ValidateName(parameter, name string) error {
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("%s is %q; use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", parameter, name)
 	}
@@ -95,7 +96,7 @@ func (c Config) validateVoter() error {
 	}
 	var names, addresses []string
 	for _, voter := range c.Voters {
-		if err := validateName("a name in --voters", voter.Name); err != nil {
+		if err := ValidateName("a name in --voters", voter.Name); err != nil {
 			return err
 		}
 		if err := validateDestination("the address of "+voter.Name+" in --voters", voter.Address); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/swim"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -46,7 +47,7 @@ func (c *envelopeCodec) sealPacket(packet swim.Message, revocationCount int) []b
 	c.counter++
 	encoder := wire.Encoder{Buffer: make([]byte, 0, len(packet.Payload)+maxEnvelopeBytes)}
 	encoder.PutUint8(envelopeVersion)
-	encoder.PutUint8(uint8(slices.Index(credentials.Roles, c.keys.Subject().Role)))
+	encoder.PutUint8(uint8(slices.Index(service.Roles, c.keys.Subject().Role)))
 	encoder.PutUint64(c.session)
 	encoder.PutUint64(c.counter)
 	encoder.PutUint64(packet.ProcessID)
@@ -71,10 +72,10 @@ func (c *envelopeCodec) openPacket(sealed []byte) (opened openedPacket, err erro
 	}
 	decoder := wire.NewDecoder(tagged)
 	version, roleIndex, session, counter := decoder.ReadUint8(), int(decoder.ReadUint8()), decoder.ReadUint64(), decoder.ReadUint64()
-	if version != envelopeVersion || roleIndex >= len(credentials.Roles) {
+	if version != envelopeVersion || roleIndex >= len(service.Roles) {
 		return opened, fmt.Errorf("the envelope has version %d and role %d, expected version %d", version, roleIndex, envelopeVersion)
 	}
-	opened.Envelope = swim.Envelope{SenderRole: credentials.Roles[roleIndex], ReceiverProcessID: decoder.ReadUint64()}
+	opened.Envelope = swim.Envelope{SenderRole: service.Roles[roleIndex], ReceiverProcessID: decoder.ReadUint64()}
 	opened.revocationCount, opened.payload = int(decoder.ReadUint32()), decoder.ReadBytes()
 	signedLength := len(tagged) - decoder.Len()
 	if decoder.Err() != nil || !c.keys.VerifyRole(opened.SenderRole, tagged[:signedLength], tagged[signedLength:]) {

@@ -102,6 +102,9 @@ func (c *connection) sendLargeReply(ctx context.Context, reply *native.Reply, by
 
 func (c *connection) handleFrame(frame transport.Frame) {
 	request, err := native.DecodeRequest(frame)
+	if err == nil {
+		err = c.conn.Grant().Authorize(scopesByKind[request.Kind])
+	}
 	if err != nil {
 		c.sendError(request.ID, err, problem.InvalidRequest)
 		return

@@ -56,7 +56,6 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 			n.startProbe(target, reasonProbeFailed)
 		}
 	}
-	return nil
 }
 
 // mergePacket applies a packet's records and digest. It returns the sender, or nil if that is not a peer.

@@ -18,8 +18,9 @@ type channelPolicy struct {
 
 var (
 	voterRoles   = []service.Role{service.RoleVoter}
+	gatewayRoles = []service.Role{service.RoleGateway}
 	storingRoles = []service.Role{service.RoleVoter, service.RoleFollower}
-	memberRoles  = credentials.Roles
+	memberRoles  = service.Roles
 	allRoles     = append(slices.Clone(memberRoles), RoleClient)
 )
 
@@ -31,6 +32,7 @@ var channelPolicies = map[Channel]channelPolicy{
 	ChannelUplink:     {dialers: memberRoles, servers: voterRoles},
 	ChannelFeed:       {dialers: memberRoles, servers: storingRoles},
 	ChannelHistory:    {dialers: memberRoles, servers: storingRoles},
+	ChannelRelay:      {dialers: gatewayRoles, servers: gatewayRoles},
 	ChannelMembership: {dialers: memberRoles, servers: memberRoles},
 }
 

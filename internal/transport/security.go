@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,10 @@ type Security struct {
 
 	// handshakeTimes has a time.Time for each open *Conn between this member and another.
 	handshakeTimes sync.Map
+	// expiryTimes maps the name of each member to the time.Time at which its latest certificate expires.
+	expiryTimes sync.Map
+	// dialSlots maps each address to the channel of acquireDialSlot.
+	dialSlots sync.Map
 }
 
 func (s *Security) getRole() service.Role {
@@ -57,6 +62,7 @@ func (s *Security) dialTLS(conn *Conn) (token string, err error) {
 
 // trackMember records a connection whose peer was verified at handshakeTime.
 func (s *Security) trackMember(conn *Conn, handshakeTime time.Time) {
+	s.expiryTimes.Store(conn.peer.Name, conn.peerChain[0].NotAfter)
 	s.handshakeTimes.Store(conn, handshakeTime)
 	context.AfterFunc(conn.ctx, func() { s.handshakeTimes.Delete(conn) })
 	// CloseUntrusted misses a handshake that spans the reload.
@@ -72,6 +78,18 @@ func (s *Security) CloseUntrusted() {
 			conn.Abort()
 		}
 	}
+}
+
+// ListPeersExpiringBefore returns the sorted names of the connected members whose latest certificate expires before limit.
+func (s *Security) ListPeersExpiringBefore(limit time.Time) (names []string) {
+	for key := range s.handshakeTimes.Range {
+		name := key.(*Conn).peer.Name
+		if expiry, _ := s.expiryTimes.Load(name); expiry.(time.Time).Before(limit) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Grant returns what the dialing side of an accepted connection may request. It is nil without TLS.

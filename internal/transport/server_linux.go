@@ -85,7 +85,7 @@ func (a *acceptedSocket) serve(ctx context.Context, admission *admission, handle
 	if conn.grant != nil {
 		defer context.AfterFunc(conn.grant.Context(), conn.Abort)()
 	}
-	if conn.peer.Channel != ChannelClient {
+	if conn.peer.Channel != ChannelClient && conn.peer.Role != RoleClient {
 		a.descriptor.Release()
 	} else if !a.mayServeClient {
 		return

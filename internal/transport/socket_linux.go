@@ -22,6 +22,9 @@ func (c *Conn) initializePlatform() { c.platform.readCallback = c.readDescriptor
 
 // readSocket waits for data, and extends the pending bytes with one read.
 func (c *Conn) readSocket() error {
+	if c.readBufferedPlaintext() {
+		return nil
+	}
 	if err := c.raw.Read(c.platform.readCallback); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ var errNoCiphertext error = syscall.EAGAIN
 type tlsStream struct {
 	session *tls.Conn
 	pipe    ciphertextPipe
+	// mayHavePlaintext is true after the handshake, and after a read that filled its target.
+	mayHavePlaintext bool
 
 	// The flushing goroutine owns unsent, which is the end of the ciphertext of unsentPlaintextBytes.
 	unsent               []byte
@@ -91,7 +93,7 @@ func (p *ciphertextPipe) takeOutput() (output []byte) {
 
 // startTLS runs the handshake on socket, which is c.socket or wraps it. newSession is tls.Client or tls.Server.
 func (c *Conn) startTLS(socket net.Conn, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
-	stream := &tlsStream{pipe: ciphertextPipe{Conn: socket}}
+	stream := &tlsStream{pipe: ciphertextPipe{Conn: socket}, mayHavePlaintext: true}
 	stream.session = newSession(&stream.pipe, config)
 	if err := stream.session.Handshake(); err != nil {
 		return err
@@ -109,8 +111,13 @@ func (c *Conn) extendPending(readSocket func([]byte) (int, error)) error {
 	return c.receiver.extendPending(func(target []byte) (int, error) { return c.tls.readPlaintext(target, readSocket) })
 }
 
-// readPlaintext returns a positive count or an error. It calls readSocket only when no complete
-// record is buffered, because the poller reports nothing for bytes that have left the kernel.
+// readBufferedPlaintext reports whether it extended the pending bytes without the socket.
+// It must precede each wait, because the poller reports nothing for bytes that have left the kernel.
+func (c *Conn) readBufferedPlaintext() bool {
+	return c.tls != nil && c.tls.mayHavePlaintext && c.extendPending(func([]byte) (int, error) { return 0, errNoCiphertext }) == nil
+}
+
+// readPlaintext returns a positive count or an error. It calls readSocket only when no complete record is buffered.
 func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, error)) (int, error) {
 	for length := 0; ; {
 		count, err := s.session.Read(target[length:])
@@ -118,6 +125,7 @@ func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, e
 		case err == nil && length < len(target):
 			continue
 		case length > 0:
+			s.mayHavePlaintext = length == len(target)
 			return length, nil // The session repeats a permanent error.
 		case !errors.Is(err, errNoCiphertext):
 			return 0, err

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -110,6 +111,11 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		return err
 	}
 	id := request.ID
+	if request.Kind == forward.KindState {
+		if err := logstate.AuthorizeCall(conn.Peer().Role, request.Append.Payload); err != nil {
+			return err
+		}
+	}
 	switch {
 	case request.IsIndirect:
 		s.forwardRequest(conn, request)

@@ -79,6 +79,8 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
+	serveTokens, stopTokenStore := startTokenStore(host, c)
+	defer stopWithin(diskShutdownTimeout, stopTokenStore)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
@@ -87,6 +89,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
 			transport.ChannelUplink:  c.announcer.ServeConn,
+			transport.ChannelTokens:  serveTokens,
 			transport.ChannelFeed:    c.log.ServeFeed,
 			transport.ChannelHistory: c.log.ServeHistory,
 

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/authority"
+	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func addAuthorityFlag(command *cobra.Command) *string {
+	return command.Flags().String("dir", "quorlog-credentials", "`DIR` that holds all credentials of the cluster")
+}
+
+// memberFlags name the members that get credentials.
+type memberFlags struct {
+	entriesByRole map[service.Role]*[]string
+	sharedHosts   []string
+}
+
+func addMemberFlags(command *cobra.Command) *memberFlags {
+	f := &memberFlags{entriesByRole: map[service.Role]*[]string{}}
+	for _, role := range service.Roles {
+		f.entriesByRole[role] = command.Flags().StringSlice(string(role)+"s", nil, fmt.Sprintf("`NAME[=HOST],...` of %ss; HOST is where HTTPS clients reach one", role))
+	}
+	command.Flags().StringSliceVar(&f.sharedHosts, "hosts", nil, "`HOST,...` to add to each of these certificates, such as a load balancer's")
+	return f
+}
+
+func (f *memberFlags) listMembers() (members []authority.Member, err error) {
+	for _, role := range service.Roles {
+		for _, entry := range *f.entriesByRole[role] {
+			parsed, err := f.parseEntry(role, entry)
+			if err != nil {
+				return nil, err
+			}
+			if slices.ContainsFunc(members, func(other authority.Member) bool { return other.Name == parsed.Name }) {
+				return nil, fmt.Errorf("the name %q occurs twice; give each member its own", parsed.Name)
+			}
+			members = append(members, parsed)
+		}
+	}
+	if len(members) == 0 {
+		return nil, errors.New("no member is named; pass --voters, --followers or --gateways with NAME[=HOST] for each")
+	}
+	return members, nil
+}
+
+func (f *memberFlags) parseEntry(role service.Role, entry string) (authority.Member, error) {
+	name, host, hasHost := strings.Cut(strings.TrimSpace(entry), "=")
+	parsed := authority.Member{Name: name, Role: role, Hosts: slices.Clone(f.sharedHosts)}
+	// A port is ignored, so that the value of `serve --voters` works here too.
+	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
+		host = withoutPort
+	}
+	if hasHost {
+		parsed.Hosts = append(parsed.Hosts, host)
+	}
+	err := member.ValidateName(fmt.Sprintf("a name in --%ss", role), name)
+	for _, host := range parsed.Hosts {
+		err = errors.Join(err, authority.ValidateHost(host))
+	}
+	return parsed, err
+}
+
+// addCAFlags returns a function that reads the operator's own CA, or returns nil without one.
+func addCAFlags(command *cobra.Command) func() (*authority.CA, error) {
+	certificatePath := command.Flags().String("ca-cert", "", "PEM `FILE` with your own CA's certificate (default a new CA)")
+	keyPath := command.Flags().String("ca-key", "", "PEM `FILE` with that CA's key; without it, each member gets a signing request")
+	return func() (*authority.CA, error) {
+		if *certificatePath != "" {
+			return authority.ReadCA(*certificatePath, *keyPath)
+		}
+		if *keyPath != "" {
+			return nil, errors.New("--ca-key needs --ca-cert")
+		}
+		return nil, nil
+	}
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "init --voters NAME[=HOST],...",
+		Short:   "Create the credentials of a new cluster",
+		Long:    "Create a CA, a directory of credentials for each member, and an admin token. It needs no running cluster.",
+		Example: "  quorlog init --voters a=10.0.0.1,b=10.0.0.2,c=10.0.0.3 --gateways g=gateway.example.com",
+		Args:    cobra.NoArgs,
+	}
+	directory, selection, readCA := addAuthorityFlag(command), addMemberFlags(command), addCAFlags(command)
+	validity := command.Flags().Duration("valid-for", authority.DefaultValidity, "lifetime of the members' certificates")
+	command.RunE = func(*cobra.Command, []string) error {
+		if *validity <= 0 {
+			return fmt.Errorf("--valid-for is %s; use a positive duration such as 2160h", *validity)
+		}
+		members, memberError := selection.listMembers()
+		ca, caError := readCA()
+		if err := errors.Join(memberError, caError); err != nil {
+			return err
+		}
+		issuer, err := authority.Create(*directory, ca, *validity)
+		if err != nil {
+			return err
+		}
+		if err := issueCredentials(command.OutOrStdout(), *directory, issuer, members); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Run client commands with --credentials %s, which has an admin token.\nKeep %s private, and back it up: it can issue any credential.\n",
+			quoteForShell(authority.GetAdminDirectory(*directory)), quoteForShell(*directory))
+		return nil
+	}
+	return command
+}
+
+func issueCredentials(output io.Writer, directory string, issuer *authority.Authority, members []authority.Member) error {
+	if err := issuer.IssueCredentials(members); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Wrote the credentials of %s.\n", formatCount(len(members), "member"))
+	printSigningAdvice(output, issuer)
+	fmt.Fprintf(output, "Copy %s to each member for `quorlog serve --credentials`. A running member loads it on SIGHUP.\n", authority.GetMemberDirectory(directory, "NAME"))
+	return nil
+}
+
+func printSigningAdvice(output io.Writer, issuer *authority.Authority) {
+	if !issuer.CanSign() {
+		fmt.Fprintf(output, "Have your CA sign each %s, keeping its subject alternative names, and save the certificate beside it as %s.\n",
+			authority.RequestFileName, credentials.CertificateFileName)
+	}
+}
+
+// newCommandGroup returns a command that only has subcommands, and fails on an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+func newCredentialsCommand() *cobra.Command {
+	return newCommandGroup("credentials", "Add members' credentials, renew certificates and rotate keys", newIssueCommand(), newRenewCommand(), newRotateCommand())
+}
+
+func newIssueCommand() *cobra.Command {
+	command := &cobra.Command{Use: "issue", Short: "Create the credentials of more members", Example: "  quorlog credentials issue --gateways g2=10.0.1.2", Args: cobra.NoArgs}
+	directory, selection := addAuthorityFlag(command), addMemberFlags(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		members, memberError := selection.listMembers()
+		issuer, openError := authority.Open(*directory)
+		if err := errors.Join(memberError, openError); err != nil {
+			return err
+		}
+		return issueCredentials(command.OutOrStdout(), *directory, issuer, members)
+	}
+	return command
+}

@@ -1,0 +1,68 @@
+package tokenstore
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+const (
+	// dialTimeout lets a new member pass two silent voters within auth.StartupTimeout.
+	dialTimeout = 1200 * time.Millisecond
+	// fetchTimeout is how long a member waits for one voter to reach a quorum.
+	fetchTimeout  = 2 * time.Second
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// minFetchInterval bounds the load that a false count in gossip can cause.
+	minFetchInterval = time.Second
+	// maxFetchInterval bounds the delay of a revocation on a member that receives no gossip.
+	maxFetchInterval = 5 * time.Minute
+)
+
+// FetchRevocations keeps the Authenticator of dialer current until ctx ends. It asks a voter at
+// the start, and whenever gossip shows that another member knows more revocations.
+func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint) {
+	retryDelay := minRetryDelay
+	for attempt := rand.IntN(1 << 16); ctx.Err() == nil; attempt++ {
+		if voters := listVoters(); len(voters) == 0 || fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address) != nil {
+			notify.Sleep(ctx, retryDelay)
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+			continue
+		}
+		retryDelay = minRetryDelay
+		outdated := dialer.Identity.Authenticator.OutdatedSignal()
+		select {
+		case <-outdated: // This hint preceded the fetch. The next heartbeat repeats one that still holds.
+		default:
+		}
+		notify.Sleep(ctx, minFetchInterval)
+		notify.WaitWithTimeout(ctx, outdated, maxFetchInterval-rand.N(maxFetchInterval/2))
+	}
+}
+
+// fetchFromVoter succeeds once it has a confirmed list.
+func fetchFromVoter(ctx context.Context, dialer transport.Dialer, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	conn, err := sendRequest(ctx, dialer, address, kindFetch, nil)
+	if err != nil {
+		return err
+	}
+	for isConfirmed := false; !isConfirmed; {
+		reply, err := receiveReply(conn)
+		if err != nil {
+			return err
+		}
+		ids, err := decodeIDs(reply.Payload)
+		if err != nil {
+			return err
+		}
+		isConfirmed = reply.Kind == kindConfirmedIDs
+		dialer.Identity.Authenticator.AddRevocations(ids, isConfirmed)
+	}
+	return nil
+}

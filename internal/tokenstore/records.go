@@ -1,0 +1,64 @@
+package tokenstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	keyPrefix = "token/"
+	// expiredRetention keeps the revocation of an expired token for members whose clocks are behind.
+	expiredRetention = 24 * time.Hour
+)
+
+func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
+	record, err := decodeRecord(encoded)
+	if err != nil {
+		return problem.Convert(err, problem.InvalidRequest)
+	}
+	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: encoded}
+	if !record.IsRevoked {
+		// The key must be absent, or a delayed registration would undo a revocation.
+		write.Condition = event.StateCondition{Key: write.Key}
+	}
+	_, err = s.State.WriteState(ctx, write)
+	for errors.Is(err, problem.TooLarge) {
+		if err := s.deleteObsoleteRecord(ctx); err != nil {
+			return err
+		}
+		_, err = s.State.WriteState(ctx, write)
+	}
+	if errors.Is(err, problem.VersionConflict) {
+		return nil
+	}
+	if err == nil && record.IsRevoked {
+		s.Authenticator.AddRevocations([]auth.TokenID{record.ID}, false)
+	}
+	return err
+}
+
+// deleteObsoleteRecord removes the record of one token that no member accepts anyway.
+func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
+	entries, _ := s.Replica.List(keyPrefix)
+	for _, entry := range entries {
+		record, err := decodeRecord(entry.Value)
+		if err == nil && (record.HasExpired(time.Now().Add(-expiredRetention)) || !s.Authenticator.HasKey(record.KeyID)) {
+			return s.State.PutState(ctx, entry.Key, nil)
+		}
+	}
+	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
+}
+
+func (s *Server) listEncodedRecords(ctx context.Context) (encoded []byte, err error) {
+	entries, err := s.State.ListState(ctx, keyPrefix)
+	for _, entry := range entries {
+		encoded = append(encoded, entry.Value...)
+	}
+	return encoded, err
+}

@@ -1,0 +1,74 @@
+package tokenstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// A restarted voter does not know that its last batches committed until it reaches a quorum, so it
+// keeps the revoked IDs in a checksummed file too:
+//
+//	version u8 | token ID 8 bytes...
+const (
+	revocationFileName    = "revoked-tokens"
+	revocationFileVersion = 1
+	replicaPollInterval   = 500 * time.Millisecond
+)
+
+// Run applies the revocations that commit, and saves them, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	path := filepath.Join(s.DataDirectory, revocationFileName)
+	saved, err := readRevocationFile(path)
+	if err == nil {
+		s.Authenticator.AddRevocations(saved, false)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.Logger.Warn("rebuilding the list of revoked tokens from the log", "path", path, "error", err)
+	}
+	for hasFailed := false; notify.Sleep(ctx, replicaPollInterval); {
+		if s.applyReplica(); s.Authenticator.CountRevocations() == len(saved) {
+			continue
+		}
+		ids := s.Authenticator.ListRevocations()
+		err := vfs.WriteChecksummedFile(vfs.OS, path, append([]byte{revocationFileVersion}, encodeIDs(ids)...))
+		if err == nil {
+			saved = ids
+		} else if !hasFailed {
+			s.Logger.Warn("saving the list of revoked tokens failed and will be retried", "error", err)
+		}
+		hasFailed = err != nil
+	}
+}
+
+func readRevocationFile(path string) ([]auth.TokenID, error) {
+	content, err := vfs.ReadChecksummedFile(vfs.OS, path)
+	if err != nil {
+		return nil, err
+	}
+	payload, hasVersion := bytes.CutPrefix(content, []byte{revocationFileVersion})
+	if !hasVersion {
+		return nil, fmt.Errorf("the file does not have version %d", revocationFileVersion)
+	}
+	return decodeIDs(payload)
+}
+
+func (s *Server) applyReplica() {
+	var ids []auth.TokenID
+	entries, _ := s.Replica.List(keyPrefix)
+	for _, entry := range entries {
+		if record, err := decodeRecord(entry.Value); err == nil && record.IsRevoked {
+			ids = append(ids, record.ID)
+		}
+	}
+	if len(ids) > 0 {
+		s.Authenticator.AddRevocations(ids, false)
+	}
+}

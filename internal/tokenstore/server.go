@@ -1,0 +1,96 @@
+package tokenstore
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// confirmationDelay is how long a fetch waits for a quorum before it gets the unconfirmed list,
+// and the delay between attempts to reach one.
+const confirmationDelay = 100 * time.Millisecond
+
+// Server is a voter's side of the store. All fields are required.
+type Server struct {
+	Authenticator *auth.Authenticator
+	Confirmer     service.CommitConfirmer
+	State         *logstate.Client
+	Replica       *logstate.Replica
+	DataDirectory string
+	Logger        *slog.Logger
+}
+
+// ServeConn is the handler of transport.ChannelTokens.
+func (s *Server) ServeConn(conn *transport.Conn) {
+	conn.SetReceiveDeadline(time.Now().Add(2 * service.DefaultTimeout))
+	request, err := conn.Receive()
+	if err != nil {
+		return
+	}
+	// The peer closes the connection once it has the reply, or no longer needs one.
+	go func() {
+		_, _ = conn.Receive()
+		conn.Close()
+	}()
+	ctx, cancel := context.WithTimeout(conn.Context(), service.DefaultTimeout)
+	defer cancel()
+	if err := s.serveRequest(ctx, conn, request); err != nil {
+		var encoder wire.Encoder
+		problem.ConvertForUser(err, problem.NoQuorum).Encode(&encoder)
+		_ = conn.Send(kindProblem, encoder.Buffer) // A failure closes the connection.
+	}
+	<-conn.Context().Done()
+}
+
+func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Frame) error {
+	if request.Kind == kindFetch && conn.Peer().Role != transport.RoleClient {
+		return s.sendRevocations(ctx, conn)
+	}
+	var reply []byte
+	err := conn.Grant().Authorize(auth.ScopeAdmin)
+	switch {
+	case err != nil:
+	case request.Kind == kindPut:
+		err = s.putRecord(ctx, request.Payload)
+	case request.Kind == kindList:
+		reply, err = s.listEncodedRecords(ctx)
+	default:
+		err = problem.Errorf(problem.InvalidRequest, "unknown token request of kind %d", request.Kind)
+	}
+	if err != nil {
+		return err
+	}
+	return conn.Send(kindRecords, reply)
+}
+
+func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) error {
+	sendIDs := func(kind transport.Kind) error {
+		s.applyReplica()
+		return conn.Send(kind, encodeIDs(s.Authenticator.ListRevocations()))
+	}
+	defer time.AfterFunc(confirmationDelay, func() { _ = sendIDs(kindUnconfirmedIDs) }).Stop()
+	for s.waitForCurrentReplica(ctx) != nil {
+		if !notify.Sleep(ctx, confirmationDelay) {
+			return ctx.Err()
+		}
+	}
+	return sendIDs(kindConfirmedIDs)
+}
+
+// waitForCurrentReplica lets each voter answer from its own copy, so that a revocation does not
+// make the leader send the list to every member.
+func (s *Server) waitForCurrentReplica(ctx context.Context) error {
+	commit, err := s.Confirmer.ConfirmCommit(ctx)
+	if err != nil {
+		return err
+	}
+	return s.Replica.WaitUntil(ctx, func(machine *logstate.Machine) bool { return machine.Tip().Index >= commit.Index })
+}

@@ -1,0 +1,19 @@
+package voter
+
+import (
+	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/tokenstore"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// startTokenStore returns a nil handler on a voter without credentials.
+func startTokenStore(host *member.Host, c *consensus) (handler transport.Handler, stop func()) {
+	if host.Identity.Authenticator == nil {
+		return nil, func() {}
+	}
+	server := &tokenstore.Server{
+		Authenticator: host.Identity.Authenticator, Confirmer: host.Uplink, State: host.State, Replica: c.state,
+		DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
+	}
+	return server.ServeConn, member.StartComponent(server.Run)
+}
