@@ -53,6 +53,11 @@ type Config struct {
 // client runs. With the zero value, the client uses no TLS.
 type Credentials = credentials.ClientSource
 
+// NewDirectoryCredentials names the files ca.pem and token in directory. For "" it returns the zero value.
+func NewDirectoryCredentials(directory string) Credentials {
+	return credentials.NewDirectorySource(directory)
+}
+
 // Client is a handle to one cluster. It is safe for concurrent use.
 type Client struct {
 	timeout time.Duration

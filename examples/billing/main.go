@@ -19,16 +19,18 @@ import (
 
 func main() {
 	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
+	credentials := flag.String("credentials", "", "`directory` with the files ca.pem and token, for a secure cluster")
 	flag.Parse()
+	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials)}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if err := chargeDeliveries(ctx, strings.Split(*servers, ",")); !errors.Is(err, context.Canceled) {
+	if err := chargeDeliveries(ctx, config); !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
-func chargeDeliveries(ctx context.Context, servers []string) error {
-	cluster, err := client.New(client.Config{Servers: servers})
+func chargeDeliveries(ctx context.Context, config client.Config) error {
+	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}

@@ -26,14 +26,16 @@ type scan struct {
 
 func main() {
 	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
+	credentials := flag.String("credentials", "", "`directory` with the files ca.pem and token, for a secure cluster")
 	flag.Parse()
-	if err := uploadBacklog(context.Background(), strings.Split(*servers, ","), os.Stdin); err != nil {
+	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials)}
+	if err := uploadBacklog(context.Background(), config, os.Stdin); err != nil {
 		log.Fatalf("%v; run again with the same backlog to resume", err)
 	}
 }
 
-func uploadBacklog(ctx context.Context, servers []string, backlog io.Reader) error {
-	cluster, err := client.New(client.Config{Servers: servers})
+func uploadBacklog(ctx context.Context, config client.Config, backlog io.Reader) error {
+	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,8 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	id := request.ID
 	if request.Kind == forward.KindState {
 		if err := logstate.AuthorizeCall(conn.Peer().Role, request.Append.Payload); err != nil {
-			return err
+			sendReply(conn, id, forward.Outcome{Problem: convertError(err, problem.Forbidden)})
+			return nil
 		}
 	}
 	switch {

@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/loadgen"
+)
+
+func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	names, oldToken, oldCA := cluster.ListMembers().ListNames(), cluster.createToken("append"), filepath.Join(t.TempDir(), "ca.pem")
+	requireNoError(t, os.Link(cluster.GetClientSource().CAFile, oldCA))
+	source := cluster.GetClientSource()
+	source.TokenFile = filepath.Join(t.TempDir(), "token")
+	replaceToken := func() {
+		cluster.runCommand("token", "create", "--name", "load", "--scope", "append,read", "--output", source.TokenFile)
+	}
+	replaceToken()
+	var generators []*loadgen.Generator
+	for _, protocol := range []loadgen.Protocol{loadgen.ProtocolNative, loadgen.ProtocolHTTP} {
+		generator, err := loadgen.Start(t.Context(), loadgen.Config{
+			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
+		})
+		requireNoError(t, err)
+		generators = append(generators, generator)
+	}
+
+	cluster.runCommand("credentials", "renew")
+	cluster.reloadCredentials(names...)
+	for _, step := range []string{"prepare", "activate", "finish"} {
+		cluster.runCommand("credentials", "rotate", step)
+		for _, name := range names {
+			cluster.reloadCredentials(name)
+			// The load runs on each mixture of two steps.
+			time.Sleep(200 * time.Millisecond)
+		}
+		if step == "activate" {
+			replaceToken()
+		}
+	}
+	cluster.waitUntilReady()
+	for _, generator := range generators {
+		result, err := generator.Finish()
+		requireNoError(t, errors.Join(err, result.Err()))
+		if result.AcknowledgedCount == 0 || result.FailedCount+result.AbandonedCount > 0 {
+			t.Errorf("%s: %d acknowledged, %d failed and %d abandoned appends", result.Protocol, result.AcknowledgedCount, result.FailedCount, result.AbandonedCount)
+		}
+		t.Logf("%s: %d leader changes, longest gap %v", result.Protocol, result.LeaderChangeCount, result.MaxAckGap)
+	}
+
+	for _, name := range names {
+		if _, err := cluster.connectWithToken(name, oldToken).GetStatus(t.Context(), ""); !errors.Is(err, client.ErrUnauthenticated) {
+			t.Errorf("%s answers a token of the removed key with %v", name, err)
+		}
+	}
+	cluster.startCommand("status", "--ca-file", oldCA).waitForExit(1, "unknown authority")
+	// A new process finds the voters only if they have signed their records with the new gossip key.
+	requireNoError(t, cluster.Restart("gateway-1"))
+	cluster.waitUntilReady()
+}
