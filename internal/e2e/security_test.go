@@ -75,7 +75,7 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 	cluster := startSecureCluster(t)
 	names, tokenPath := cluster.ListMembers().ListNames(), cluster.createToken("read")
 	cluster.runCommand("append", "first")
-	tail, stream := cluster.startCommand("tail", "--token-file", tokenPath), cluster.sendHTTPS("follower-1", "GET /v1/tail", tokenPath)
+	tail, stream := cluster.startCommand("tail", "--from", "0", "--token-file", tokenPath), cluster.sendHTTPS("follower-1", "GET /v1/tail", tokenPath)
 	tail.waitForOutput("first")
 	checkRejection := func(name string) error {
 		_, err := cluster.connectWithToken(name, tokenPath).GetStatus(t.Context(), "")

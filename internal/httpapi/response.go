@@ -50,6 +50,7 @@ func writeProblem(response http.ResponseWriter, request *http.Request, statusCod
 	}
 	if statusCode == http.StatusUnauthorized {
 		response.Header().Set("WWW-Authenticate", "Bearer")
+		response.Header().Set("Connection", "close")
 	}
 	mayPrecedeBody := statusCode <= http.StatusRequestEntityTooLarge || failure == budget.ErrMemoryExhausted
 	if hasLargeBody := request.ContentLength < 0 || request.ContentLength > minReadProgressBytes; hasLargeBody && mayPrecedeBody {

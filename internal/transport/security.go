@@ -84,7 +84,7 @@ func (s *Security) CloseUntrusted() {
 func (s *Security) ListPeersExpiringBefore(limit time.Time) (names []string) {
 	for key := range s.handshakeTimes.Range {
 		name := key.(*Conn).peer.Name
-		if expiry, _ := s.expiryTimes.Load(name); expiry.(time.Time).Before(limit) {
+		if expiry, _ := s.expiryTimes.Load(name); expiry.(time.Time).Before(limit) && name != s.Member.Subject().Name {
 			names = append(names, name)
 		}
 	}
