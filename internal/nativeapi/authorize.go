@@ -1,8 +1,11 @@
 package nativeapi
 
 import (
+	"errors"
 	"math"
 
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/native"
 )
@@ -23,4 +26,14 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	native.KindPing:           auth.ScopeAny,
 	native.KindElections:      auth.ScopeAny,
 	native.KindElectionEvents: auth.ScopeAny,
+}
+
+// authorizeRequest closes a connection whose token has ended, before any reply. The client may have
+// a newer token for its next connection, and would take problem.Unauthenticated as final.
+func (c *connection) authorizeRequest(kind transport.Kind) error {
+	err := c.conn.Grant().Authorize(scopesByKind[kind])
+	if errors.Is(err, problem.Unauthenticated) {
+		c.conn.Abort()
+	}
+	return err
 }

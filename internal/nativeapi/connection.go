@@ -103,7 +103,7 @@ func (c *connection) sendLargeReply(ctx context.Context, reply *native.Reply, by
 func (c *connection) handleFrame(frame transport.Frame) {
 	request, err := native.DecodeRequest(frame)
 	if err == nil {
-		err = c.conn.Grant().Authorize(scopesByKind[request.Kind])
+		err = c.authorizeRequest(request.Kind)
 	}
 	if err != nil {
 		c.sendError(request.ID, err, problem.InvalidRequest)
