@@ -17,9 +17,6 @@ const (
 	figureElections = "election_count"
 	// figureGap is the longest time without an acknowledgement.
 	figureGap = "max_ack_gap_ms"
-	// figureP99Ratio compares the p99 latency with that of the warm-up. Both omit the appends
-	// that were first sent to a member that had a fault.
-	figureP99Ratio = "p99_ratio"
 	// figureFailed covers the whole run.
 	figureFailed = "failed_count"
 )
@@ -102,14 +99,9 @@ func (r *run) measureFigures(startTime, endTime time.Time) error {
 			endTerm = Figure(leadership.Term)
 		}
 	}
-	var faultyNames []string
-	for _, interval := range result.Faults {
-		faultyNames = append(faultyNames, subtractNames(interval.Members, faultyNames)...)
-	}
 	result.Figures[figureElections] = endTerm - startTerm
 	result.Figures[figureGap] = convertToMilliseconds(timeline.FindLongestGap(start, end).Length)
 	result.Figures[figureFailed] = Figure(result.Load.FailedCount)
-	result.Figures[figureP99Ratio] = Figure(timeline.MeasureLatency(start, end, faultyNames...).P99 / timeline.MeasureLatency(start-baselineDuration, start, faultyNames...).P99)
 
 	changes, err := r.readViewChanges(startTime, endTime)
 	if err != nil {

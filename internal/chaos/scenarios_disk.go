@@ -117,11 +117,11 @@ var diskScenarios = []Scenario{{
 }, {
 	Name:        "wipe-follower",
 	Description: "A follower is cut off, rolled back and wiped. No reader's view moves backward.",
-	Targets:     []Target{noFailedAppend, targetExactly(figureElections, 0), targetAtMost(figureP99Ratio, 1.5)},
-	steps: []step{
-		saveImages(firstFollower), injectFault(isolate, firstFollower), sleepFor(3 * time.Second),
-		injectFor(0, rollBackDisk, firstFollower), sleepFor(2 * time.Second),
+	Targets:     []Target{noFailedAppend, noElection, unchangedP99},
+	steps: []step{compareLatency(1, baselineDuration, chainSteps(
+		saveImages(firstFollower), injectFault(isolate, firstFollower), sleepFor(3*time.Second),
+		injectFor(0, rollBackDisk, firstFollower), sleepFor(2*time.Second),
 		healMembers(firstFollower), expectStatus(isRecovered, firstFollower),
 		injectFor(time.Second, wipeDisk, firstFollower), replayLog(firstFollower),
-	},
+	))},
 }}

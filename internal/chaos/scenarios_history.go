@@ -19,8 +19,9 @@ import (
 const (
 	megabyte = 1_000_000
 	// laggingVoterName is the voter that Scenario.hasLaggingVoter leaves without history.
-	laggingVoterName = "voter-5"
-	replayDuration   = 8 * time.Second
+	laggingVoterName       = "voter-5"
+	replayDuration         = 8 * time.Second
+	historyControlDuration = 8 * time.Second
 
 	figureDiskRate    = "disk_mb_per_second"
 	figureLeaderShare = "from_leader_percent"
@@ -29,10 +30,7 @@ const (
 	figureSpareShare = "spare_rate_used_percent"
 )
 
-var (
-	unchangedP99     = targetAtMost(figureP99Ratio, 1.5)
-	noFalseSuspicion = targetExactly(figureFalseSuspicions, 0)
-)
+var noFalseSuspicion = targetExactly(figureFalseSuspicions, 0)
 
 var historyScenarios = []Scenario{{
 	Name:            "history-voter-catch-up",
@@ -40,14 +38,14 @@ var historyScenarios = []Scenario{{
 	Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
 	hasHistory:      true,
 	hasLaggingVoter: true,
-	setupSteps:      []step{measureSpareDiskRate, capVoterLinks, sleepFor(time.Second)},
-	steps:           []step{shareSegmentsDuring(chainSteps(startDeferredMembers, measureCatchUp)), measureHistorySize},
+	setupSteps:      []step{measureSpareDiskRate, capVoterLinks},
+	steps:           []step{shareSegmentsDuring(compareLatency(1, historyControlDuration, chainSteps(startDeferredMembers, measureCatchUp))), measureHistorySize},
 }, {
 	Name:        "history-follower-replay",
 	Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
 	Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
 	hasHistory:  true,
-	steps:       []step{replayHistory, measureHistorySize},
+	steps:       []step{compareLatency(1, historyControlDuration, replayHistory), measureHistorySize},
 }}
 
 // measureSpareDiskRate writes and syncs as a voter does, without pacing, beside the live load.
@@ -85,8 +83,8 @@ func capVoterLinks(r *run) error {
 	r.linkBytesPerSecond = 2 * float64(sentBytes) / time.Since(start).Seconds()
 	r.result.Figures["link_cap_mb_per_second"] = Figure(r.linkBytesPerSecond / megabyte)
 	return r.injectFault(fault{name: "cap link", keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
-		for i, address := range r.listIPs(names) {
-			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(r.linkBytesPerSecond), CountsAllReceived: names[i] == laggingVoterName})
+		for _, address := range r.listIPs(names) {
+			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(r.linkBytesPerSecond)})
 		}
 		return conditions
 	}}, sortedVoterNames)

@@ -12,6 +12,10 @@ const (
 	// maxLongRunRate stores 13 GB in ten minutes.
 	maxLongRunRate       = 7000
 	maxPartitionDuration = 2 * time.Minute
+	killCount            = 5
+	killDuration         = 2 * time.Second
+	// settlingDuration keeps the catch-up of a healed member out of the next control window.
+	settlingDuration = 1500 * time.Millisecond
 )
 
 var stabilityTargets = []Target{noElection, targetExactly(figureFalseDeaths, 0)}
@@ -21,6 +25,11 @@ var membershipScenarios = slices.Concat(
 	listMemberFailureScenarios(service.RoleFollower, selectFirst(service.RoleFollower, 1)),
 	listMemberFailureScenarios(service.RoleGateway, selectFirst(service.RoleGateway, 1)),
 	[]Scenario{{
+		Name:        "no-fault",
+		Description: "Nothing fails, in the windows of the *-killed scenarios. It shows the noise of p99_ratio.",
+		Targets:     []Target{noElection, noFalseSuspicion, unchangedP99},
+		steps:       []step{compareLatency(killCount, killDuration, sleepFor(killDuration))},
+	}, {
 		Name:        "gossip-packet-loss",
 		Description: "5% of the packets between members are lost, for --duration.",
 		Targets:     stabilityTargets,
@@ -55,18 +64,22 @@ var membershipScenarios = slices.Concat(
 )
 
 func listMemberFailureScenarios(role service.Role, member selector) []Scenario {
+	repeatFault := func(roundCount int, duration time.Duration, injected fault) step {
+		return compareLatency(roundCount, duration, chainSteps(measureDetection(member), injectFault(injected, member), sleepFor(duration)),
+			healMembers(member), expectReadyCluster, sleepFor(settlingDuration))
+	}
 	return []Scenario{{
 		Name:        fmt.Sprintf("%s-killed", role),
-		Description: fmt.Sprintf("One %s, not the leader, is killed.", role),
+		Description: fmt.Sprintf("One %s, not the leader, is killed, five times.", role),
 		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 1000)},
 		logsViews:   true,
-		steps:       []step{measureDetection(member), injectFault(kill, member), sleepFor(2 * time.Second)},
+		steps:       []step{repeatFault(killCount, killDuration, kill)},
 	}, {
 		Name:        fmt.Sprintf("%s-paused", role),
-		Description: fmt.Sprintf("One %s, not the leader, is paused for 5 s.", role),
+		Description: fmt.Sprintf("One %s, not the leader, is paused for 5.5 s, twice.", role),
 		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 5000)},
 		logsViews:   true,
-		steps:       []step{measureDetection(member), injectFault(pause, member), sleepFor(5500 * time.Millisecond)},
+		steps:       []step{repeatFault(2, 5500*time.Millisecond, pause)},
 	}, {
 		Name:        fmt.Sprintf("%s-silent", role),
 		Description: fmt.Sprintf("All links of one %s, not the leader, drop silently.", role),

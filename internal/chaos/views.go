@@ -80,20 +80,23 @@ func countFalseVerdicts(changes []viewChange, faults []FaultInterval, state serv
 	return count
 }
 
-// measureDetection adds figureDetection, counted from this step. It needs Scenario.logsViews.
+// measureDetection adds figureDetection, counted from this step; of several, the longest.
+// It needs Scenario.logsViews.
 func measureDetection(member selector) step {
 	return func(r *run) error {
 		start, names := time.Now(), member(r)
 		r.addMeasurement(func(observed *observations) {
 			delays := map[string]time.Duration{}
 			for _, change := range slices.Backward(observed.viewChanges) {
-				if change.state == service.Dead && slices.Contains(names, change.peer) {
+				if change.state == service.Dead && slices.Contains(names, change.peer) && change.time.After(start) {
 					delays[change.observer] = change.time.Sub(start)
 				}
 			}
+			detection := Figure(math.Inf(1))
 			if requiredCount := int(math.Ceil(0.99 * float64(r.result.MemberCount-1))); len(delays) >= requiredCount {
-				r.result.Figures[figureDetection] = convertToMilliseconds(slices.Sorted(maps.Values(delays))[requiredCount-1])
+				detection = convertToMilliseconds(slices.Sorted(maps.Values(delays))[requiredCount-1])
 			}
+			r.result.Figures[figureDetection] = max(r.result.Figures[figureDetection], detection)
 		})
 		return nil
 	}

@@ -116,11 +116,15 @@ func (t *Timeline) MeasureThroughput(start, end time.Duration) float64 {
 // MeasureLatency covers the appends whose intended send time is in [start, end), except those
 // that were first sent to a member in excludedNames.
 func (t *Timeline) MeasureLatency(start, end time.Duration, excludedNames ...string) Latency {
+	return t.MeasureLatencyWhen(func(elapsed time.Duration) bool { return elapsed >= start && elapsed < end }, excludedNames)
+}
+
+// MeasureLatencyWhen is MeasureLatency for the intended send times that isIncluded selects.
+func (t *Timeline) MeasureLatencyWhen(isIncluded func(elapsed time.Duration) bool, excludedNames []string) Latency {
 	var latencies []time.Duration
 	isExcluded := t.matchServers(excludedNames)
 	for current := range t.samples.All() {
-		elapsed := current.intendedTime.Sub(t.startTime)
-		if elapsed >= start && elapsed < end && !isExcluded[current.serverIndex] {
+		if isIncluded(current.intendedTime.Sub(t.startTime)) && !isExcluded[current.serverIndex] {
 			latencies = append(latencies, current.latency)
 		}
 	}
