@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -49,6 +53,8 @@ func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) 
 	if l.directory != "" {
 		return errors.New("the history could not be built in an earlier run")
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
+	defer debug.FreeOSMemory()
 	fmt.Fprintf(config.Log, "building %d MB of history\n", l.MinBytes/megabyte)
 	if l.directory, err = os.MkdirTemp(config.DataParent, "quorlog-chaos-history-"); err != nil {
 		return err
@@ -69,23 +75,12 @@ func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) 
 }
 
 func (l *PrebuiltLog) generateBatches(ctx context.Context, payload loadgen.Payload, outputs ...chan<- []event.Batch) error {
-	// A batch holds about a millisecond of peak load, and a write about 20 MB.
-	const appendsPerBatch, batchesPerWrite = 64, 512
 	source, err := loadgen.NewAppendSource(payload)
 	if err != nil {
 		return err
 	}
-	appends := make([]event.Append, appendsPerBatch)
 	for l.batchBytes < l.MinBytes {
-		var batches []event.Batch
-		for len(batches) < batchesPerWrite && l.batchBytes < l.MinBytes {
-			source.FillAppends(appends)
-			for i := range appends {
-				l.eventBytes += int64(len(appends[i].Payload))
-			}
-			batch := event.BuildBatch(l.tip, l.state.Term, l.tip.Index, event.Timestamp(time.Now().UnixNano()), appends)
-			batches, l.tip, l.batchBytes = append(batches, batch), batch.Tip(), l.batchBytes+int64(len(batch))
-		}
+		batches := l.generateWrite(source)
 		for _, output := range outputs {
 			select {
 			case output <- batches:
@@ -95,6 +90,36 @@ func (l *PrebuiltLog) generateBatches(ctx context.Context, payload loadgen.Paylo
 		}
 	}
 	return nil
+}
+
+// generateWrite compresses the batches of one write in parallel, and chains those within MinBytes.
+func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []event.Batch) {
+	// A batch holds about a millisecond of peak load.
+	const appendsPerBatch, batchesPerWrite = 64, 2048
+	var encoded [batchesPerWrite]event.UnchainedBatch
+	var eventBytes [batchesPerWrite]int64
+	var takenCount atomic.Uint64
+	var encoders sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		encoders.Go(func() {
+			draft := event.Draft{Term: l.state.Term, Timestamp: event.Timestamp(time.Now().UnixNano()), Appends: make([]event.Append, appendsPerBatch)}
+			for i := takenCount.Add(1) - 1; i < batchesPerWrite; i = takenCount.Add(1) - 1 {
+				source.FillAppends(draft.Appends)
+				for j := range draft.Appends {
+					eventBytes[i] += int64(len(draft.Appends[j].Payload))
+				}
+				draft.CommitIndex = l.tip.Index + event.Index(i)
+				encoded[i] = draft.Encode(event.CodecZstd)
+			}
+		})
+	}
+	encoders.Wait()
+	for i := 0; i < batchesPerWrite && l.batchBytes < l.MinBytes; i++ {
+		batch := encoded[i].ChainTo(l.tip)
+		batches, l.tip = append(batches, batch), batch.Tip()
+		l.batchBytes, l.eventBytes = l.batchBytes+int64(len(batch)), l.eventBytes+eventBytes[i]
+	}
+	return batches
 }
 
 func openVoterStore(voter localcluster.Member) (*voterstore.Store, error) {
@@ -128,19 +153,28 @@ func (l *PrebuiltLog) indexBatches(input <-chan []event.Batch) error {
 		return err
 	}
 	defer index.Close()
+	finishMaintenance := func() (err error) {
+		for backlog := 1; backlog > 0 && err == nil; {
+			backlog, err = index.Maintain()
+		}
+		return err
+	}
+	var maintenance errgroup.Group
+	maintenance.SetLimit(1)
 	for batches := range input {
 		for _, batch := range batches {
-			if err := index.Insert(batch); err != nil {
-				return err
+			// Insert fails while the memory tables are full.
+			for index.Insert(batch) != nil {
+				maintenance.Go(finishMaintenance)
+				if err := maintenance.Wait(); err != nil {
+					return err
+				}
 			}
 		}
-		for backlog := 1; backlog > 0; {
-			if backlog, err = index.Maintain(); err != nil {
-				return err
-			}
-		}
+		maintenance.TryGo(finishMaintenance)
 	}
-	return nil
+	maintenance.Go(finishMaintenance)
+	return maintenance.Wait()
 }
 
 // installState makes voter a verified member of the log's cluster, with whatever log it holds.

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
@@ -10,11 +11,11 @@ import (
 )
 
 // AppendSource supplies appends of the standard workload as fast as a disk can store them.
-// Request IDs are unique, and contents repeat.
+// Request IDs are unique, and contents repeat. It is safe for concurrent use.
 type AppendSource struct {
-	workload   workload
-	contents   []event.Append
-	lastNumber history.AppendNumber
+	workload    workload
+	contents    []event.Append
+	appendCount atomic.Int64
 }
 
 // NewAppendSource returns a source whose request IDs differ from those of every Generator.
@@ -34,10 +35,10 @@ func NewAppendSource(payload Payload) (*AppendSource, error) {
 
 // FillAppends overwrites appends with the next ones, of one event each.
 func (s *AppendSource) FillAppends(appends []event.Append) {
+	firstNumber := 1 + int(s.appendCount.Add(int64(len(appends)))) - len(appends)
 	for i := range appends {
-		s.lastNumber++
-		appends[i] = s.contents[int(s.lastNumber)%len(s.contents)]
-		appends[i].RequestID = s.workload.formatRequestID(s.lastNumber)
+		appends[i] = s.contents[(firstNumber+i)%len(s.contents)]
+		appends[i].RequestID = s.workload.formatRequestID(history.AppendNumber(firstNumber + i))
 	}
 }
 
