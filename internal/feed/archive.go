@@ -33,7 +33,7 @@ func (l *Log) IsArchived(offset event.Offset) bool {
 
 // ReadArchivedBatchAt is one attempt of ReadBatchAt.
 func (l *Log) ReadArchivedBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), isUrgent: true}, 0)
+	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -74,4 +74,4 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 }
 
 // IsCommitSlow reports whether commits take longer than usual, so that bulk transfers should yield.
-func (l *Log) IsCommitSlow() bool { return l.isCommitSlow() }
+func (l *Log) IsCommitSlow() bool { return l.isCommitSlow(feedplan.PriorityCatchUp) }

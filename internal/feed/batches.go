@@ -34,7 +34,7 @@ func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) (
 // ReadBatchAt is ReadBatches for the one batch that holds the event at offset. It is not paced,
 // because appends wait for it.
 func (l *Log) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), isUrgent: true}, noTimeout)
+	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, noTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,6 @@ var errSourcesFailed = errors.New("no source is available")
 // errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
 func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
-	defer l.fetcher.isStarved.Store(false)
 	c := &catchUp{log: l, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
 	for ctx.Err() == nil {
 		isDone, err := c.runPass(ctx)
@@ -72,6 +71,7 @@ type catchUp struct {
 	leaderBytes                    atomic.Int64
 	// sourceEndOffset is from the latest reply.
 	sourceEndOffset atomic.Uint64
+	isStarved       atomic.Bool
 }
 
 // runPass copies through the sources' present tip.
@@ -121,8 +121,19 @@ func (c *catchUp) findTarget(ctx context.Context) (event.Tip, error) {
 	return target, err
 }
 
+func (c *catchUp) getPriority() feedplan.Priority {
+	switch {
+	case c.isUrgent():
+		return feedplan.PriorityUrgent
+	case c.isStarved.Load():
+		return feedplan.PriorityStarved
+	default:
+		return feedplan.PriorityCatchUp
+	}
+}
+
 func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, isUrgent: c.isUrgent()})
+	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority()})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSourcesFailed, err)
 	}
@@ -153,7 +164,7 @@ func (c *catchUp) publishProgress() {
 	}
 	if gainedEvents := float64(c.tip.EndOffset - c.startOffset); gainedEvents > 0 {
 		growth := float64(progress.TargetEndOffset) - float64(c.startTargetOffset)
-		c.log.fetcher.isStarved.Store(gainedEvents < minGainFactor*growth || c.isUrgent())
+		c.isStarved.Store(gainedEvents < minGainFactor*growth)
 		// While the log grows faster than the copy, the estimate covers the present backlog only.
 		if growth < gainedEvents {
 			gainedEvents -= growth

@@ -31,8 +31,6 @@ type fetcher struct {
 	// checkTip compares a source's checksum with those in this member's memory.
 	checkTip func(event.Tip) error
 	logger   *slog.Logger
-	// isStarved is true while a catch-up gains too little on the log.
-	isStarved atomic.Bool
 
 	// mutex guards selector.
 	mutex    sync.Mutex
@@ -57,7 +55,7 @@ func (f *fetcher) rankSources() []feedplan.Source {
 // fetchChunk returns at least one batch, or an error after it has tried each source once.
 func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (exchange, error) {
 	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
-	if !request.isUrgent {
+	if request.priority != feedplan.PriorityUrgent {
 		// A reply has a whole batch, however small MaxBytes is.
 		reservation := f.gate.requestPermit(max(request.MaxBytes, feedplan.MinWindowBytes))
 		defer reservation.release()
@@ -65,16 +63,19 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 			return exchange{}, ctx.Err()
 		}
 	}
-	request.isStarved = f.isStarved.Load()
 	startTime := time.Now()
 	result, err := f.askSources(ctx, request)
 	if err != nil {
 		return exchange{}, fmt.Errorf("fetch %s from other members: %w", request.Start, err)
 	}
-	f.gate.observeTransfer(feedplan.Transfer{
+	transfer := feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
-		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow, IsStarved: request.isStarved,
-	})
+		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow,
+	}
+	if request.priority == feedplan.PriorityCatchUp || request.priority == feedplan.PriorityStarved {
+		transfer.MinWindowBytes = feedplan.CatchUpWindowBytes
+	}
+	f.gate.observeTransfer(transfer)
 	return result, nil
 }
 

@@ -60,7 +60,7 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	if archive := l.findArchive(request.Start); archive != nil && err == nil && memory.batches == nil && request.MaxBytes > 0 {
 		// The archive is read first, so that its latency occupies no send window.
 		if memory.batches = l.readArchiveForPeer(conn, archive, request.Query); memory.batches == nil {
-			return conn.Send(kindReply, l.buildReply(nil).encode()...)
+			return conn.Send(kindReply, l.buildReply(request, nil).encode()...)
 		}
 	}
 	isSmall := memory.batches != nil && feedplan.CountBytes(memory.batches) <= feedplan.MinWindowBytes
@@ -70,16 +70,16 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	case err != nil:
 		return err
 	case request.MaxBytes == 0:
-	case request.isUrgent || isSmall:
+	case request.priority == feedplan.PriorityUrgent || isSmall:
 		batches = l.readForPeer(conn, request.Query, memory)
 	default:
 		return l.sendPacedReply(conn, request, memory)
 	}
-	return conn.Send(kindReply, l.buildReply(batches).encode()...)
+	return conn.Send(kindReply, l.buildReply(request, batches).encode()...)
 }
 
-func (l *Log) buildReply(batches []event.Batch) historyReply {
-	return historyReply{tip: l.Tip(), isCommitSlow: l.isCommitSlow(), batches: batches}
+func (l *Log) buildReply(request historyRequest, batches []event.Batch) historyReply {
+	return historyReply{tip: l.Tip(), isCommitSlow: l.isCommitSlow(request.priority), batches: batches}
 }
 
 // readForPeer returns the batches from memory or else from the Store, or nil.
@@ -105,7 +105,7 @@ func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memor
 	}
 	grantTime := time.Now()
 	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
-	reply := l.buildReply(l.readForPeer(conn, request.Query, memory))
+	reply := l.buildReply(request, l.readForPeer(conn, request.Query, memory))
 	if reply.batches == nil {
 		return conn.Send(kindReply, reply.encode()...)
 	}
@@ -125,10 +125,14 @@ func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memor
 	if _, err := receivePayload(conn, kindAcknowledge); err != nil {
 		return err
 	}
-	l.sendGate.observeTransfer(feedplan.Transfer{
+	transfer := feedplan.Transfer{
 		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
-		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow, IsStarved: request.isStarved,
-	})
+		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow,
+	}
+	if request.priority == feedplan.PriorityStarved {
+		transfer.MinWindowBytes = feedplan.StarvedWindowBytes
+	}
+	l.sendGate.observeTransfer(transfer)
 	return nil
 }
 

@@ -220,10 +220,10 @@ func (l *Log) checkTip(tip event.Tip) error {
 	return l.view.CheckTip(tip)
 }
 
-func (l *Log) isCommitSlow() bool {
+func (l *Log) isCommitSlow(priority feedplan.Priority) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.monitor.IsCommitSlow(clock.Now())
+	return l.monitor.IsCommitSlow(clock.Now(), priority)
 }
 
 func (l *Log) getTopology() feedplan.Topology {

@@ -37,7 +37,7 @@ const (
 // the source one. Only these two kinds have a payload:
 //
 //	kindRequest  start unit u8 | start value uvarint | through index uvarint |
-//	             end offset uvarint | max bytes uvarint | is urgent bool | is starved bool
+//	             end offset uvarint | max bytes uvarint | priority u8
 //	kindReply    the source's tip | is commit slow bool | consecutive batches
 const (
 	kindRequest transport.Kind = iota + 1
@@ -86,10 +86,7 @@ func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
 // historyRequest with MaxBytes 0 asks only for the source's tip.
 type historyRequest struct {
 	feedplan.Query
-	// isUrgent exempts the request from pacing.
-	isUrgent bool
-	// isStarved is feedplan.Transfer.IsStarved for the source's pacer.
-	isStarved bool
+	priority feedplan.Priority
 }
 
 func (r historyRequest) encode() []byte {
@@ -99,8 +96,7 @@ func (r historyRequest) encode() []byte {
 	encoder.PutUvarint(uint64(r.Through))
 	encoder.PutUvarint(uint64(r.EndOffset))
 	encoder.PutUvarint(uint64(r.MaxBytes))
-	encoder.PutBool(r.isUrgent)
-	encoder.PutBool(r.isStarved)
+	encoder.PutUint8(uint8(r.priority))
 	return encoder.Buffer
 }
 
@@ -113,8 +109,10 @@ func decodeHistoryRequest(payload []byte) (historyRequest, error) {
 			EndOffset: event.Offset(decoder.ReadUvarint()),
 			MaxBytes:  int(min(decoder.ReadUvarint(), feedplan.ChunkBytes)),
 		},
-		isUrgent:  decoder.ReadBool(),
-		isStarved: decoder.ReadBool(),
+		priority: feedplan.Priority(decoder.ReadUint8()),
+	}
+	if request.priority > feedplan.PriorityUrgent {
+		decoder.Failf("priority %d is unknown", request.priority)
 	}
 	if request.Start.Unit > feedplan.UnitTimestamp {
 		decoder.Failf("start has unknown unit %d", request.Start.Unit)

@@ -24,7 +24,7 @@ func FuzzDecodeFeedFrame(f *testing.F) {
 }
 
 func FuzzDecodeHistoryRequest(f *testing.F) {
-	f.Add(historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(7), 1000), isUrgent: true}.encode())
+	f.Add(historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(7), 1000), priority: feedplan.PriorityUrgent}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		request, err := decodeHistoryRequest(payload)
 		if err != nil {

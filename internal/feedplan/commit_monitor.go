@@ -10,9 +10,11 @@ const (
 	// The sample counts of the two moving averages: 30 ms and 500 ms at 2,000 batches/s.
 	recentSampleCount   = 64
 	baselineSampleCount = 1024
-	// Commits are slow above baseline * slowCommitPercent / 100 + slowCommitMargin.
-	slowCommitPercent = 125
-	slowCommitMargin  = 500 * time.Microsecond
+	// Commits are slow above a percentage of the baseline, plus slowCommitMargin. A pacer holds the
+	// mean latency at this limit, and the p99 then rises about three times as much as the mean.
+	replaySlowPercent  = 105
+	catchUpSlowPercent = 135
+	slowCommitMargin   = 200 * time.Microsecond
 	// outlierMargin bounds a sample above twice the baseline, so that one pause does not dominate.
 	outlierMargin = 2 * time.Millisecond
 	// verdictLifetime ends a verdict when the log becomes idle.
@@ -39,7 +41,11 @@ func (m *CommitMonitor) ObserveLatency(now clock.Instant, latency time.Duration,
 	}
 }
 
-// IsCommitSlow reports whether history traffic should yield to commits.
-func (m *CommitMonitor) IsCommitSlow(now clock.Instant) bool {
-	return now.Sub(m.sampleTime) < verdictLifetime && m.recent > m.baseline*slowCommitPercent/100+slowCommitMargin
+// IsCommitSlow reports whether history traffic with priority should yield to commits.
+func (m *CommitMonitor) IsCommitSlow(now clock.Instant, priority Priority) bool {
+	limit := m.baseline * catchUpSlowPercent / 100
+	if priority == PriorityReplay {
+		limit = m.baseline * replaySlowPercent / 100
+	}
+	return now.Sub(m.sampleTime) < verdictLifetime && m.recent > limit+slowCommitMargin
 }

@@ -16,8 +16,13 @@ const (
 	targetQueueingDelay = 1500 * time.Microsecond
 	// maxJitterSample keeps one retransmission from passing for jitter.
 	maxJitterSample = 10 * time.Millisecond
-	// starvedWindowBytes is the smallest window of a starved catch-up.
-	starvedWindowBytes = 4 * ChunkBytes
+	// StarvedWindowBytes is the smallest window of a source that serves PriorityStarved.
+	StarvedWindowBytes = 4 * ChunkBytes
+	// CatchUpWindowBytes is the smallest window of a voter that catches up. No commit waits for its
+	// link, so it keeps a request queued at each source, and leaves the pacing to them.
+	CatchUpWindowBytes = 10 * ChunkBytes
+	// negligibleWindowBytes is the largest window whose transfers are assumed to delay no commit.
+	negligibleWindowBytes = 2 * MinWindowBytes
 	// The window changes once in a round, which has a minimum duration and sample count.
 	roundDuration   = 20 * time.Millisecond
 	minRoundSamples = 4
@@ -40,8 +45,8 @@ type Transfer struct {
 	RoundTrip time.Duration
 	// IsCommitSlow is the verdict of the source's CommitMonitor.
 	IsCommitSlow bool
-	// IsStarved marks a catch-up that gains too little on the log.
-	IsStarved bool
+	// MinWindowBytes, unless 0, overrides both signals.
+	MinWindowBytes int
 }
 
 // Pacer bounds the history bytes that a member has in flight in one direction. The window grows
@@ -95,7 +100,9 @@ func (p *Pacer) Release(byteCount int) { p.inFlightBytes -= byteCount }
 
 // ObserveTransfer records a finished transfer.
 func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
-	p.inactiveTime = now.Add(inactivityDelay)
+	if min(p.windowBytes, transfer.ByteCount) > negligibleWindowBytes {
+		p.inactiveTime = now.Add(inactivityDelay)
+	}
 	if excessBytes := min(transfer.ByteCount, ChunkBytes) - p.windowBytes; excessBytes > 0 {
 		p.pauseEndTime = now.Add(min(transfer.Duration*time.Duration(excessBytes)/time.Duration(p.windowBytes), maxPause))
 	}
@@ -110,9 +117,7 @@ func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
 		p.adjustWindow()
 		p.round = pacerRound{startTime: now}
 	}
-	if transfer.IsStarved {
-		p.windowBytes = max(p.windowBytes, min(starvedWindowBytes, p.maxWindowBytes))
-	}
+	p.windowBytes = max(p.windowBytes, min(transfer.MinWindowBytes, p.maxWindowBytes))
 }
 
 func (p *Pacer) measureQueueingDelay(transfer Transfer) time.Duration {
@@ -151,8 +156,7 @@ func (p *Pacer) adjustWindow() {
 	}
 }
 
-// IsTrafficNegligible reports whether history is absent or at its lowest rate, so that it is
-// not the cause of the present commit latency.
-func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool {
-	return now >= p.inactiveTime || p.windowBytes == MinWindowBytes
-}
+// IsTrafficNegligible reports whether history has been absent or near its lowest rate for
+// inactivityDelay, so that it is not the cause of the present commit latency. A window that has only
+// just closed does not count: the baseline would then be sampled in every latency spike, and only there.
+func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool { return now >= p.inactiveTime }

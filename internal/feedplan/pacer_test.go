@@ -14,8 +14,9 @@ type linkModel struct {
 	bytesPerSecond float64
 	roundTrip      time.Duration
 	// meanJitter is an exponential scheduling delay in each exchange.
-	meanJitter              time.Duration
-	isCommitSlow, isStarved bool
+	meanJitter     time.Duration
+	isCommitSlow   bool
+	minWindowBytes int
 
 	pacer         *Pacer
 	now, idleTime clock.Instant
@@ -44,7 +45,7 @@ func (m *linkModel) runFor(duration time.Duration) (utilization float64, queuein
 		m.idleTime = max(m.idleTime, m.now)
 		if isAdmitted, _ := m.pacer.Admit(m.now, ChunkBytes); isAdmitted {
 			roundTrip := m.roundTrip + m.idleTime.Sub(m.now) + time.Duration(random.ExpFloat64()*float64(m.meanJitter))
-			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, IsCommitSlow: m.isCommitSlow, IsStarved: m.isStarved}
+			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, IsCommitSlow: m.isCommitSlow, MinWindowBytes: m.minWindowBytes}
 			m.idleTime = m.idleTime.Add(serialization)
 			m.inFlight = append(m.inFlight, modelTransfer{transfer, m.now.Add(transfer.Duration)})
 		}
@@ -93,10 +94,17 @@ func TestPacerFillsLinkWhoseJitterExceedsTheTargetDelay(t *testing.T) {
 }
 
 func TestStarvedCatchUpDoesNotYield(t *testing.T) {
-	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, isStarved: true, pacer: NewPacer(32 << 20)}
+	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, minWindowBytes: StarvedWindowBytes, pacer: NewPacer(32 << 20)}
 	if utilization, delay := link.runFor(5 * time.Second); utilization < 0.7 || delay > 5*time.Millisecond {
 		t.Errorf("the utilization is %.2f and the queue %s", utilization, delay)
 	}
+}
+
+func TestBriefYieldDoesNotRestartBaselineSampling(t *testing.T) {
+	link := linkModel{bytesPerSecond: 300e6, roundTrip: 100 * time.Microsecond, isCommitSlow: true, pacer: NewPacer(32 << 20)}
+	link.runFor(time.Second)
+	requireEqual(t, link.pacer.windowBytes, MinWindowBytes)
+	requireEqual(t, link.pacer.IsTrafficNegligible(link.now), false)
 }
 
 func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
@@ -107,7 +115,7 @@ func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
 	for range 5 {
 		monitor.ObserveLatency(0, 40*time.Millisecond, false)
 	}
-	requireEqual(t, monitor.IsCommitSlow(0), false)
+	requireEqual(t, monitor.IsCommitSlow(0, PriorityCatchUp), false)
 }
 
 func TestCommitBaselineFollowsLoadButNotHistory(t *testing.T) {
@@ -116,11 +124,13 @@ func TestCommitBaselineFollowsLoadButNotHistory(t *testing.T) {
 		for range 5000 {
 			monitor.ObserveLatency(0, latency, isHistoryNegligible)
 		}
-		return monitor.IsCommitSlow(0)
+		return monitor.IsCommitSlow(0, PriorityCatchUp)
 	}
 	requireEqual(t, observe(4*time.Millisecond, true), false)
+	requireEqual(t, monitor.IsCommitSlow(0, PriorityReplay), false)
 	requireEqual(t, observe(5*time.Millisecond, false), false)
+	requireEqual(t, monitor.IsCommitSlow(0, PriorityReplay), true)
 	requireEqual(t, observe(6*time.Millisecond, false), true)
-	requireEqual(t, monitor.IsCommitSlow(atMillisecond(1000)), false)
+	requireEqual(t, monitor.IsCommitSlow(atMillisecond(1000), PriorityCatchUp), false)
 	requireEqual(t, observe(6*time.Millisecond, true), false)
 }
