@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -93,21 +94,22 @@ func newReadCommand() *cobra.Command {
 
 // printLog stops at the end offset of the first page, so that it terminates while the log grows.
 func printLog(ctx context.Context, cluster *client.Client, request client.ReadRequest, printer *recordPrinter) error {
-	for isFirstPage := true; ; isFirstPage = false {
-		request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
-		page, err := cluster.Read(ctx, request)
-		if err != nil {
-			return err
-		}
-		if isFirstPage {
-			request = client.ReadRequest{Consistency: client.ConsistencyFollower, MinEndOffset: page.EndOffset, Filter: request.Filter}
-		}
-		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= request.MinEndOffset })
-		if isDone, err := printer.printPage(page); err != nil || isDone || page.NextOffset >= request.MinEndOffset {
-			return err
-		}
-		request.From = page.NextOffset
+	request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
+	first, err := cluster.Read(ctx, request)
+	if err != nil {
+		return err
 	}
+	endOffset := first.EndOffset
+	printPage := func(page client.Page) (isDone bool, err error) {
+		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= endOffset })
+		isDone, err = printer.printPage(page)
+		return isDone || page.NextOffset >= endOffset, err
+	}
+	if isDone, err := printPage(first); err != nil || isDone {
+		return err
+	}
+	// A tail streams the remainder without a round trip for each page. Unlike a tail, a read that a signal ends has failed.
+	return cmp.Or(followTail(ctx, cluster, first.NextOffset, request.Filter, printPage), ctx.Err())
 }
 
 func newTailCommand() *cobra.Command {

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"io"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/httpapi"
 )
 
 // The values of --format.
@@ -13,56 +13,29 @@ const (
 	formatJSONLines = "jsonl"
 )
 
-// jsonRecord is an event as the HTTP API encodes it.
-type jsonRecord struct {
-	Offset    client.Offset `json:"offset"`
-	RequestID string        `json:"request_id"`
-	Timestamp string        `json:"timestamp"`
-	Data      []byte        `json:"data"`
-	Key       []byte        `json:"key,omitzero"`
-	Headers   []jsonHeader  `json:"headers,omitempty"`
-}
-
-type jsonHeader struct {
-	Name  string `json:"name"`
-	Value []byte `json:"value"`
-}
-
-func newJSONRecord(record client.Record) jsonRecord {
-	converted := jsonRecord{
-		Offset:    record.Offset,
-		RequestID: record.RequestID,
-		Timestamp: record.Timestamp.Time().Format("2006-01-02T15:04:05.000000000Z"),
-		Data:      record.Data,
-		Key:       record.Key,
-	}
-	for _, header := range record.Headers {
-		converted.Headers = append(converted.Headers, jsonHeader(header))
-	}
-	return converted
-}
-
 // recordPrinter writes up to remainingCount records, with one write for each page.
 type recordPrinter struct {
 	output         io.Writer
 	format         string
 	remainingCount uint64
 	nextOffset     client.Offset
-	buffer         bytes.Buffer
+	encoder        httpapi.RecordEncoder
+	buffer         []byte
 }
 
 // printRecords requires at least one record, and a positive remainingCount.
 func (p *recordPrinter) printRecords(records []client.Record) error {
 	records = records[:min(uint64(len(records)), p.remainingCount)]
-	for _, record := range records {
+	p.buffer = p.buffer[:0]
+	for i := range records {
 		if p.format == formatRaw {
-			p.buffer.Write(record.Data)
-			p.buffer.WriteByte('\n')
-		} else if err := printJSON(&p.buffer, newJSONRecord(record)); err != nil {
-			return err
+			p.buffer = append(p.buffer, records[i].Data...)
+		} else {
+			p.buffer = p.encoder.AppendRecord(p.buffer, &records[i])
 		}
+		p.buffer = append(p.buffer, '\n')
 	}
-	if _, err := p.buffer.WriteTo(p.output); err != nil {
+	if _, err := p.output.Write(p.buffer); err != nil {
 		return err
 	}
 	p.remainingCount -= uint64(len(records))

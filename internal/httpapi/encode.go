@@ -62,13 +62,15 @@ func appendProblem(buffer []byte, statusCode int, failure *problem.Error) []byte
 	return append(buffer, "}\n"...)
 }
 
-// recordEncoder formats each timestamp once, and not once for each event of its batch.
-type recordEncoder struct {
+// RecordEncoder encodes events as JSON. It formats each timestamp once, and not once for each
+// event of its batch. The zero value is ready to use.
+type RecordEncoder struct {
 	timestamp     event.Timestamp
 	timestampText []byte
 }
 
-func (e *recordEncoder) appendRecord(buffer []byte, record *event.Record) []byte {
+// AppendRecord appends the object of record to buffer.
+func (e *RecordEncoder) AppendRecord(buffer []byte, record *event.Record) []byte {
 	if record.Timestamp != e.timestamp || e.timestampText == nil {
 		e.timestamp, e.timestampText = record.Timestamp, record.Timestamp.Time().AppendFormat(e.timestampText[:0], timestampLayout)
 	}
@@ -92,12 +94,12 @@ func (e *recordEncoder) appendRecord(buffer []byte, record *event.Record) []byte
 
 // writeRecords writes each event of page as JSON, after what appendPrefix adds and before suffix.
 func writeRecords(writer *chunkWriter, page service.Page, appendPrefix func([]byte, event.Offset) []byte, suffix string) error {
-	var encoder recordEncoder
+	var encoder RecordEncoder
 	for record, err := range page.Records() {
 		if err != nil {
 			return err
 		}
-		writer.buffer = append(encoder.appendRecord(appendPrefix(writer.buffer, record.Offset), &record), suffix...)
+		writer.buffer = append(encoder.AppendRecord(appendPrefix(writer.buffer, record.Offset), &record), suffix...)
 		if err := writer.writeBufferIfFull(); err != nil {
 			return err
 		}
