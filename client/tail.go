@@ -24,8 +24,8 @@ var errIterationStopped = errors.New("the consumer stopped the iteration")
 // [ErrHistoryMismatch], or the last failure once no server has delivered for Config.Timeout.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		err := c.runTail(ctx, from, Filter{}, func(received service.Page) error {
-			for record, err := range received.Records() {
+		err := c.runTail(ctx, from, Filter{}, func(received tailPage) error {
+			for record, err := range received.iterateRecords() {
 				if err != nil {
 					return err
 				}
@@ -51,8 +51,8 @@ func (c *Client) TailPages(ctx context.Context, from Offset) iter.Seq2[Page, err
 // applies. While none matches, it yields pages without records whose NextOffset advances.
 func (c *Client) TailFiltered(ctx context.Context, from Offset, filter Filter) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		err := c.runTail(ctx, from, filter, func(received service.Page) error {
-			page, err := decodePage(received)
+		err := c.runTail(ctx, from, filter, func(received tailPage) error {
+			page, err := received.decodeRecords()
 			if err == nil && !yield(page, nil) {
 				return errIterationStopped
 			}
@@ -67,7 +67,7 @@ func (c *Client) TailFiltered(ctx context.Context, from Offset, filter Filter) i
 // tail is the state of one iteration, which outlives connections.
 type tail struct {
 	client     *Client
-	deliver    func(service.Page) error
+	deliver    func(tailPage) error
 	nextOffset Offset
 	filter     Filter
 	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
@@ -76,7 +76,7 @@ type tail struct {
 }
 
 // runTail returns nil if deliver returns errIterationStopped.
-func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, deliver func(service.Page) error) error {
+func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, deliver func(tailPage) error) error {
 	if err := filter.Validate(); err != nil {
 		return err
 	}
@@ -103,16 +103,16 @@ func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, delive
 // streamPages delivers the pages of one connection, and always returns an error.
 func (t *tail) streamPages(ctx context.Context, current *session) error {
 	type result struct {
-		page service.Page
+		page tailPage
 		err  error
 	}
 	defer current.close()
-	results, done := make(chan result, 1), make(chan struct{})
+	results, done := make(chan result, readAheadPageCount), make(chan struct{})
 	defer close(done)
 	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: ReadRequest{From: t.nextOffset, Filter: t.filter}}
 	err := current.startCall(&request, func(reply native.Reply, err error) {
 		select {
-		case results <- result{reply.Page, err}:
+		case results <- result{newTailPage(reply.Page), err}:
 		case <-done:
 		}
 	})
@@ -134,14 +134,14 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	return err
 }
 
-func (t *tail) deliverPage(received service.Page) error {
+func (t *tail) deliverPage(received tailPage) error {
 	if received.From == received.NextOffset {
 		return nil
 	}
 	if received.From != t.nextOffset {
 		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.nextOffset)
 	}
-	if err := t.client.view.observePage(received); err != nil {
+	if err := t.client.view.observePage(received.Page); err != nil {
 		return err
 	}
 	t.nextOffset = received.NextOffset
