@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -37,7 +39,7 @@ var membershipScenarios = slices.Concat(
 		steps:       []step{injectFault(loseFivePercent, selectAllMembers), sleepForConfiguredDuration},
 	}, {
 		Name:        "gossip-cpu-starvation",
-		Description: "5% of the gateways run for only 50 ms in every 500 ms, for --duration.",
+		Description: "5% of the gateways run for only 50 ms in every 2.8 s, for --duration.",
 		Targets:     stabilityTargets,
 		maxRate:     maxLongRunRate,
 		steps:       []step{starveMembers(someGateways)},
@@ -100,14 +102,22 @@ func startDeferredMembers(r *run) error {
 	return r.cluster.StartDeferredMembers()
 }
 
-// starveMembers gives the members a tenth of the time, for Config.Duration.
+// starveMembers lets the members run briefly, one after another, for Config.Duration. They stop for
+// longer than a probe and the shortest suspicion together, so each is accused several times a minute.
 func starveMembers(members selector) step {
-	const stopDuration, runDuration = 450 * time.Millisecond, 50 * time.Millisecond
+	const cycleDuration, runDuration = 2800 * time.Millisecond, 50 * time.Millisecond
 	runDutyCycles := func(r *run, names []string) error {
-		stopMembers := func(r *run) error { return r.cluster.Pause(names...) }
-		resumeMembers := func(r *run) error { return r.cluster.Resume(names...) }
-		cycleCount := int(r.config.Duration / (stopDuration + runDuration))
-		return repeatSteps(cycleCount, stopMembers, sleepFor(stopDuration), resumeMembers, sleepFor(runDuration))(r)
+		var cycles errgroup.Group
+		for index, name := range names {
+			stopMember := func(r *run) error { return r.cluster.Pause(name) }
+			resumeMember := func(r *run) error { return r.cluster.Resume(name) }
+			schedule := chainSteps(
+				sleepFor(cycleDuration*time.Duration(index)/time.Duration(len(names))),
+				repeatSteps(max(1, int(r.config.Duration/cycleDuration)), stopMember, sleepFor(cycleDuration-runDuration), resumeMember, sleepFor(runDuration)),
+			)
+			cycles.Go(func() error { return schedule(r) })
+		}
+		return cycles.Wait()
 	}
 	return injectFor(0, fault{name: "starve CPU", start: runDutyCycles, stop: pause.stop, keepsMembersAlive: true}, members)
 }
