@@ -42,7 +42,7 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog: newErrorLog(logger),
 	}
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() {

@@ -46,7 +46,7 @@ func (h *Host) maintainCredentials(ctx context.Context) {
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait()
 	fetcher.Go(func() {
-		tokenstore.FetchRevocations(ctx, h.Dialer, func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) })
+		tokenstore.FetchRevocations(ctx, h.Dialer, func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) }, h.Config.Logger)
 	})
 	for notify.Wait(ctx, h.Config.ReloadSignals) {
 		h.reloadCredentials(ctx)

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"math"
 
-	"github.com/quorlog/quorlog/internal/transport"
-	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // scopesByKind omits the requests that need the admin scope.

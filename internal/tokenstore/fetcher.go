@@ -2,6 +2,7 @@ package tokenstore
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 
 // FetchRevocations keeps the Authenticator of dialer current until ctx ends. It asks a voter at
 // the start, and whenever gossip shows that another member knows more revocations.
-func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint) {
-	retryDelay := minRetryDelay
+func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint, logger *slog.Logger) {
+	authenticator, retryDelay, loggedCount := dialer.Identity.Authenticator, minRetryDelay, 0
 	for attempt := rand.IntN(1 << 16); ctx.Err() == nil; attempt++ {
 		if voters := listVoters(); len(voters) == 0 || fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address) != nil {
 			notify.Sleep(ctx, retryDelay)
@@ -34,7 +35,11 @@ func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters f
 			continue
 		}
 		retryDelay = minRetryDelay
-		outdated := dialer.Identity.Authenticator.OutdatedSignal()
+		if count := authenticator.CountRevocations(); count > loggedCount {
+			loggedCount = count
+			logger.Info("learned of revoked tokens", "count", count)
+		}
+		outdated := authenticator.OutdatedSignal()
 		select {
 		case <-outdated: // This hint preceded the fetch. The next heartbeat repeats one that still holds.
 		default:
