@@ -14,6 +14,8 @@ func newNativeConfig() *tls.Config {
 
 func (v verifier) newDialConfig() *tls.Config {
 	config := newNativeConfig()
+	// The default adds ML-KEM, which makes each handshake a third more expensive; see journal/tls-transport.md.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
 	// VerifyConnection replaces the default verification, which requires a host name.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {

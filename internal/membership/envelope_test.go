@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/authority"
 	"github.com/quorlog/quorlog/internal/authority/authoritytest"
@@ -41,6 +42,20 @@ func TestEnvelopeIsAcceptedOnceAndOnlyUnaltered(t *testing.T) {
 	}
 	if err := gateway.checkPacket(sealed); !errors.Is(err, errDuplicatePacket) {
 		t.Errorf("the replay has error %v", err)
+	}
+}
+
+func TestSocketReceivesTheLargestEnvelope(t *testing.T) {
+	voter, conn := issueCodec(authoritytest.NewCluster(t, nil), service.RoleVoter), bindMember(t, "voter").config.Socket
+	openError := errors.New("no packet arrived")
+	socket, err := newPacketSocket(conn, func(sealed []byte) { openError = voter.checkPacket(sealed) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket.sendPacket(conn.LocalAddr().(*net.UDPAddr).AddrPort(), voter.sealPacket(swim.Message{Payload: make([]byte, swim.MaxPacketBytes)}, 0))
+	err = errors.Join(conn.SetReadDeadline(time.Now().Add(30*time.Second)), socket.receivePackets())
+	if err = errors.Join(err, openError); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -26,7 +26,7 @@ type packetSocket struct {
 	localIP      netip.Addr
 	handlePacket func(payload []byte)
 	// buffer has one spare byte, so that an oversized packet is recognised.
-	buffer [swim.MaxPacketBytes + 1]byte
+	buffer [swim.MaxPacketBytes + maxEnvelopeBytes + 1]byte
 }
 
 func newPacketSocket(conn *net.UDPConn, handlePacket func(payload []byte)) (*packetSocket, error) {
