@@ -76,10 +76,7 @@ func (d *driver) applyInputs(includesRequests bool) {
 		}
 	}
 	d.startDelivery()
-	now := clock.Now()
-	for i := range arrived.requests {
-		d.current.Submit(now, arrived.requests[i])
-	}
+	d.current.Submit(clock.Now(), arrived.requests...)
 	for _, link := range arrived.refusedLinks {
 		d.current.RefuseSuccessors(link)
 	}

@@ -16,9 +16,10 @@ func newIDMap() idMap { return idMap{seed: maphash.MakeSeed(), buckets: make([]*
 
 func (m *idMap) getBucket(hash uint64) **idState { return &m.buckets[hash&uint64(len(m.buckets)-1)] }
 
+func (m *idMap) hashRequestID(requestID string) uint64 { return maphash.String(m.seed, requestID) }
+
 // find returns nil for a missing requestID.
-func (m *idMap) find(requestID string) *idState {
-	hash := maphash.String(m.seed, requestID)
+func (m *idMap) find(requestID string, hash uint64) *idState {
 	state := *m.getBucket(hash)
 	for state != nil && (state.hash != hash || state.requestID != requestID) {
 		state = state.nextInBucket
@@ -30,7 +31,6 @@ func (m *idMap) add(state *idState) {
 	if m.count++; 2*m.count > len(m.buckets) {
 		m.doubleBuckets()
 	}
-	state.hash = maphash.String(m.seed, state.requestID)
 	m.linkState(state)
 }
 

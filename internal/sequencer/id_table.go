@@ -34,7 +34,7 @@ type idState struct {
 	waiters attemptList
 	// attemptCount counts the unanswered attempts with this request ID.
 	attemptCount int32
-	// referenceCount counts attempts, a pending lookup, and the window or idTable.committed.
+	// referenceCount counts attempts, a pending lookup, and the window.
 	referenceCount  int32
 	status          idStatus
 	isLookupPending bool
@@ -42,23 +42,29 @@ type idState struct {
 
 // idTable holds the request IDs that are in use or that the index may lack.
 //
-// Invariant: states has every request ID in the log at or after firstOffset.
+// Invariant: states and committed together have every request ID in the log at or after firstOffset.
 type idTable struct {
 	states      idMap
 	firstOffset event.Offset
 	// committed holds the committed request IDs from firstOffset, in log order.
-	committed     []*idState
+	committed     committedIDs
 	indexedOffset event.Offset
 }
 
-// create adds a request ID that states lacks. An absentBefore below firstOffset proves
-// nothing: another copy may have been ordered, committed and evicted since the probe.
-func (t *idTable) create(requestID string, absentBefore event.Offset) *idState {
-	state := &idState{requestID: requestID, requiredOffset: t.firstOffset}
-	if absentBefore >= state.requiredOffset {
-		state.status = statusAbsent
+// acquire returns the state of requestID with one more reference. An absentBefore below firstOffset
+// proves nothing: another copy may have been ordered, committed and evicted since the probe.
+func (t *idTable) acquire(requestID string, hash uint64, absentBefore event.Offset) *idState {
+	state := t.states.find(requestID, hash)
+	if state == nil {
+		state = &idState{requestID: requestID, hash: hash, requiredOffset: t.firstOffset}
+		if original, exists := t.committed.find(requestID, hash); exists {
+			state.status, state.original = statusCommitted, original
+		} else if absentBefore >= state.requiredOffset {
+			state.status = statusAbsent
+		}
+		t.states.add(state)
 	}
-	t.states.add(state)
+	state.referenceCount++
 	return state
 }
 
@@ -68,19 +74,16 @@ func (t *idTable) release(state *idState) {
 	}
 }
 
-// markCommitted takes over the window's reference to state.
 func (t *idTable) markCommitted(state *idState) {
 	state.status = statusCommitted
-	t.committed = append(t.committed, state)
+	t.committed.add(state)
 }
 
 // evictIndexed releases the committed IDs that the index has, except the last retainedCount.
 func (t *idTable) evictIndexed(retainedCount int) {
-	for len(t.committed) > retainedCount && t.committed[0].original.Offset < t.indexedOffset {
-		oldest := t.committed[0]
-		t.committed[0], t.committed = nil, t.committed[1:]
-		t.firstOffset = oldest.original.Offset + event.Offset(oldest.original.EventCount)
-		t.release(oldest)
+	for t.committed.getCount() > retainedCount && t.committed.getOldest().original.Offset < t.indexedOffset {
+		oldest := t.committed.removeOldest()
+		t.firstOffset = oldest.Offset + event.Offset(oldest.EventCount)
 	}
 }
 

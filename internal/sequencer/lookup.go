@@ -41,7 +41,7 @@ func (s *Sequencer) NextLookup() (requestID string, exists bool) {
 
 // CompleteLookup takes the results of dedup.Index.Lookup for an ID from this Sequencer's NextLookup.
 func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err error) {
-	state := s.ids.states.find(requestID)
+	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
 	state.isLookupPending = false
 	s.lookups.inflightCount--
 	switch {

@@ -87,9 +87,9 @@ func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
 
 // refuseRequest replaces refusal by an unknown outcome while another copy with the same request
 // ID is here. The two may be one attempt that a gateway sent along two paths, and the producer
-// would be told "never stored" about an append that then commits. state may be nil.
+// would be told "never stored" about an append that then commits.
 func (s *Sequencer) refuseRequest(request *Request, state *idState, refusal error) {
-	if state != nil && (state.status == statusOrdered || state.attemptCount > 0) {
+	if state.status == statusOrdered || state.attemptCount > 0 {
 		s.addError(request.Callback, errMayStillCommit)
 		return
 	}

@@ -82,29 +82,42 @@ func New(limits Limits, tip event.Tip) *Sequencer {
 		lastIndex:   tip.Index,
 		endOffset:   tip.EndOffset,
 		commitIndex: tip.Index,
-		ids:         idTable{states: newIDMap(), firstOffset: tip.EndOffset},
+		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: tip.EndOffset},
 		nextExpiry:  clock.Never,
 	}
 }
 
-// Submit takes one copy of an append.
-func (s *Sequencer) Submit(now clock.Instant, request Request) {
-	state := s.ids.states.find(request.Append.RequestID)
+// Submit takes copies of appends.
+func (s *Sequencer) Submit(now clock.Instant, requests ...Request) {
+	var hashes [32]uint64
+	for chunk := range slices.Chunk(requests, len(hashes)) {
+		for i := range chunk {
+			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
+		}
+		for i := range chunk {
+			s.ids.committed.prefetchBucket(hashes[i])
+		}
+		for i := range chunk {
+			s.submitRequest(now, &chunk[i], hashes[i])
+		}
+	}
+}
+
+func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
+	state := s.ids.acquire(request.Append.RequestID, hash, request.AbsentBefore)
+	defer s.ids.release(state)
 	switch {
 	case s.hasSteppedDown:
 		s.addError(request.Callback, ErrNotLeader)
-	case state != nil && state.status == statusCommitted && request.Link.IsZero():
-		s.addDuplicateReply(&request, state.original)
+	case state.status == statusCommitted && request.Link.IsZero():
+		s.addDuplicateReply(request, state.original)
 	case request.Deadline <= now:
-		s.refuseRequest(&request, state, errExpiredUnordered)
+		s.refuseRequest(request, state, errExpiredUnordered)
 	case s.pending.byteCount+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
-		s.refuseRequest(&request, state, ErrQueueFull)
+		s.refuseRequest(request, state, ErrQueueFull)
 	default:
-		if state == nil {
-			state = s.ids.create(request.Append.RequestID, request.AbsentBefore)
-		}
-		s.routeAttempt(s.admitRequest(now, &request, state))
+		s.routeAttempt(s.admitRequest(now, request, state))
 	}
 }
 
@@ -116,10 +129,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.referenceCount++
 	state.attemptCount++
 	if after := request.Append.After; after != "" {
-		if admitted.predecessor = s.ids.states.find(after); admitted.predecessor == nil {
-			admitted.predecessor = s.ids.create(after, 0)
-		}
-		admitted.predecessor.referenceCount++
+		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
 		s.lookups.addIfUnresolved(admitted.predecessor)
 	}
 	if !request.Link.IsZero() {
@@ -169,7 +179,7 @@ func (s *Sequencer) SetIndexedOffset(indexedOffset event.Offset) {
 
 // IsWaitingForIndex reports whether no batch is built until SetIndexedOffset gets a higher offset.
 func (s *Sequencer) IsWaitingForIndex() bool {
-	return !s.ids.isLogCovered() || len(s.ids.committed)-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
+	return !s.ids.isLogCovered() || s.ids.committed.getCount()-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
 }
 
 // Commit acknowledges the appends of all batches through tip.
@@ -178,8 +188,12 @@ func (s *Sequencer) Commit(tip event.Tip) {
 		states := s.window.removeOldest()
 		s.replies = slices.Grow(s.replies, len(states))
 		for _, state := range states {
+			s.ids.committed.prefetchBucket(state.hash)
+		}
+		for _, state := range states {
 			s.ids.markCommitted(state)
 			s.routeAttempts(&state.waiters)
+			s.ids.release(state)
 		}
 	}
 	for s.awaitingCommit.first != nil && s.awaitingCommit.first.requiredCommitIndex <= s.commitIndex {
