@@ -105,6 +105,9 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 		}
 	}
 	runtime.GOMAXPROCS(int(o.threadCount))
+	if config.Role == service.RoleVoter {
+		defer runtime.KeepAlive(prepareVoterHeap())
+	}
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)
 	if config.CredentialsDirectory != "" {
