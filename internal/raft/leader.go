@@ -46,9 +46,7 @@ func (r *Replica) Propose(now clock.Instant, batch event.Batch) bool {
 		panic("raft: the proposed batch does not extend the log")
 	}
 	r.storeBatches([]event.Batch{batch})
-	for _, id := range r.peerIDs {
-		r.replicate(id)
-	}
+	r.sendToPeers(r.replicate)
 	return true
 }
 
@@ -94,9 +92,7 @@ func (r *Replica) advanceCommit() {
 	r.commitThrough(index)
 	if index == r.log.getLastIndex() {
 		// No batch is about to carry the new commit index, and the followers' feeds wait for it.
-		for _, id := range r.peerIDs {
-			r.sendEmptyAppend(id)
-		}
+		r.sendToPeers(r.sendEmptyAppend)
 	}
 }
 

@@ -96,8 +96,9 @@ type Message struct {
 	// log that the sender holds in memory and on disk.
 	AcceptedIndex, DurableIndex event.Index
 	// Rank is the receiver's on KindHeartbeat and the sender's on KindPreVote.
-	Rank      uint8
-	Successor VoterID
+	Rank       uint8
+	Successor  VoterID
+	Forwarding Forwarding
 	// Batches extend the log that ends at Previous.
 	Previous event.Tip
 	Batches  []event.Batch
@@ -122,6 +123,8 @@ func (m *Message) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(m.DurableIndex))
 	encoder.PutUint8(m.Rank)
 	encoder.PutUint8(uint8(m.Successor))
+	encoder.PutUint8(uint8(m.Forwarding.To))
+	encoder.PutUvarint(m.Forwarding.Round)
 	m.Previous.Encode(encoder)
 }
 
@@ -145,6 +148,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 		DurableIndex:   event.Index(decoder.ReadUvarint()),
 		Rank:           decoder.ReadUint8(),
 		Successor:      VoterID(decoder.ReadUint8()),
+		Forwarding:     Forwarding{To: VoterID(decoder.ReadUint8()), Round: decoder.ReadUvarint()},
 		Previous:       event.DecodeTip(decoder),
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))

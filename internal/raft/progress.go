@@ -23,6 +23,12 @@ type progress struct {
 	epoch uint64
 	// isLagging is true while the voter is too far behind to be served from the leader's link.
 	isLagging bool
+	// directUntil is when the voter may again share a copy of each batch with another.
+	directUntil clock.Instant
+	// forwarder is the voter that forwarded the latest message, or NoVoter.
+	forwarder VoterID
+	// probedAcceptedIndex is acceptedIndex at the previous heartbeat.
+	probedAcceptedIndex event.Index
 }
 
 // recentReplyAge is the silence after which a voter is not relied on for scheduling decisions.
@@ -30,7 +36,7 @@ const recentReplyAge = 4 * HeartbeatInterval
 
 func (r *Replica) resetProgress(id VoterID) {
 	p, lastIndex := &r.leading.progress[id], r.log.getLastIndex()
-	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now}
+	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, forwarder: NoVoter}
 }
 
 func (r *Replica) isReplicating(id VoterID) bool {
@@ -64,10 +70,15 @@ func (r *Replica) sendEmptyAppend(id VoterID) {
 // probeForLoss provokes a rejection if batches sent a heartbeat interval ago did not arrive.
 func (r *Replica) probeForLoss(id VoterID) {
 	p := &r.leading.progress[id]
-	if p.acceptedIndex < p.probedIndex {
+	// A probe would overtake forwarded batches that are merely slow, and cause their resending.
+	isForwarded := p.forwarder != NoVoter && r.isReplicating(p.forwarder)
+	if p.acceptedIndex < p.probedIndex && (!isForwarded || p.acceptedIndex == p.probedAcceptedIndex) {
 		r.sendEmptyAppend(id)
 	}
-	p.probedIndex = p.sentIndex
+	p.probedIndex, p.probedAcceptedIndex = p.sentIndex, p.acceptedIndex
+	if isForwarded {
+		p.probedIndex = min(p.sentIndex, r.leading.progress[p.forwarder].acceptedIndex)
+	}
 }
 
 // rewind continues after the voter's last batch if the leader has it, or else after the voter's
@@ -79,6 +90,7 @@ func (r *Replica) rewind(reply *Message) {
 		start = reply.Commit
 	}
 	p.epoch++
+	p.directUntil = r.now.Add(directPeriod)
 	p.isLagging = !r.log.contains(start) || !r.canServe(start.Index) || reply.Flags.Has(FlagBacklogged)
 	if !p.isLagging {
 		p.windowStart, p.sentIndex, p.acceptedIndex = start.Index, start.Index, reply.AcceptedIndex

@@ -23,8 +23,9 @@ type settings struct {
 	segmentBytes, tailBytes                 int64
 	indexTableEntries                       int
 	// indexHashMask below all ones makes request IDs collide in the index.
-	indexHashMask uint64
-	maxDiskDelay  time.Duration
+	indexHashMask   uint64
+	maxDiskDelay    time.Duration
+	forwardsBatches bool
 }
 
 type cluster struct {
