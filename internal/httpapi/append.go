@@ -22,6 +22,16 @@ type appendResult struct {
 	failure *problem.Error
 }
 
+func (r appendResult) getStatusCode() int {
+	switch {
+	case r.failure != nil:
+		return getStatusCode(r.failure.Code)
+	case r.receipt.Duplicate:
+		return http.StatusOK
+	}
+	return http.StatusCreated
+}
+
 // pendingAppend is a result that may not have arrived yet.
 type pendingAppend struct {
 	done   sync.WaitGroup
@@ -65,16 +75,16 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	result := startAppend(h.backend.Appender, encoded, chain.Link{}).waitForResult()
+	result := h.appendEvent(encoded)
 	if result.failure != nil {
 		return result.failure
 	}
-	statusCode := http.StatusCreated
-	if result.receipt.Duplicate {
-		statusCode = http.StatusOK
-	}
-	writeJSON(response, statusCode, appendReceipt(make([]byte, 0, 64), result.receipt, false))
+	writeJSON(response, result.getStatusCode(), appendReceipt(make([]byte, 0, 64), result.receipt, false))
 	return nil
+}
+
+func (h *handler) appendEvent(request event.Append) appendResult {
+	return startAppend(h.backend.Appender, request, chain.Link{}).waitForResult()
 }
 
 // parseIdempotencyKey accepts a bare request ID, or one in double quotes with \" and \\ escapes.

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	retryAfterSeconds = "1"
+	retryAfterSeconds  = "1"
+	problemContentType = "application/problem+json"
 	// chunkBytes is the size from which a large response is written out.
 	chunkBytes = 128 << 10
 )
@@ -43,13 +44,23 @@ func getStatusCode(code problem.Code) int {
 	return cmp.Or(statusCodes[code], http.StatusInternalServerError)
 }
 
+// getRemedyField returns the header field that accompanies statusCode, or empty strings.
+func getRemedyField(statusCode int) (name, value string) {
+	switch statusCode {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return "Retry-After", retryAfterSeconds
+	case http.StatusUnauthorized:
+		return "WWW-Authenticate", "Bearer"
+	}
+	return "", ""
+}
+
 func writeProblem(response http.ResponseWriter, request *http.Request, statusCode int, failure *problem.Error) {
-	response.Header().Set("Content-Type", "application/problem+json")
-	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
-		response.Header().Set("Retry-After", retryAfterSeconds)
+	response.Header().Set("Content-Type", problemContentType)
+	if name, value := getRemedyField(statusCode); name != "" {
+		response.Header().Set(name, value)
 	}
 	if statusCode == http.StatusUnauthorized {
-		response.Header().Set("WWW-Authenticate", "Bearer")
 		response.Header().Set("Connection", "close")
 	}
 	mayPrecedeBody := statusCode <= http.StatusRequestEntityTooLarge || failure == budget.ErrMemoryExhausted

@@ -30,9 +30,10 @@ const (
 func Serve(ctx context.Context, listener net.Listener, backend service.Backend, metrics http.Handler, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	address, isTCP := listener.Addr().(*net.TCPAddr)
+	api := &handler{backend: backend, metrics: metrics, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger}
 	var connections connectionTracker
 	server := &http.Server{
-		Handler:                      &handler{backend: backend, metrics: metrics, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger},
+		Handler:                      api,
 		DisableGeneralOptionsHandler: true,
 		MaxHeaderBytes:               maxHeaderBytes,
 		ReadTimeout:                  readTimeout,
@@ -53,11 +54,13 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 			_ = server.Close()
 		}
 	})
-	err := server.Serve(listener)
+	fast := startFastListener(listener, api)
+	err := server.Serve(fast)
 	cancel()
 	connections.closeUnused()
 	shutdown.Wait()
 	connections.open.Wait()
+	fast.goroutines.Wait()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}

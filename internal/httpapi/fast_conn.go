@@ -1,0 +1,167 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+const (
+	// maxFragmentDelay is how long a fastConn waits for the rest of a request. net/http times out the slower ones.
+	maxFragmentDelay = 500 * time.Millisecond
+	// deadlineSlack lets many requests share one update of the idle deadline.
+	deadlineSlack = 10 * time.Second
+	minReadBytes  = 1 << 10
+)
+
+// fastConn answers simple requests without net/http, at about half the CPU time for a gateway.
+type fastConn struct {
+	net.Conn
+	handler *handler
+	// received holds the unanswered bytes.
+	received, response []byte
+	deadline           time.Time
+	// allowedHost is the last Host that passed the check for DNS rebinding.
+	allowedHost string
+}
+
+// serveSimpleRequests returns what net/http must serve further, or nil if conn is finished.
+func serveSimpleRequests(conn net.Conn, h *handler) net.Conn {
+	c := &fastConn{Conn: bypassMonitorThread(conn), handler: h}
+	stopInterrupt := context.AfterFunc(h.serving, c.interrupt)
+	err := c.serveRequests()
+	// net/http explains a failed TLS handshake to a client that sent plain HTTP.
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case !stopInterrupt() || conn.SetDeadline(time.Time{}) != nil:
+		return nil
+	case isPlaintext:
+		return conn
+	case errors.Is(err, errNotSimple):
+		return &prefixedConn{Conn: conn, prefix: c.received}
+	}
+	return nil
+}
+
+// serveRequests returns errNotSimple before it has acted on the first request in c.received.
+func (c *fastConn) serveRequests() error {
+	c.setDeadline(time.Now().Add(readTimeout))
+	for c.handler.serving.Err() == nil {
+		request, err := c.readRequest()
+		if err != nil {
+			return err
+		}
+		validated, err := c.validateRequest(request)
+		if err != nil {
+			return errNotSimple // net/http finds the same error, and reports it.
+		}
+		c.received = c.received[:copy(c.received, c.received[request.byteCount:])]
+		if err := c.writeResponse(c.handler.appendEvent(validated)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *fastConn) readRequest() (simpleRequest, error) {
+	for hasFragment := false; ; {
+		if len(c.received) > 0 {
+			if request, err := parseSimpleRequest(c.received); !errors.Is(err, errIncomplete) {
+				return request, err
+			}
+			if !hasFragment {
+				hasFragment = true
+				c.setDeadline(time.Now().Add(maxFragmentDelay))
+			}
+		}
+		c.received = slices.Grow(c.received, minReadBytes)
+		count, err := c.Read(c.received[len(c.received):cap(c.received)])
+		if c.received = c.received[:len(c.received)+count]; err != nil && len(c.received) > 0 {
+			return simpleRequest{}, errNotSimple
+		} else if err != nil {
+			return simpleRequest{}, err
+		}
+	}
+}
+
+func (c *fastConn) validateRequest(request simpleRequest) (event.Append, error) {
+	if string(request.host) != c.allowedHost {
+		if err := c.handler.checkOrigin(&http.Request{Host: string(request.host)}); err != nil {
+			return event.Append{}, err
+		}
+		c.allowedHost = string(request.host)
+	}
+	if _, err := c.handler.authorizeHeader(string(request.authorization), auth.ScopeAppend); err != nil {
+		return event.Append{}, err
+	}
+	requestID, err := parseIdempotencyKey([]string{string(request.idempotencyKey)})
+	if err != nil {
+		return event.Append{}, err
+	}
+	return event.NewAppend(requestID, "", event.Event{Data: request.body})
+}
+
+func (c *fastConn) writeResponse(result appendResult) error {
+	now, statusCode := time.Now(), result.getStatusCode()
+	if c.deadline.Sub(now) < idleTimeout {
+		c.setDeadline(now.Add(idleTimeout + deadlineSlack))
+	}
+	contentType, body := jsonContentType[0], appendReceipt(c.response[:0], result.receipt, false)
+	if result.failure != nil {
+		contentType, body = problemContentType, appendProblem(body[:0], statusCode, result.failure)
+	}
+	// The response follows a temporary copy of its body in one buffer.
+	buffer := strconv.AppendInt(append(body, "HTTP/1.1 "...), int64(statusCode), 10)
+	buffer = append(append(buffer, ' '), http.StatusText(statusCode)...)
+	buffer = append(append(buffer, "\r\nContent-Type: "...), contentType...)
+	if name, value := getRemedyField(statusCode); name != "" {
+		buffer = append(buffer, "\r\n"+name+": "+value...)
+	}
+	buffer = now.UTC().AppendFormat(append(buffer, "\r\nDate: "...), http.TimeFormat)
+	buffer = strconv.AppendInt(append(buffer, "\r\nContent-Length: "...), int64(len(body)), 10)
+	c.response = append(append(buffer, "\r\n\r\n"...), body...)
+	_, err := c.Write(c.response[len(body):])
+	return err
+}
+
+func (c *fastConn) setDeadline(deadline time.Time) {
+	c.deadline = deadline
+	_ = c.SetDeadline(deadline) // A closed connection fails the next read or write.
+	if c.handler.serving.Err() != nil {
+		c.interrupt()
+	}
+}
+
+// interrupt ends the wait for a request, and leaves time to answer the one in progress.
+func (c *fastConn) interrupt() {
+	_ = errors.Join(c.SetReadDeadline(time.Now()), c.SetWriteDeadline(time.Now().Add(drainTimeout))) // Both fail only on a closed connection.
+}
+
+// prefixedConn returns prefix before the unread bytes of Conn.
+type prefixedConn struct {
+	net.Conn
+	prefix []byte
+}
+
+func (c *prefixedConn) Read(buffer []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		c.prefix = nil
+		return c.Conn.Read(buffer)
+	}
+	count := copy(buffer, c.prefix)
+	c.prefix = c.prefix[count:]
+	return count, nil
+}
+
+// CloseWrite lets net/http deliver an error response before it closes a connection with unread bytes.
+func (c *prefixedConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
