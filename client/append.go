@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 )
@@ -32,7 +33,7 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 		if err != nil {
 			return err
 		}
-		reply, isSent, err := current.roundTrip(ctx, native.Request{Kind: native.KindAppend, Append: request})
+		reply, isSent, err := current.roundTrip(ctx, native.Request{Kind: native.KindAppend, Append: request, SendTime: clock.Now()})
 		if err != nil {
 			hasUnknownAttempt = hasUnknownAttempt || isSent && !isRefusal(err)
 			c.sessions.reportError(current, err)

@@ -75,6 +75,7 @@ func (p *Producer) sendWaitingAppends() {
 		current, err = p.client.sessions.getAppendSession(ctx)
 		cancel()
 	}
+	// There is no SendTime. The window bounds the backlog, and one refusal would waste all later appends.
 	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline)}
 	for _, pending := range waiting {
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
@@ -27,7 +28,9 @@ type connBuffers struct {
 	events           eventBuffer
 	payload, request []byte
 	replies          []appendReply
-	response         bufio.Reader
+	// stepTime is the start of the attempts that are being queued.
+	stepTime clock.Instant
+	response bufio.Reader
 }
 
 type appendReply struct {
@@ -67,7 +70,7 @@ type nativeConn struct {
 func (c *nativeConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, buffers *connBuffers) {
 	buffers.payload = event.AppendPayload(buffers.payload[:0], events)
 	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: buffers.payload}
-	request := native.Request{Kind: native.KindAppend, ID: id, Timeout: c.timeout, Append: encoded}
+	request := native.Request{Kind: native.KindAppend, ID: id, Timeout: c.timeout, Append: encoded, SendTime: buffers.stepTime}
 	buffers.request = request.Encode(buffers.request[:0])
 	if c.conn.Queue(request.Kind, buffers.request) != nil {
 		c.socket.shutDown()

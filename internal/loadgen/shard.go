@@ -124,6 +124,7 @@ func (s *shard) run() {
 		isDone = now >= endTime && s.openCount == 0
 		s.mutex.Unlock()
 
+		buffers.stepTime = now
 		s.writeTransmissions(transmissions, &buffers)
 		if max(len(transmissions), len(readable)) < maxStepOperations {
 			s.waitForNextStep(now, wakeTime)

@@ -1,10 +1,12 @@
 package native
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -16,7 +18,7 @@ import (
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
-//	KindAppend  event.Append | [chain.Link]
+//	KindAppend  send time ms uvarint | event.Append | [chain.Link]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint | [event.Filter]
 //	KindTail    from uvarint | [event.Filter]
@@ -35,6 +37,9 @@ type Request struct {
 
 	Append event.Append
 	Link   chain.Link
+	// SendTime, unless 0, is from any monotonic clock of the client. It lets an overloaded member
+	// refuse an append that has been queued for too long.
+	SendTime clock.Instant
 	// Read must be normalized for KindRead. KindTail uses only Read.From and Read.Filter.
 	Read service.ReadRequest
 	// RequestID is the subject of KindFind.
@@ -52,6 +57,7 @@ func (r *Request) Encode(buffer []byte) []byte {
 	encodeDuration(&encoder, r.Timeout)
 	switch r.Kind {
 	case KindAppend:
+		encodeDuration(&encoder, r.SendTime.Sub(0))
 		r.Append.Encode(&encoder)
 		r.Link.Encode(&encoder)
 	case KindRead:
@@ -78,12 +84,11 @@ func (r *Request) Encode(buffer []byte) []byte {
 func DecodeRequest(frame transport.Frame) (Request, error) {
 	decoder := wire.NewDecoder(frame.Payload)
 	request := Request{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}
-	if request.Timeout = min(decodeDuration(decoder), service.MaxTimeout); request.Timeout == 0 {
-		request.Timeout = service.DefaultTimeout
-	}
+	request.Timeout = decodeTimeout(decoder)
 	var err error
 	switch frame.Kind {
 	case KindAppend:
+		request.SendTime = decodeSendTime(decoder)
 		request.Append, err = event.DecodeAppend(decoder)
 		request.Link = chain.DecodeLink(decoder)
 	case KindRead:
@@ -116,6 +121,32 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		err = problem.Convert(decoder.Err(), problem.InvalidRequest)
 	}
 	return request, err
+}
+
+// AppendHeader holds the first fields of a Request of KindAppend.
+type AppendHeader struct {
+	ID       CorrelationID
+	Timeout  time.Duration
+	SendTime clock.Instant
+}
+
+// PeekAppend returns false unless frame is an append with a send time.
+func PeekAppend(frame transport.Frame) (header AppendHeader, hasSendTime bool) {
+	if frame.Kind != KindAppend {
+		return header, false
+	}
+	decoder := wire.NewDecoder(frame.Payload)
+	header = AppendHeader{ID: CorrelationID(decoder.ReadUvarint()), Timeout: decodeTimeout(decoder), SendTime: decodeSendTime(decoder)}
+	return header, decoder.Err() == nil && header.SendTime != 0
+}
+
+func decodeTimeout(decoder *wire.Decoder) time.Duration {
+	return cmp.Or(min(decodeDuration(decoder), service.MaxTimeout), service.DefaultTimeout)
+}
+
+func decodeSendTime(decoder *wire.Decoder) clock.Instant {
+	const maxMilliseconds = 1 << 42
+	return clock.Instant(time.Duration(min(decoder.ReadUvarint(), maxMilliseconds)) * time.Millisecond)
 }
 
 func encodeRead(encoder *wire.Encoder, request service.ReadRequest) {

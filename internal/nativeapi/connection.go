@@ -10,21 +10,13 @@ import (
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
-	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/transport"
-	"github.com/quorlog/quorlog/internal/wire"
 )
 
 var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
-
-var encodedCPURefusal = func() []byte {
-	var encoder wire.Encoder
-	budget.ErrCPUExhausted.Encode(&encoder)
-	return encoder.Buffer
-}()
 
 // connection is the state of one client. While it is idle, only its receiving goroutine exists.
 type connection struct {
@@ -32,11 +24,11 @@ type connection struct {
 	conn   *transport.Conn
 	// queries is nil until the first query. Only the receiving goroutine uses the field.
 	queries *queryRunner
-	// backlog and isChained belong to the receiving goroutine. isChained is true if the last append
-	// came from an ordered producer, whose window bounds its backlog. Refusing one of its appends
-	// would waste all that follow.
-	backlog   socketBacklog
-	isChained bool
+	// These three belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
+	// that had another behind them.
+	delayMeter         queueDelayMeter
+	bufferedFrameCount int
+	idBuffer           [binary.MaxVarintLen64]byte
 	// hasBufferedRequest is true while another request is already received, so more replies are due.
 	hasBufferedRequest atomic.Bool
 
@@ -63,25 +55,10 @@ func (c *connection) serveRequests() error {
 			return err
 		}
 		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
-		now := clock.Now()
-		c.backlog.consumeFrame(c.conn, frame, now)
-		if frame.Kind == native.KindAppend && (budget.IsCPUExhausted(now) || !c.isChained && c.backlog.IsExcessive(now)) {
-			c.refuseAppend(frame)
-		} else {
+		if !c.refuseIfStale(frame) {
 			c.handleFrame(frame)
 		}
 	}
-}
-
-// refuseAppend decodes only the correlation ID. At twice a member's capacity, refusals take from
-// the goodput the share that one costs of an accepted append.
-func (c *connection) refuseAppend(frame transport.Frame) {
-	budget.CPURefusalCount.Add(1)
-	_, idBytes := binary.Uvarint(frame.Payload)
-	if idBytes <= 0 || c.conn.Queue(native.KindProblem, frame.Payload[:idBytes], encodedCPURefusal) != nil {
-		c.conn.Close()
-	}
-	c.flushReplies(false)
 }
 
 // sendLargeReply is sendReply for a reply whose body has byteCount bytes. It returns
@@ -112,7 +89,6 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	backend := &c.server.backend
 	switch request.Kind {
 	case native.KindAppend:
-		c.isChained = request.Link != chain.Link{}
 		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
 	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer,
 		native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:

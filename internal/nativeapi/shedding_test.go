@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -14,20 +14,20 @@ import (
 	"github.com/quorlog/quorlog/internal/servicetest"
 )
 
-func TestFloodedConnectionGetsRefusalsUntilItsSocketIsEmpty(t *testing.T) {
+func TestFloodedConnectionGetsRefusalsForItsStaleAppends(t *testing.T) {
 	const floodCount = 20_000
 	var storedCount atomic.Int64
 	backend := servicetest.NewLog().NewBackend()
 	backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
-		if storedCount.Add(1)%100 == 0 {
-			time.Sleep(2 * budget.MaxQueueDelay)
+		if storedCount.Add(1) == 1 {
+			time.Sleep(time.Second)
 		}
 		callback(event.Receipt{Count: 1}, nil)
 	})
 	_, address := startServer(t, backend)
 	conn := dialServer(t, address)
 	for id := range native.CorrelationID(floodCount) {
-		conn.sendRequest(native.Request{Kind: native.KindAppend, ID: id, Append: servicetest.NewAppend(t, "a", make([]byte, 500))})
+		conn.sendRequest(native.Request{Kind: native.KindAppend, ID: id, Timeout: time.Second, SendTime: clock.Now(), Append: servicetest.NewAppend(t, "a", make([]byte, 500))})
 	}
 	var receiptCount int64
 	for id := range native.CorrelationID(floodCount) {
@@ -45,4 +45,17 @@ func TestFloodedConnectionGetsRefusalsUntilItsSocketIsEmpty(t *testing.T) {
 	}
 	conn.sendAppend(floodCount)
 	conn.expectReply(floodCount, nil)
+}
+
+func TestQueueDelayIgnoresTheClientsClockOffset(t *testing.T) {
+	var meter queueDelayMeter
+	for index, sample := range []struct{ sendTime, now, expected time.Duration }{
+		{time.Hour, 5, 0}, {time.Hour + 10, 12, 0}, {time.Hour + 20, 29, 7},
+		// The client's clock stops for one window.
+		{time.Hour + 20, transitWindow + 22, transitWindow}, {time.Hour + transitWindow + 20, 2*transitWindow + 22, 0},
+	} {
+		if delay := meter.measureDelay(clock.Instant(sample.sendTime), clock.Instant(sample.now)); delay != sample.expected {
+			t.Errorf("sample %d has delay %v, expected %v", index, delay, sample.expected)
+		}
+	}
 }

@@ -1,0 +1,75 @@
+package nativeapi
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+const (
+	// maxQueueDelay is the age from which a saturated member refuses an append.
+	maxQueueDelay = 100 * time.Millisecond
+	// floodFrameCount frames in one read show that the member, and not the network, holds them up.
+	floodFrameCount = 64
+	// transitWindow is how long a minimum transit time is remembered at least. Clocks drift, and
+	// stop while a machine is suspended.
+	transitWindow = 30 * time.Second
+)
+
+var encodedStaleRefusal = func() []byte {
+	var encoder wire.Encoder
+	(&problem.Error{Code: problem.Overloaded, Detail: "this member's CPU is saturated; retry later or through another member"}).Encode(&encoder)
+	return encoder.Buffer
+}()
+
+// queueDelayMeter derives from a client's send times how long its requests were queued, in the
+// buffers of either side. The unknown difference between the two clocks cancels out.
+type queueDelayMeter struct {
+	windowEnd                      clock.Instant
+	minTransit, previousMinTransit time.Duration
+}
+
+func (m *queueDelayMeter) measureDelay(sendTime, now clock.Instant) time.Duration {
+	transit := now.Sub(sendTime)
+	if now >= m.windowEnd {
+		if m.windowEnd == 0 {
+			m.minTransit = transit
+		}
+		m.windowEnd, m.minTransit, m.previousMinTransit = now.Add(transitWindow), transit, m.minTransit
+	}
+	m.minTransit = min(m.minTransit, transit)
+	return transit - min(m.minTransit, m.previousMinTransit)
+}
+
+// refuseIfStale refuses an append that has waited too long, without decoding its events. A member
+// that falls behind would otherwise serve only requests whose clients have given up.
+//
+// The last frame of a read is always served. Refusing it saves no system call, and so every
+// connection makes progress whatever its clock says.
+func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
+	if c.bufferedFrameCount++; !c.hasBufferedRequest.Load() {
+		c.bufferedFrameCount = 0
+	}
+	header, hasSendTime := native.PeekAppend(frame)
+	if !hasSendTime {
+		return false
+	}
+	now := clock.Now()
+	delay := c.delayMeter.measureDelay(header.SendTime, now)
+	isFlooded := c.bufferedFrameCount >= floodFrameCount && delay > header.Timeout/2
+	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
+		return false
+	}
+	budget.CPURefusalCount.Add(1)
+	encoder := wire.Encoder{Buffer: c.idBuffer[:0]}
+	if encoder.PutUvarint(uint64(header.ID)); c.conn.Queue(native.KindProblem, encoder.Buffer, encodedStaleRefusal) != nil {
+		c.conn.Close()
+	}
+	c.conn.FlushAsync()
+	return true
+}
