@@ -28,8 +28,9 @@ type Authenticator struct {
 func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
 	a := &Authenticator{revocations: revocationState{
 		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(),
-		outdated: notify.NewSignal(), startupDeadline: time.Now().Add(StartupTimeout),
+		outdated: notify.NewSignal(), startupEnded: newLatch(),
 	}}
+	time.AfterFunc(StartupTimeout, a.EndStartup)
 	a.SetKeys(keys)
 	return a
 }
@@ -63,7 +64,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if key := a.findKey(decoded.KeyID); key == nil || !ed25519.Verify(key, decoded.signedBytes, decoded.signature) {
 		return nil, errInvalidSignature
 	}
-	a.revocations.received.waitUntil(a.revocations.startupDeadline)
+	a.revocations.received.waitUntil(a.revocations.startupEnded)
 	return a.addGrant(digest, decoded.Claims)
 }
 

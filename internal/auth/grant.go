@@ -39,11 +39,8 @@ func (g *Grant) Authorize(required Scope) error {
 		return problem.Errorf(problem.Forbidden, "this request needs the scope %s, and the token %q has %v; create another with `quorlog token create`",
 			cmp.Or(required, ScopeAdmin), g.claims.Name, g.claims.Scopes)
 	}
-	if required != ScopeAny {
-		// Admin requests proceed after the wait, because they are how a quorum is recovered.
-		if err := g.revocations.waitUntilConfirmed(); err != nil && (required == ScopeAppend || required == ScopeRead) {
-			return err
-		}
+	if err := g.revocations.waitForList(required); err != nil {
+		return err
 	}
 	if g.ctx.Err() != nil {
 		return context.Cause(g.ctx)

@@ -35,15 +35,15 @@ func (l latch) isSet() bool {
 	}
 }
 
-// waitUntil reports whether the latch was set by deadline.
-func (l latch) waitUntil(deadline time.Time) bool {
+// waitUntil reports whether l was set before timeout was.
+func (l latch) waitUntil(timeout latch) bool {
 	if l.isSet() {
 		return true
 	}
 	select {
 	case <-l.channel:
 		return true
-	case <-time.After(time.Until(deadline)):
+	case <-timeout.channel:
 		return false
 	}
 }
@@ -58,16 +58,21 @@ type revocationState struct {
 	// ids is guarded by Authenticator.mutex.
 	ids                 map[TokenID]struct{}
 	received, confirmed latch
-	startupDeadline     time.Time
+	startupEnded        latch
 	outdated            notify.Signal
 }
 
-func (r *revocationState) waitUntilConfirmed() error {
-	if !r.confirmed.waitUntil(r.startupDeadline) {
-		return errUnconfirmed
+// waitForList returns an error unless the list is current enough for a request that needs required.
+func (r *revocationState) waitForList(required Scope) error {
+	isForEvents := required == ScopeAppend || required == ScopeRead
+	if required == ScopeAny || r.confirmed.waitUntil(r.startupEnded) || !isForEvents && r.received.isSet() {
+		return nil
 	}
-	return nil
+	return errUnconfirmed
 }
+
+// EndStartup releases the held requests early, so that they do not delay a shutdown.
+func (a *Authenticator) EndStartup() { a.revocations.startupEnded.set() }
 
 // AddRevocations ends the grants of ids. isConfirmed states that ids includes every revocation
 // that committed before this process started.

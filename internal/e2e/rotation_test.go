@@ -9,10 +9,10 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
-	t.Parallel()
 	cluster := startSecureCluster(t)
 	names, oldToken, oldCA := cluster.ListMembers().ListNames(), cluster.createToken("append"), filepath.Join(t.TempDir(), "ca.pem")
 	requireNoError(t, os.Link(cluster.GetClientSource().CAFile, oldCA))
@@ -25,7 +25,7 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 	var generators []*loadgen.Generator
 	for _, protocol := range []loadgen.Protocol{loadgen.ProtocolNative, loadgen.ProtocolHTTP} {
 		generator, err := loadgen.Start(t.Context(), loadgen.Config{
-			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
+			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Producers: 4, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
 		})
 		requireNoError(t, err)
 		generators = append(generators, generator)
@@ -44,6 +44,7 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 			replaceToken()
 		}
 	}
+	time.Sleep(transport.UntrustedClosePeriod)
 	cluster.waitUntilReady()
 	for _, generator := range generators {
 		result, err := generator.Finish()

@@ -93,21 +93,23 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 	for _, name := range names {
 		waitUntil(t, func() error { return checkRejection(name) })
 	}
-	waitUntil(t, func() error {
-		_, err := os.Stat(cluster.GetMember("voter-1").DataDirectory + "/revoked-tokens")
-		return err
-	})
+	for _, voter := range cluster.ListMembers().FilterByRole(service.RoleVoter) {
+		waitUntil(t, func() error {
+			_, err := os.Stat(voter.DataDirectory + "/revoked-tokens")
+			return err
+		})
+	}
 
 	requireNoError(t, cluster.Kill(names...))
 	for _, restarted := range [][]string{{"voter-1", "gateway-1"}, names} {
 		requireNoError(t, cluster.Restart(restarted...))
 		for _, name := range slices.Backward(restarted) {
 			waitUntil(t, func() error {
-				err := checkRejection(name)
-				if err != nil && !errors.Is(err, client.ErrUnreachable) {
-					t.Fatal(err)
+				_, err := cluster.connectWithToken(name, tokenPath).Read(t.Context(), client.ReadRequest{})
+				if !errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrUnauthenticated) {
+					t.Fatalf("%s answered a read with the revoked token with %v", name, err)
 				}
-				return err
+				return checkRejection(name)
 			})
 		}
 		if len(restarted) < len(names) {

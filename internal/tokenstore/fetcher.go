@@ -14,10 +14,11 @@ import (
 const (
 	// dialTimeout lets a new member pass two silent voters within auth.StartupTimeout.
 	dialTimeout = 1200 * time.Millisecond
-	// fetchTimeout is how long a member waits for one voter to reach a quorum.
-	fetchTimeout  = 2 * time.Second
-	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
+	// The wait for one voter's confirmation starts short, because that voter may be catching up.
+	minReplyTimeout = 3 * confirmationDelay
+	maxReplyTimeout = 2 * time.Second
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 250 * time.Millisecond
 	// minFetchInterval bounds the load that a false count in gossip can cause.
 	minFetchInterval = time.Second
 	// maxFetchInterval bounds the delay of a revocation on a member that receives no gossip.
@@ -28,13 +29,15 @@ const (
 // the start, and whenever gossip shows that another member knows more revocations.
 func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint, logger *slog.Logger) {
 	authenticator, retryDelay, loggedCount := dialer.Identity.Authenticator, minRetryDelay, 0
+	defer authenticator.EndStartup()
+	replyTimeout := minReplyTimeout
 	for attempt := rand.IntN(1 << 16); ctx.Err() == nil; attempt++ {
-		if voters := listVoters(); len(voters) == 0 || fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address) != nil {
+		if voters := listVoters(); len(voters) == 0 || fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address, replyTimeout) != nil {
 			notify.Sleep(ctx, retryDelay)
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+			retryDelay, replyTimeout = min(2*retryDelay, maxRetryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
 			continue
 		}
-		retryDelay = minRetryDelay
+		retryDelay, replyTimeout = minRetryDelay, minReplyTimeout
 		if count := authenticator.CountRevocations(); count > loggedCount {
 			loggedCount = count
 			logger.Info("learned of revoked tokens", "count", count)
@@ -50,13 +53,14 @@ func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters f
 }
 
 // fetchFromVoter succeeds once it has a confirmed list.
-func fetchFromVoter(ctx context.Context, dialer transport.Dialer, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+func fetchFromVoter(ctx context.Context, dialer transport.Dialer, address string, replyTimeout time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := sendRequest(ctx, dialer, address, kindFetch, nil)
 	if err != nil {
 		return err
 	}
+	conn.SetReceiveDeadline(time.Now().Add(replyTimeout))
 	for isConfirmed := false; !isConfirmed; {
 		reply, err := receiveReply(conn)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/service"
 )
+
+// UntrustedClosePeriod spreads the redials that follow the removal of a CA, which ends every older connection.
+const UntrustedClosePeriod = 3 * time.Second
 
 // Security holds the credentials of an Identity. With the zero value, connections have no TLS.
 // The exported fields are immutable.
@@ -75,7 +79,7 @@ func (s *Security) trackMember(conn *Conn, handshakeTime time.Time) {
 func (s *Security) CloseUntrusted() {
 	for key, handshakeTime := range s.handshakeTimes.Range {
 		if conn := key.(*Conn); !s.Member.IsStillTrusted(conn.peerChain, handshakeTime.(time.Time)) {
-			conn.Abort()
+			time.AfterFunc(rand.N(UntrustedClosePeriod), conn.Abort)
 		}
 	}
 }

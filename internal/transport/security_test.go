@@ -216,9 +216,8 @@ func TestRotationKeepsAdjacentStepsConnectedAndExcludesOldCertificates(t *testin
 			requireError(t, checkDial(peer, address, ChannelUplink), nil)
 		}
 	}
-	if checkEcho(staleConn) == nil {
-		t.Error("a connection with a certificate of the removed CA is still open")
-	}
+	_, err := staleConn.Receive()
+	requireError(t, err, syscall.ECONNRESET)
 }
 
 // BenchmarkHandshake reports the time and the retained memory of both ends together.
