@@ -34,7 +34,7 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 		return nil, err
 	}
 	stopCancellation := context.AfterFunc(ctx, conn.Close)
-	err = d.runHandshake(conn, address, channel)
+	err = d.runHandshake(conn, channel)
 	if !stopCancellation() {
 		err = ctx.Err()
 	}
@@ -45,15 +45,8 @@ func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Con
 	return conn, nil
 }
 
-func (d Dialer) runHandshake(conn *Conn, address string, channel Channel) error {
+func (d Dialer) runHandshake(conn *Conn, channel Channel) error {
 	identity, startTime := d.Identity, time.Now()
-	if identity.Member != nil && channel == ChannelRaft {
-		releaseSlot, err := identity.acquireDialSlot(conn.ctx, address)
-		if err != nil {
-			return err
-		}
-		defer releaseSlot()
-	}
 	token, err := identity.dialTLS(conn)
 	if err != nil {
 		return err

@@ -30,8 +30,6 @@ type Security struct {
 	handshakeTimes sync.Map
 	// expiryTimes maps the name of each member to the time.Time at which its latest certificate expires.
 	expiryTimes sync.Map
-	// dialSlots maps each address to the channel of acquireDialSlot.
-	dialSlots sync.Map
 }
 
 func (s *Security) getRole() service.Role {
