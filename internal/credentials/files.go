@@ -5,8 +5,11 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
+
+	"github.com/quorlog/quorlog/internal/auth"
 )
 
 // The files of a member's directory.
@@ -55,6 +58,9 @@ func ReadTextFile(path string) ([]byte, error) {
 
 // ReadTokenFile returns the token in the file at path.
 func ReadTokenFile(path string) (string, error) {
+	if _, err := auth.ReadClaims(path); err == nil {
+		return "", errors.New("the path of the token file is itself a token; save the token in a file, and name that")
+	}
 	content, err := ReadTextFile(path)
 	if err == nil && len(content) == 0 {
 		err = fmt.Errorf("%s is empty; it must hold the output of `quorlog token create`", path)
