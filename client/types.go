@@ -10,9 +10,11 @@ type (
 	Offset = event.Offset
 	// Timestamp is nanoseconds since the Unix epoch. Its Time method returns a time.Time.
 	Timestamp = event.Timestamp
-	// Event is what a producer stores: Data, an optional Key and optional Headers.
+	// Event is what a producer stores: Data, which may be null, and an optional Key, Headers and ProducerTime.
 	Event = event.Event
-	// Header is a Name and a Value. Names may repeat.
+	// ProducerTime is the time that a producer states for an event. The zero value is none.
+	ProducerTime = event.ProducerTime
+	// Header is a Name and a Value, which may be null. Names may repeat.
 	Header = event.Header
 	// Record is a committed Event with its Offset, RequestID and Timestamp.
 	Record = event.Record
@@ -54,6 +56,9 @@ type (
 	// Attestation is an operator's statement that lets a waiting voter proceed.
 	Attestation = service.Attestation
 )
+
+// NewProducerTime takes milliseconds since the Unix epoch. A negative value gives the zero ProducerTime.
+func NewProducerTime(unixMilli int64) ProducerTime { return event.NewProducerTime(unixMilli) }
 
 // The consistency levels.
 const (

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
@@ -20,7 +21,10 @@ type appendOptions struct {
 	requestID       string
 	file, key       string
 	headers         []string
+	nullHeaders     []string
+	producerTime    string
 	isWhole, isJSON bool
+	isDataNull      bool
 }
 
 func newAppendCommand() *cobra.Command {
@@ -50,6 +54,9 @@ resumes a failed run. The first event has the request ID itself, the next ID#2, 
 	flags.BoolVar(&options.isWhole, "whole", false, "store the input's exact bytes as one event")
 	flags.StringVar(&options.key, "key", "", "`KEY` of every event")
 	flags.StringArrayVar(&options.headers, "header", nil, "`NAME=VALUE` header of every event; repeatable")
+	flags.StringArrayVar(&options.nullHeaders, "null-header", nil, "`NAME` of a header with a null value, after the other headers; repeatable")
+	flags.BoolVar(&options.isDataNull, "null-data", false, "append one event with null data, which Kafka consumers see as a tombstone")
+	flags.StringVar(&options.producerTime, "producer-time", "", "`TIME` that every event states as its own, in RFC 3339")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -72,7 +79,7 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	}
 	defer input.Close()
 	readInput := readLines
-	if o.isWhole || len(arguments) > 0 {
+	if o.isWhole || o.isDataNull || len(arguments) > 0 {
 		readInput = readWhole
 	}
 	cluster, err := o.connection.newClient(service.RoleGateway)
@@ -102,12 +109,26 @@ func (o *appendOptions) buildTemplate(hasKey bool) (template client.Event, err e
 		}
 		template.Headers = append(template.Headers, client.Header{Name: name, Value: []byte(value)})
 	}
+	for _, name := range o.nullHeaders {
+		template.Headers = append(template.Headers, client.Header{Name: name, IsValueNull: true})
+	}
+	if o.producerTime != "" {
+		parsed, err := time.Parse(time.RFC3339, o.producerTime)
+		if template.ProducerTime = client.NewProducerTime(parsed.UnixMilli()); err != nil || template.ProducerTime.IsZero() {
+			return template, fmt.Errorf("--producer-time is %q; use a time from 1970 on in RFC 3339, such as 2027-01-31T08:00:00.250Z", o.producerTime)
+		}
+	}
+	template.IsDataNull = o.isDataNull
 	return template, nil
 }
 
 func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (io.ReadCloser, error) {
 	hasFile := command.Flags().Changed("file")
 	switch {
+	case o.isDataNull && (len(arguments) > 0 || hasFile):
+		return nil, errors.New("--null-data takes neither DATA nor --file; remove them")
+	case o.isDataNull:
+		return io.NopCloser(strings.NewReader("")), nil
 	case len(arguments) > 0 && hasFile:
 		return nil, errors.New("both DATA and --file are set; use one of them")
 	case len(arguments) > 0 && arguments[0] == "-":

@@ -45,14 +45,22 @@ type Receipt struct {
 
 // NewAppend validates and encodes events. Its errors are *problem.Error.
 func NewAppend(requestID, after string, events ...Event) (Append, error) {
+	if err := CheckUnreserved(requestID); err != nil {
+		return Append{}, err
+	}
+	return NewReservedAppend(requestID, after, events...)
+}
+
+// NewReservedAppend is NewAppend for a requestID that may start with KafkaIDPrefix.
+func NewReservedAppend(requestID, after string, events ...Event) (Append, error) {
 	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
 	totalBytes, err := request.validate(func(index int) Event { return events[index] })
 	if err != nil {
 		return Append{}, err
 	}
 	encoder := wire.Encoder{Buffer: make([]byte, 0, totalBytes+4*len(events))}
-	for _, current := range events {
-		current.encode(&encoder)
+	for i := range events {
+		events[i].encode(&encoder)
 	}
 	request.Payload = encoder.Buffer
 	return request, nil

@@ -12,7 +12,7 @@ import (
 )
 
 func newSampleAppend(t testing.TB) Append {
-	request, err := NewAppend("scan-2", "scan-1", Event{Data: []byte("a"), Key: []byte{}, Headers: []Header{{"type", []byte("scan")}}}, Event{})
+	request, err := NewAppend("scan-2", "scan-1", Event{Data: []byte("a"), Key: []byte{}, Headers: []Header{{Name: "type", Value: []byte("scan")}}}, Event{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +35,9 @@ func TestAppendLimits(t *testing.T) {
 	}{
 		"most bytes":       {longestID, "é", slices.Repeat(largest, 4), nil},
 		"most events":      {"a", "", slices.Repeat(dense, MaxAppendEvents), nil},
-		"most headers":     {"a", "", []Event{{Headers: make([]Header, MaxEventBytes/headerOverheadBytes)}}, nil},
+		"most headers":     {"a", "", []Event{{Headers: make([]Header, MaxEventBytes/HeaderOverheadBytes)}}, nil},
+		"reserved ID":      {KafkaIDPrefix + "1", "", dense, problem.InvalidRequest},
+		"reserved after":   {"a", KafkaIDPrefix + "1", dense, nil},
 		"empty ID":         {"", "", dense, problem.InvalidRequest},
 		"long ID":          {longestID + "x", "", dense, problem.InvalidRequest},
 		"invalid UTF-8":    {"\xff", "", dense, problem.InvalidRequest},
@@ -46,7 +48,7 @@ func TestAppendLimits(t *testing.T) {
 		"large event":      {"a", "", []Event{{Data: largest[0].Data, Key: []byte("k")}}, problem.TooLarge},
 		"large append":     {"a", "", append(slices.Repeat(largest, 4), Event{Data: []byte("x")}), problem.TooLarge},
 		"too many events":  {"a", "", make([]Event, MaxAppendEvents+1), problem.TooLarge},
-		"too many headers": {"a", "", []Event{{Headers: make([]Header, MaxEventBytes/headerOverheadBytes+1)}}, problem.TooLarge},
+		"too many headers": {"a", "", []Event{{Headers: make([]Header, MaxEventBytes/HeaderOverheadBytes+1)}}, problem.TooLarge},
 	} {
 		request, err := NewAppend(test.requestID, test.after, test.events...)
 		if !errors.Is(err, test.expected) {

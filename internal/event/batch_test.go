@@ -20,7 +20,7 @@ func drawEvent(t *rapid.T) Event {
 		drawn.Key = byteStrings.Draw(t, "key")
 	}
 	for range rapid.IntRange(0, 2).Draw(t, "headerCount") {
-		drawn.Headers = append(drawn.Headers, Header{rapid.String().Draw(t, "name"), byteStrings.Draw(t, "value")})
+		drawn.Headers = append(drawn.Headers, Header{Name: rapid.String().Draw(t, "name"), Value: byteStrings.Draw(t, "value")})
 	}
 	return drawn
 }

@@ -1,11 +1,17 @@
 package event
 
-import "github.com/quorlog/quorlog/internal/wire"
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/wire"
+)
 
 // Header is one named value of an event. Names may repeat.
 type Header struct {
 	Name  string
 	Value []byte
+	// IsValueNull distinguishes a null Value from an empty one. It is ignored unless Value is empty.
+	IsValueNull bool
 }
 
 // Event is what a producer stores.
@@ -14,6 +20,11 @@ type Event struct {
 	// Key is nil when the event has no key. An empty key is distinct from none.
 	Key     []byte
 	Headers []Header
+	// ProducerTime is optional. It is part of the content, so a retry must repeat it.
+	ProducerTime ProducerTime
+	// IsDataNull distinguishes null Data, which is a tombstone in Kafka, from empty Data. It is
+	// ignored unless Data is empty.
+	IsDataNull bool
 }
 
 // Record is a committed event with what the log assigned to it.
@@ -26,36 +37,64 @@ type Record struct {
 
 // An encoded event:
 //
-//	flags u8 | [key bytes] | [header count, (name bytes, value bytes)...] | data bytes
+//	flags u8 | [producer time in ms uvarint] | [key bytes] | [header count, header...] | [data bytes]
+//	header: name bytes | [is null bool] | [value bytes]
 //
-// The bracketed parts are present when their flag is set. Other flag bits must be zero.
+// The bracketed parts are present when their flag is set, and data and values unless they are null.
+// Other flag bits must be zero.
 // Each event has one encoding, so equal events have equal content hashes.
 const (
 	flagKey = 1 << iota
 	flagHeaders
+	flagNullHeaderValue
+	flagNullData
+	flagProducerTime
+	firstUnknownFlag
 )
 
-// headerOverheadBytes is charged for each header, so that empty headers are not free.
-const headerOverheadBytes = 8
+// HeaderOverheadBytes is charged for each header, so that empty headers are not free.
+const HeaderOverheadBytes = 8
+
+const maxProducerTimeBytes = 9
 
 // Size returns the byte count that MaxEventBytes and MaxAppendBytes limit.
 func (e Event) Size() int {
 	size := len(e.Data) + len(e.Key)
+	if !e.ProducerTime.IsZero() {
+		size += maxProducerTimeBytes
+	}
 	for _, header := range e.Headers {
-		size += len(header.Name) + len(header.Value) + headerOverheadBytes
+		size += len(header.Name) + len(header.Value) + HeaderOverheadBytes
 	}
 	return size
 }
 
-func (e Event) encode(encoder *wire.Encoder) {
-	var flags uint8
+func (e *Event) getFlags() (flags uint8) {
 	if e.Key != nil {
 		flags |= flagKey
 	}
-	if len(e.Headers) > 0 {
-		flags |= flagHeaders
+	for i := range e.Headers {
+		if flags |= flagHeaders; e.Headers[i].hasNullValue() {
+			flags |= flagNullHeaderValue
+		}
 	}
+	if e.IsDataNull && len(e.Data) == 0 {
+		flags |= flagNullData
+	}
+	if !e.ProducerTime.IsZero() {
+		flags |= flagProducerTime
+	}
+	return flags
+}
+
+func (h *Header) hasNullValue() bool { return h.IsValueNull && len(h.Value) == 0 }
+
+func (e *Event) encode(encoder *wire.Encoder) {
+	flags := e.getFlags()
 	encoder.PutUint8(flags)
+	if flags&flagProducerTime != 0 {
+		encoder.PutUvarint(uint64(e.ProducerTime.UnixMilli()))
+	}
 	if flags&flagKey != 0 {
 		encoder.PutBytes(e.Key)
 	}
@@ -63,31 +102,57 @@ func (e Event) encode(encoder *wire.Encoder) {
 		encoder.PutUvarint(uint64(len(e.Headers)))
 		for _, header := range e.Headers {
 			encoder.PutString(header.Name)
-			encoder.PutBytes(header.Value)
+			if flags&flagNullHeaderValue != 0 {
+				encoder.PutBool(header.hasNullValue())
+			}
+			if !header.hasNullValue() {
+				encoder.PutBytes(header.Value)
+			}
 		}
 	}
-	encoder.PutBytes(e.Data)
+	if flags&flagNullData == 0 {
+		encoder.PutBytes(e.Data)
+	}
 }
 
 func decodeEvent(decoder *wire.Decoder) (decoded Event) {
 	flags := decoder.ReadUint8()
-	if flags&^(flagKey|flagHeaders) != 0 {
-		decoder.Failf("event has unknown flags %#x", flags)
+	if flags >= firstUnknownFlag || flags&(flagHeaders|flagNullHeaderValue) == flagNullHeaderValue {
+		decoder.Failf("event has invalid flags %#x", flags)
+	}
+	if flags&flagProducerTime != 0 {
+		if decoded.ProducerTime = NewProducerTime(int64(decoder.ReadUvarint())); decoded.ProducerTime.IsZero() {
+			decoder.Failf("event has a negative producer time")
+		}
 	}
 	if flags&flagKey != 0 {
 		decoded.Key = decoder.ReadBytes()
 	}
 	if flags&flagHeaders != 0 {
-		headerCount := decoder.ReadCount()
-		if headerCount == 0 || headerCount > MaxEventBytes/headerOverheadBytes {
-			decoder.Failf("event has the headers flag and %d headers", headerCount)
-			return Event{}
-		}
-		decoded.Headers = make([]Header, headerCount)
-		for i := range decoded.Headers {
-			decoded.Headers[i] = Header{Name: decoder.ReadString(), Value: decoder.ReadBytes()}
+		decoded.Headers = decodeHeaders(decoder, flags&flagNullHeaderValue != 0)
+	}
+	if decoded.IsDataNull = flags&flagNullData != 0; !decoded.IsDataNull {
+		decoded.Data = decoder.ReadBytes()
+	}
+	return decoded
+}
+
+func decodeHeaders(decoder *wire.Decoder, hasNullValue bool) []Header {
+	headerCount := decoder.ReadCount()
+	if headerCount == 0 || headerCount > MaxEventBytes/HeaderOverheadBytes {
+		decoder.Failf("event has the headers flag and %d headers", headerCount)
+		return nil
+	}
+	headers := make([]Header, headerCount)
+	for i := range headers {
+		header := &headers[i]
+		header.Name = decoder.ReadString()
+		if header.IsValueNull = hasNullValue && decoder.ReadBool(); !header.IsValueNull {
+			header.Value = decoder.ReadBytes()
 		}
 	}
-	decoded.Data = decoder.ReadBytes()
-	return decoded
+	if hasNullValue && !slices.ContainsFunc(headers, func(header Header) bool { return header.IsValueNull }) {
+		decoder.Failf("event has the null header value flag and no such value")
+	}
+	return headers
 }

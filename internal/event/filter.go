@@ -58,7 +58,7 @@ func (f Filter) IsZero() bool { return len(f.KeyPrefix) == 0 && len(f.Headers) =
 func (f Filter) Matches(candidate Event) bool {
 	for _, required := range f.Headers {
 		if !slices.ContainsFunc(candidate.Headers, func(header Header) bool {
-			return header.Name == required.Name && (required.Value == nil || bytes.Equal(header.Value, required.Value))
+			return header.Name == required.Name && (required.Value == nil || !header.IsValueNull && bytes.Equal(header.Value, required.Value))
 		}) {
 			return false
 		}

@@ -16,7 +16,7 @@ import (
 // timestampLayout is RFC 3339 with a fixed width, so that timestamps also sort as strings.
 const timestampLayout = "2006-01-02T15:04:05.000000000Z07:00"
 
-// The three field encoders take a prefix with the preceding punctuation and the field's name.
+// The field encoders take a prefix with the preceding punctuation and the field's name.
 
 func appendStringField(buffer []byte, prefix, value string) []byte {
 	// The error reports invalid UTF-8, which is replaced. Request IDs and header names have none.
@@ -32,7 +32,14 @@ func appendBytesField(buffer []byte, prefix string, value []byte) []byte {
 	return append(buffer, '"')
 }
 
-func appendIntegerField[Integer int | event.Offset](buffer []byte, prefix string, value Integer) []byte {
+func appendNullableField(buffer []byte, prefix string, value []byte, isNull bool) []byte {
+	if isNull {
+		return append(append(buffer, prefix...), "null"...)
+	}
+	return appendBytesField(buffer, prefix, value)
+}
+
+func appendIntegerField[Integer int | int64 | event.Offset](buffer []byte, prefix string, value Integer) []byte {
 	return strconv.AppendUint(append(buffer, prefix...), uint64(value), 10)
 }
 
@@ -77,17 +84,20 @@ func (e *RecordEncoder) AppendRecord(buffer []byte, record *event.Record) []byte
 	buffer = appendIntegerField(buffer, `{"offset":`, record.Offset)
 	buffer = appendStringField(buffer, `,"request_id":`, record.RequestID)
 	buffer = append(append(buffer, `,"timestamp":"`...), e.timestampText...)
-	buffer = appendBytesField(buffer, `","data":`, record.Data)
+	buffer = appendNullableField(buffer, `","data":`, record.Data, record.IsDataNull)
 	if record.Key != nil {
 		buffer = appendBytesField(buffer, `,"key":`, record.Key)
 	}
 	if len(record.Headers) > 0 {
 		prefix := `,"headers":[{"name":`
 		for _, header := range record.Headers {
-			buffer = appendBytesField(appendStringField(buffer, prefix, header.Name), `,"value":`, header.Value)
+			buffer = appendNullableField(appendStringField(buffer, prefix, header.Name), `,"value":`, header.Value, header.IsValueNull)
 			prefix = `},{"name":`
 		}
 		buffer = append(buffer, "}]"...)
+	}
+	if !record.ProducerTime.IsZero() {
+		buffer = appendIntegerField(buffer, `,"producer_time_ms":`, record.ProducerTime.UnixMilli())
 	}
 	return append(buffer, '}')
 }

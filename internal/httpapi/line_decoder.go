@@ -91,9 +91,10 @@ type (
 		Events    []lineEvent `json:"events"`
 	}
 	lineEvent struct {
-		Data    []byte       `json:"data"`
-		Key     []byte       `json:"key"`
-		Headers []lineHeader `json:"headers"`
+		Data         []byte       `json:"data"`
+		Key          []byte       `json:"key"`
+		Headers      []lineHeader `json:"headers"`
+		ProducerTime *int64       `json:"producer_time_ms"`
 	}
 	lineHeader struct {
 		Name  *string `json:"name"`
@@ -114,18 +115,9 @@ func decodeLine(line []byte) (event.Append, error) {
 	if err := json.Unmarshal(line, &decoded, json.RejectUnknownMembers(true)); err != nil {
 		return event.Append{}, problem.Errorf(problem.InvalidRequest, "%.300s; write each line as %s", describeJSONError(err), lineSyntax)
 	}
-	events := make([]event.Event, len(decoded.Events))
-	for i, current := range decoded.Events {
-		if current.Data == nil {
-			return event.Append{}, problem.Errorf(problem.InvalidRequest, `event %d has no data; give base64, or "" for an empty event`, i)
-		}
-		events[i] = event.Event{Data: current.Data, Key: current.Key}
-		for j, header := range current.Headers {
-			if header.Name == nil || header.Value == nil {
-				return event.Append{}, problem.Errorf(problem.InvalidRequest, "header %d of event %d lacks name or value; give both", j, i)
-			}
-			events[i].Headers = append(events[i].Headers, event.Header{Name: *header.Name, Value: header.Value})
-		}
+	events, err := convertLineEvents(line, decoded.Events)
+	if err != nil {
+		return event.Append{}, err
 	}
 	if err := event.ValidateRequestID("request_id", decoded.RequestID); err != nil {
 		return event.Append{}, err

@@ -89,7 +89,9 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	switch frame.Kind {
 	case KindAppend:
 		request.SendTime = decodeSendTime(decoder)
-		request.Append, err = event.DecodeAppend(decoder)
+		if request.Append, err = event.DecodeAppend(decoder); err == nil {
+			err = event.CheckUnreserved(request.Append.RequestID)
+		}
 		request.Link = chain.DecodeLink(decoder)
 	case KindRead:
 		request.Read, err = decodeRead(decoder).Normalize()
