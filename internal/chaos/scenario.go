@@ -48,7 +48,7 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, kafkaScenarios, randomScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

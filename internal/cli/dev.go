@@ -81,6 +81,9 @@ func printExamples(output io.Writer, config localcluster.Config, cluster *localc
 	if config.BasePort != localcluster.DefaultBasePort || config.IsSecure {
 		connection = " --cluster-file " + quoteForShell(cluster.ManifestPath())
 	}
+	if gateways := members.FilterByRole(service.RoleGateway); len(gateways) > 0 {
+		fmt.Fprintf(output, "Kafka:   %s, topic events\n", gateways[0].KafkaAddress)
+	}
 	fmt.Fprintf(output, `Members: %[1]s
 Logs:    %[2]s
 

@@ -66,6 +66,8 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprint("127.0.0.1:", localcluster.DefaultBasePort), "`ADDRESS` of the native protocol (TCP) and of gossip (UDP)")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`ADDRESS` at which others reach --listen (default the same)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`ADDRESS` of the HTTP API (default the port after --listen)")
+	flags.StringVar(&config.KafkaListenAddress, "kafka-listen", "", "on a gateway or follower: `ADDRESS` at which to serve Kafka clients (default none)")
+	flags.StringVar(&config.KafkaAdvertiseAddress, "kafka-advertise", "", "`ADDRESS` at which clients reach --kafka-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners off loopback, with no encryption or authentication")
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
@@ -85,7 +87,7 @@ func newServeCommand() *cobra.Command {
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
-	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let HTTP readers resume beyond the restored offset without cluster_id")
+	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
 	// This halves the leader's outgoing traffic. It is off by default because commits then wait for
 	// a second hop or for two specific disks. Turn it on if four copies of the stored bytes nearly
 	// fill the leader's link; see journal/batch-forwarding.md.

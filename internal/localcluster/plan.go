@@ -29,8 +29,9 @@ const (
 	DefaultVoterCount = 5
 )
 
-// portsPerMember counts the native and gossip port, and the HTTP port above it.
-const portsPerMember = 2
+// portsPerMember counts the native and gossip port, the HTTP port above it, and the Kafka port.
+// The Kafka ports follow the pairs of all members.
+const portsPerPair, portsPerMember = 2, 3
 
 // Config describes a cluster.
 type Config struct {
@@ -83,7 +84,7 @@ func (c Config) validate() error {
 
 // getAddress returns the native address of the member with the given index.
 func (c Config) getAddress(index int) netip.AddrPort {
-	port := uint16(c.BasePort + portsPerMember*index)
+	port := uint16(c.BasePort + portsPerPair*index)
 	ip := [4]byte{127, 0, 0, 1}
 	if c.HasDistinctIPs {
 		ip = [4]byte{127, 1, byte(port >> 8), byte(port)}
@@ -93,6 +94,10 @@ func (c Config) getAddress(index int) netip.AddrPort {
 
 func getHTTPAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
+}
+
+func (c Config) getKafkaAddress(index int) netip.AddrPort {
+	return netip.AddrPortFrom(c.getAddress(index).Addr(), uint16(c.BasePort+portsPerPair*c.CountMembers()+index))
 }
 
 // ListVoterAddresses returns the voters' native addresses.
@@ -129,6 +134,10 @@ func planMembers(config Config, cpus []int) []Member {
 				listRoleFlags(config, member),
 				listSizingFlags(config, role, cpus),
 			)
+			if role != service.RoleVoter {
+				member.KafkaAddress = config.getKafkaAddress(len(members)).String()
+				member.Command = append(member.Command, "--kafka-listen", member.KafkaAddress)
+			}
 			if config.IsSecure {
 				member.addCredentials(config.GetAuthorityDirectory())
 			}

@@ -27,7 +27,7 @@ func (c Config) UsesEphemeralPorts() bool { return c.getLastPort() >= firstEphem
 func checkPorts(config Config) error {
 	for index := range config.CountMembers() {
 		address := config.getAddress(index)
-		if err := cmp.Or(probePort(address), probePort(getHTTPAddress(address))); err != nil {
+		if err := cmp.Or(probePort(address), probePort(getHTTPAddress(address)), probePort(config.getKafkaAddress(index))); err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d: %w; free that port, or choose another --base-port",
 				config.BasePort, config.getLastPort(), err)
 		}

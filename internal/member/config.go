@@ -22,6 +22,10 @@ type Config struct {
 	// AdvertiseAddress is where other members reach ListenAddress.
 	AdvertiseAddress  string
 	HTTPListenAddress string
+	// KafkaListenAddress is empty unless the member serves Kafka clients.
+	KafkaListenAddress string
+	// KafkaAdvertiseAddress, unless empty, is where those clients reach it.
+	KafkaAdvertiseAddress string
 	// IsInsecure permits listeners off loopback.
 	IsInsecure bool
 	// CredentialsDirectory is empty on a member without TLS and tokens, which must listen on loopback.

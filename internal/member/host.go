@@ -54,7 +54,7 @@ func Open(config Config) (*Host, error) {
 	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
 
 	gossip := membership.Config{
-		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL,
+		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
 		SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
 	}
 	for _, voter := range config.Voters {

@@ -40,7 +40,7 @@ type Role struct {
 	Handlers transport.Handlers
 }
 
-// Serve runs gossip, the uplink, both APIs and role.Handlers until ctx ends or the HTTP listener
+// Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener
 // fails. It then answers the requests in flight, and only afterwards stops the rest.
 func (h *Host) Serve(ctx context.Context, role Role) error {
 	backend := h.newBackend(role)
@@ -63,6 +63,10 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	apis, serving := errgroup.WithContext(ctx)
 	apis.Go(func() error {
 		return httpapi.Serve(serving, h.WrapListener(h.sockets.http), backend, h.Metrics.NewHandler(), h.Config.Logger)
+	})
+	apis.Go(func() error {
+		h.serveKafka(serving, backend)
+		return nil
 	})
 	<-serving.Done()
 	draining, cancel := context.WithTimeout(context.Background(), drainTimeout)

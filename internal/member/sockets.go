@@ -14,6 +14,8 @@ type sockets struct {
 	// gossip has the same address as native.
 	gossip *net.UDPConn
 	http   *net.TCPListener
+	// kafka may be nil.
+	kafka *net.TCPListener
 	// urlPrefix has the scheme of http.
 	urlPrefix string
 }
@@ -42,6 +44,10 @@ func bindSockets(config Config) (*sockets, error) {
 		s.native.Close()
 		s.gossip.Close()
 		return nil, describeBindError("--http-listen", err)
+	}
+	if err := s.bindKafka(config); err != nil {
+		s.closeAll()
+		return nil, err
 	}
 	return s, nil
 }
@@ -76,18 +82,25 @@ func (s *sockets) getSourceIP() net.IP {
 	return nil
 }
 
-// getHTTPURL replaces a wildcard host by that of advertiseAddress, which is valid.
 func (s *sockets) getHTTPURL(advertiseAddress string) string {
-	address := getAddress(s.http)
+	return s.urlPrefix + getClientAddress(s.http, advertiseAddress)
+}
+
+// getClientAddress replaces a wildcard host by that of advertiseAddress, which is valid.
+func getClientAddress(listener *net.TCPListener, advertiseAddress string) string {
+	address := getAddress(listener)
 	if !address.IP.IsUnspecified() {
-		return s.urlPrefix + address.String()
+		return address.String()
 	}
 	host, _, _ := net.SplitHostPort(advertiseAddress)
-	return s.urlPrefix + net.JoinHostPort(host, strconv.Itoa(address.Port))
+	return net.JoinHostPort(host, strconv.Itoa(address.Port))
 }
 
 func (s *sockets) closeAll() {
 	s.native.Close()
 	s.gossip.Close()
 	s.http.Close()
+	if s.kafka != nil {
+		s.kafka.Close()
+	}
 }

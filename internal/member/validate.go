@@ -17,7 +17,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate returns an error that names the first invalid flag and its remedy. It opens no socket.
 func (c Config) Validate() error {
-	return cmp.Or(c.validateRoleFlags(), ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive())
+	return cmp.Or(c.validateRoleFlags(), ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive(), c.validateKafka())
 }
 
 func (c Config) validateRoleFlags() error {

@@ -23,6 +23,8 @@ type Config struct {
 	// Address is the advertised host:port of Socket and of the TCP listener.
 	Address string
 	HTTPURL string
+	// KafkaAddress may be empty.
+	KafkaAddress string
 	// SeedAddresses are members to join through. They may be down, and may include this member.
 	SeedAddresses []string
 	// Socket must stay open until Run returns. The caller closes it.
@@ -36,7 +38,7 @@ type Config struct {
 func (c Config) Validate() error { return c.getProfile().Validate() }
 
 func (c Config) getProfile() swim.Profile {
-	return swim.Profile{Name: c.Name, Role: c.Role, Address: c.Address, HTTPURL: c.HTTPURL}
+	return swim.Profile{Name: c.Name, Role: c.Role, Address: c.Address, HTTPURL: c.HTTPURL, KafkaAddress: c.KafkaAddress}
 }
 
 // Service is a member's view of the cluster. It is safe for concurrent use.

@@ -91,6 +91,8 @@ type Member struct {
 	// Address is the advertised host:port of the native protocol (TCP) and of gossip (UDP).
 	Address string `json:"address"`
 	HTTPURL string `json:"http_url"`
+	// KafkaAddress is empty unless the member serves Kafka clients.
+	KafkaAddress string `json:"kafka_address,omitempty"`
 	// Accusations explain a Suspect or Dead state.
 	Accusations []Accusation `json:"accusations,omitempty"`
 }

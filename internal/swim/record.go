@@ -28,6 +28,8 @@ type Profile struct {
 	Role    service.Role
 	Address string
 	HTTPURL string
+	// KafkaAddress may be empty. It shares maxHTTPURLBytes with HTTPURL.
+	KafkaAddress string
 }
 
 // Validate returns an error if other members would reject the profile.
@@ -42,6 +44,7 @@ func (p Profile) Validate() error {
 		validateText("name", p.Name, maxNameBytes),
 		validateText("address", p.Address, maxAddressBytes),
 		validateText("HTTP URL", p.HTTPURL, maxHTTPURLBytes),
+		validateText("Kafka address", p.KafkaAddress, max(maxHTTPURLBytes-len(p.HTTPURL), 0)),
 	)
 }
 
@@ -137,13 +140,14 @@ func (r *record) countAccusations(cause reason) int {
 
 // A record:
 //
-//	name | role u8 | address | HTTP URL | incarnation uvarint | process ID u64 | signature | state u8 |
+//	name | role u8 | address | HTTP URL | Kafka address | incarnation uvarint | process ID u64 | signature | state u8 |
 //	age in seconds uvarint | accusation count uvarint | (accuser | reason u8)...
 func (r *record) encode(encoder *wire.Encoder) {
 	encoder.PutString(r.Name)
 	encoder.PutUint8(uint8(slices.Index(roles, r.Role)))
 	encoder.PutString(r.Address)
 	encoder.PutString(r.HTTPURL)
+	encoder.PutString(r.KafkaAddress)
 	encoder.PutUvarint(r.incarnation)
 	encoder.PutUint64(r.processID)
 	encoder.PutString(r.signature)
@@ -159,10 +163,11 @@ func (r *record) encode(encoder *wire.Encoder) {
 func decodeRecord(decoder *wire.Decoder) record {
 	r := record{
 		Profile: Profile{
-			Name:    decoder.ReadString(),
-			Role:    roles[decodeEnum(decoder, "role", len(roles))],
-			Address: decoder.ReadString(),
-			HTTPURL: decoder.ReadString(),
+			Name:         decoder.ReadString(),
+			Role:         roles[decodeEnum(decoder, "role", len(roles))],
+			Address:      decoder.ReadString(),
+			HTTPURL:      decoder.ReadString(),
+			KafkaAddress: decoder.ReadString(),
 		},
 		incarnation: decoder.ReadUvarint(),
 		processID:   decoder.ReadUint64(),

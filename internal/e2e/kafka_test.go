@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/kafkaapi"
+)
+
+func pollRecords(t *testing.T, consumer *kgo.Client, count int) (records []*kgo.Record) {
+	t.Helper()
+	for ctx := newWaitContext(t); len(records) < count; {
+		fetches := consumer.PollRecords(ctx, count-len(records))
+		requireNoError(t, fetches.Err())
+		records = append(records, fetches.Records()...)
+	}
+	return records
+}
+
+func requireKafkaError(t *testing.T, actual error, expected *kerr.Error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("the error is %v, expected %v", actual, expected)
+	}
+}
+
+func TestKafkaHTTPAndNativeEventsReadBackAlike(t *testing.T) {
+	t.Parallel()
+	const fields = `"data":null,"key":"","headers":[{"name":"a","value":""},{"name":"a","value":null}],"producer_time_ms":1250}`
+	empty := []byte{}
+	asNative := client.Event{IsDataNull: true, Key: empty, Headers: []client.Header{{Name: "a", Value: empty}, {Name: "a", IsValueNull: true}}, ProducerTime: client.NewProducerTime(1250)}
+	asKafka := kgo.Record{Key: empty, Headers: []kgo.RecordHeader{{Key: "a", Value: empty}, {Key: "a"}}, Timestamp: time.UnixMilli(1250)}
+	cluster := startKafkaCluster(t, false)
+	gateway, kafka := cluster.GetMember("gateway-1"), cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic))
+
+	const copyCount = 4
+	requireNoError(t, kafka.ProduceSync(newWaitContext(t), new(asKafka)).FirstErr())
+	requireStatusCode(t, sendHTTP(t, http.MethodPost, gateway.HTTPURL+"/v1/appends", "", `{"request_id":"http","events":[{`+fields+`]}`), http.StatusOK)
+	startProcess(t, []string{
+		"quorlog", "append", "--servers", gateway.Address, "--null-data", "--key=", "--header=a=", "--null-header=a", "--producer-time=1970-01-01T00:00:01.25Z",
+	}).waitForExit(0, "")
+	_, err := cluster.native.Append(t.Context(), "native", asNative, client.Event{})
+	requireNoError(t, err)
+	requireStatusCode(t, postEvent(t, gateway, "~kafka/1/0/0"), http.StatusBadRequest)
+
+	response, err := httpClient.Get(gateway.HTTPURL + "/v1/events")
+	requireNoError(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	command := startProcess(t, []string{"quorlog", "read", "--servers", gateway.Address, "--format", "jsonl"})
+	command.waitForExit(0, "")
+	for _, text := range []string{string(page), command.readOutput()} {
+		if strings.Count(text, fields) != copyCount || !strings.Contains(text, `"data":""}`) || !json.Valid(page) {
+			t.Errorf("expected %d events with %s and an empty one in %s", copyCount, fields, text)
+		}
+	}
+	records, consumed := readLog(t, gateway), pollRecords(t, kafka, copyCount+1)
+	for i, record := range consumed {
+		if i == copyCount {
+			asNative, asKafka = client.Event{Data: empty}, kgo.Record{Value: empty, Timestamp: time.UnixMilli(records[i].Timestamp.Time().UnixMilli())}
+		}
+		content := kgo.Record{Key: record.Key, Value: record.Value, Headers: append([]kgo.RecordHeader(nil), record.Headers...), Timestamp: record.Timestamp}
+		if !reflect.DeepEqual(records[i].Event, asNative) || !reflect.DeepEqual(content, asKafka) || record.Offset != int64(i) {
+			t.Errorf("offset %d is %+v through the native protocol, and %+v through Kafka's", i, records[i], record)
+		}
+	}
+}
+
+func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {
+	t.Parallel()
+	cluster := startKafkaCluster(t, true)
+	runTokenCommand := func(arguments ...string) {
+		startProcess(t, append([]string{"quorlog", "token"}, arguments...), "QUORLOG_CLUSTER_FILE="+cluster.ManifestPath()).waitForExit(0, "")
+	}
+	useNewToken := func(scope string) kafkaCluster {
+		path, limited := filepath.Join(t.TempDir(), "token"), cluster
+		runTokenCommand("create", "--name", scope, "--scope", scope, "--output", path)
+		token, err := os.ReadFile(path)
+		requireNoError(t, err)
+		limited.token = string(token)
+		return limited
+	}
+	produceRecord := func(producer *kgo.Client) error {
+		return producer.ProduceSync(newWaitContext(t), kgo.StringRecord("a")).FirstErr()
+	}
+	appender, reader := useNewToken("append"), useNewToken("read")
+	producer, consumer := appender.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic)), reader.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic))
+	requireNoError(t, produceRecord(producer))
+	pollRecords(t, consumer, 1)
+	requireKafkaError(t, producer.PollFetches(newWaitContext(t)).Err(), kerr.TopicAuthorizationFailed)
+	requireKafkaError(t, produceRecord(consumer), kerr.ClusterAuthorizationFailed)
+	requireKafkaError(t, produceRecord(reader.newFranzClient(kgo.DisableIdempotentWrite())), kerr.TopicAuthorizationFailed)
+	requireKafkaError(t, appender.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup("g")).PollFetches(newWaitContext(t)).Err(), kerr.GroupAuthorizationFailed)
+
+	anonymous, err := kgo.NewClient(kgo.SeedBrokers(cluster.seed), kgo.DialTLSConfig(cluster.tlsConfig), kgo.RequestRetries(0))
+	requireNoError(t, err)
+	defer anonymous.Close()
+	if anonymous.Ping(newWaitContext(t)) == nil {
+		t.Error("a client without SASL got metadata")
+	}
+	runTokenCommand("revoke", "read")
+	waitUntil(t, func() error {
+		if err := consumer.Ping(t.Context()); !errors.Is(err, kerr.SaslAuthenticationFailed) {
+			return fmt.Errorf("a connected client with a revoked token got the error %w", err)
+		}
+		return nil
+	})
+}
+
+func TestKafkaConsumersDoNotContinueSilentlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	config := planArchiveCluster(t, newArchiveDirectory(t))
+	config.Archive.Interval = time.Hour
+	cluster := startArchiveCluster(t, config)
+	// Four filler events fill one object, and the one that follows is never archived.
+	cluster.waitForStatus(hasArchived(cluster.appendFiller(4)))
+	kafka := connectToKafka(cluster.testCluster)
+	running := kafka.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.MetadataMinAge(kafkaInterval))
+	requireNoError(t, running.ProduceSync(newWaitContext(t), kgo.StringRecord("lost")).FirstErr())
+	pollRecords(t, running, 5)
+	cluster.loseAllDisks()
+	startRestore(t, config).waitForExit(0, "The archive ends at offset 4,")
+	cluster = startArchiveCluster(t, config)
+	cluster.appendFiller(3)
+
+	err := running.PollFetches(newWaitContext(t)).Err()
+	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](err); !isLoss || loss.ResetTo != 4 {
+		t.Errorf("the running consumer got the error %v, expected the loss of the events from offset 4", err)
+	}
+	fromOldOffset := kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{kafkaapi.Topic: {0: kgo.NewOffset().At(5)}})
+	requireKafkaError(t, kafka.newFranzClient(fromOldOffset).PollFetches(newWaitContext(t)).Err(), kerr.PolicyViolation)
+	pollRecords(t, kafka.newFranzClient(fromOldOffset, kgo.ClientID("billing-"+cluster.waitForStatus(hasArchived(4)).ClusterID)), 2)
+
+	// The predecessor of the producer's next batch is lost, so the producer takes a new epoch.
+	if record, err := running.ProduceSync(newWaitContext(t), kgo.StringRecord("new")).First(); err != nil || record.Offset != 7 || record.ProducerEpoch != 1 {
+		t.Errorf("the running producer stored %+v with the error %v", record, err)
+	}
+}

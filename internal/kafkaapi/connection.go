@@ -1,0 +1,133 @@
+package kafkaapi
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// maxPipelinedRequests exceeds the five of an idempotent producer.
+	maxPipelinedRequests = 32
+	// drainTimeout lets the appends of a closing connection reach their deadline.
+	drainTimeout = service.DefaultTimeout + time.Second
+)
+
+// connection has two goroutines. The receiver decodes requests and starts appends, so that they are
+// pipelined. The responder does all else, one request at a time, as Kafka's order requires.
+type connection struct {
+	*server
+	socket     net.Conn
+	clientHost string
+	memory     connectionMemory
+
+	// These fields belong to the receiver.
+	reader   *bufio.Reader
+	login    login
+	producer *producerRun
+
+	// These fields belong to the responder.
+	redirectTime   time.Time
+	historyWarning sync.Once
+	fetcher        fetcher
+}
+
+// respondFunc runs on the responder. It returns a nil response if the request gets none, and an
+// error to close the connection. ctx ends when the receiver does.
+type respondFunc func(ctx context.Context) (kmsg.Response, error)
+
+type pendingResponse struct {
+	request *request
+	respond respondFunc
+}
+
+func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
+	defer socket.Close()
+	c := &connection{server: s, socket: socket, reader: bufio.NewReader(socket)}
+	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
+	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
+	c.fetcher = fetcher{reader: s.Backend.Reader, memory: readAheadMemory.NewReservation(c.abort)}
+	defer c.login.close()
+	defer c.memory.reservation.Release()
+	defer c.fetcher.discardPages()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		_ = socket.SetReadDeadline(time.Now()) // Both fail only on a closed socket.
+		_ = socket.SetWriteDeadline(time.Now().Add(drainTimeout))
+	})()
+	queue := make(chan pendingResponse, maxPipelinedRequests)
+	var receiveError, sendError error
+	go func() {
+		defer close(queue)
+		defer cancel()
+		receiveError = c.receiveRequests(ctx, queue)
+	}()
+	for pending := range queue {
+		if sendError == nil {
+			if sendError = c.sendResponse(ctx, pending); sendError != nil {
+				c.abort()
+			}
+		}
+	}
+	return errors.Join(sendError, receiveError)
+}
+
+// abort never blocks, although closing a TLS connection can.
+func (c *connection) abort() { go c.socket.Close() }
+
+func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingResponse) error {
+	for {
+		received, err := c.readRequest(ctx)
+		if err != nil {
+			return err
+		}
+		respond, err := c.dispatchRequest(ctx, received)
+		if err != nil {
+			return err
+		}
+		if queue <- (pendingResponse{received, respond}); c.login.failure != nil {
+			return c.login.failure
+		}
+	}
+}
+
+func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
+	defer c.memory.release(pending.request.reservedBytes)
+	response, err := pending.respond(ctx)
+	if response == nil {
+		return err
+	}
+	return c.writeResponse(ctx, pending.request, response)
+}
+
+// connectionMemory is one reservation for all requests and responses of a connection.
+type connectionMemory struct {
+	mutex       sync.Mutex
+	reservation budget.Reservation
+	byteCount   int
+}
+
+func (m *connectionMemory) reserve(byteCount int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.reservation.Resize(m.byteCount + byteCount) {
+		return budget.ErrMemoryExhausted
+	}
+	m.byteCount += byteCount
+	return nil
+}
+
+func (m *connectionMemory) release(byteCount int) {
+	_ = m.reserve(-byteCount) // It fails only after an eviction, which closes the connection.
+}

@@ -1,0 +1,89 @@
+package kafkaapi
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+var (
+	// errTransaction has the only code that all clients treat as final at the start of a transaction.
+	errTransaction       = fmt.Errorf("quorlog has no transactions; remove transactional.id: %w", kerr.TransactionalIDAuthorizationFailed)
+	errUnknownPartition  = fmt.Errorf("use partition 0 of the topic %q: %w", Topic, kerr.UnknownTopicOrPartition)
+	errRepeatedPartition = fmt.Errorf("the request names the partition more than once: %w", kerr.InvalidRequest)
+)
+
+// errorTable translates errors for one family of requests.
+type errorTable struct {
+	byCode map[problem.Code]*kerr.Error
+	// defaultError is for all other errors, which include the transient ones.
+	defaultError *kerr.Error
+}
+
+var (
+	// The transient codes of produceErrors make clients resend under the same producer ID, epoch and
+	// sequence. After a sequence or epoch error some take a new epoch, which would repeat a stored batch.
+	produceErrors = errorTable{defaultError: kerr.NotEnoughReplicas, byCode: map[problem.Code]*kerr.Error{
+		problem.OutcomeUnknown: kerr.RequestTimedOut,
+		problem.TooLarge:       kerr.MessageTooLarge,
+		problem.InvalidRequest: kerr.InvalidRecord,
+		problem.Forbidden:      kerr.TopicAuthorizationFailed,
+	}}
+	producerIDErrors = errorTable{defaultError: kerr.CoordinatorLoadInProgress, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden: kerr.ClusterAuthorizationFailed,
+	}}
+	// The transient code of readErrors keeps a consumer's position, and returns it to its gateway.
+	readErrors = errorTable{defaultError: kerr.NotLeaderForPartition, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden: kerr.TopicAuthorizationFailed,
+	}}
+	groupErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden: kerr.GroupAuthorizationFailed,
+	}}
+	commitErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden:       kerr.GroupAuthorizationFailed,
+		problem.VersionConflict: kerr.IllegalGeneration,
+		problem.InvalidRequest:  kerr.OffsetOutOfRange,
+		problem.TooLarge:        kerr.InvalidCommitOffsetSize,
+	}}
+)
+
+// getCode returns 0 for nil.
+func (t errorTable) getCode(err error) int16 {
+	if err == nil {
+		return 0
+	}
+	if specific, isSpecific := errors.AsType[*kerr.Error](err); isSpecific {
+		return specific.Code
+	}
+	if translated, exists := t.byCode[problem.Convert(err, problem.NoQuorum).Code]; exists {
+		return translated.Code
+	}
+	return t.defaultError.Code
+}
+
+func getMessage(err error) *string {
+	if err == nil {
+		return nil
+	}
+	return new(err.Error())
+}
+
+// partitionFilter admits the first mention of the log's partition in a request, so that one
+// request causes one append or read at most.
+type partitionFilter struct{ hasAdmitted bool }
+
+func (f *partitionFilter) admitPartition(received *request, topic string, partition int32) error {
+	switch {
+	case received.denial != nil:
+		return received.denial
+	case topic != Topic || partition != 0:
+		return errUnknownPartition
+	case f.hasAdmitted:
+		return errRepeatedPartition
+	}
+	f.hasAdmitted = true
+	return nil
+}

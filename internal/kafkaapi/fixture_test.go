@@ -1,0 +1,161 @@
+package kafkaapi
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/kafkastate"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t testing.TB, code int16, expected *kerr.Error) {
+	t.Helper()
+	if actual := kerr.TypedErrorForCode(code); actual != expected {
+		t.Fatalf("the error is %v, expected %v", actual, expected)
+	}
+}
+
+func listMembers(role service.Role, count int) (members []service.Member) {
+	for index := range count {
+		name := fmt.Sprint(role, "-", index+1)
+		members = append(members, service.Member{Name: name, Role: role, State: service.Alive, KafkaAddress: name + ":9092"})
+	}
+	return members
+}
+
+// newConfig describes the only gateway of a cluster.
+func newConfig(log *servicetest.Log) Config {
+	backend := log.NewBackend()
+	backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: listMembers(service.RoleGateway, 1)}
+	backend.HistoryGuard.GetClusterID = func() event.ClusterID { return event.ClusterID{1} }
+	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(100)}, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func startServer(t testing.TB, config Config) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	var serving sync.WaitGroup
+	serving.Go(func() { Serve(t.Context(), listener, config) })
+	t.Cleanup(serving.Wait)
+	return listener.Addr().String()
+}
+
+// testConn sends each request in its highest advertised version.
+type testConn struct {
+	net.Conn
+	t        testing.TB
+	clientID string
+}
+
+func dialServer(t testing.TB, address string) *testConn {
+	socket, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	return &testConn{Conn: socket, t: t}
+}
+
+// dialNewServer connects to a member that has seen no request yet.
+func dialNewServer(t testing.TB, config Config) *testConn {
+	return dialServer(t, startServer(t, config))
+}
+
+func encodeRequest(clientID string, body kmsg.Request) []byte {
+	body.SetVersion(apis[kmsg.Key(body.Key())].maxVersion)
+	return kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, body, 1)
+}
+
+func (c *testConn) sendRequest(body kmsg.Request) {
+	_, err := c.Write(encodeRequest(c.clientID, body))
+	requireNoError(c.t, err)
+}
+
+func (c *testConn) readResponse(key kmsg.Key) kmsg.Response {
+	c.t.Helper()
+	var header struct{ Length, CorrelationID int32 }
+	requireNoError(c.t, binary.Read(c, binary.BigEndian, &header))
+	body, response := make([]byte, header.Length-4), key.Response()
+	_, err := io.ReadFull(c, body)
+	requireNoError(c.t, err)
+	response.SetVersion(apis[key].maxVersion)
+	requireNoError(c.t, response.ReadFrom(body))
+	return response
+}
+
+func (c *testConn) roundTrip(body kmsg.Request) kmsg.Response {
+	c.t.Helper()
+	c.sendRequest(body)
+	return c.readResponse(kmsg.Key(body.Key()))
+}
+
+// testBatch belongs to producer 0, unless producerID is set.
+type testBatch struct {
+	producerID int64
+	epoch      int16
+	sequence   int32
+	unixMilli  int64
+}
+
+func (b testBatch) buildRequest(values ...string) *kmsg.ProduceRequest {
+	encoder := kafkarecord.Encoder{MaxBytes: maxDiscardedBytes}
+	for _, value := range values {
+		encoder.Add(&event.Record{Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}})
+	}
+	var batch kmsg.RecordBatch
+	_ = batch.ReadFrom(encoder.Finish()[0].Bytes)
+	batch.ProducerID, batch.ProducerEpoch, batch.FirstSequence = b.producerID, b.epoch, b.sequence
+	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[21:], crc32.MakeTable(crc32.Castagnoli)))
+	return &kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: Topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch.AppendTo(nil)}}}}}
+}
+
+func (c *testConn) sendBatch(batch testBatch, values ...string) *testConn {
+	c.sendRequest(batch.buildRequest(values...))
+	return c
+}
+
+func (c *testConn) expectOffset(expected int64) {
+	c.t.Helper()
+	if result := c.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).Topics[0].Partitions[0]; result.ErrorCode != 0 || result.BaseOffset != expected {
+		c.t.Fatalf("the batch got offset %d and error %v, expected offset %d", result.BaseOffset, kerr.ErrorForCode(result.ErrorCode), expected)
+	}
+}
+
+func (c *testConn) expectProduceError(expected *kerr.Error) {
+	c.t.Helper()
+	requireCode(c.t, c.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode, expected)
+}
+
+func requireValues(t testing.TB, log *servicetest.Log, expected ...string) {
+	t.Helper()
+	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 100})
+	requireNoError(t, err)
+	var values []string
+	for record, err := range page.Records() {
+		requireNoError(t, err)
+		values = append(values, string(record.Data))
+	}
+	if !slices.Equal(values, expected) {
+		t.Fatalf("the log has %.20q, expected %q", values, expected)
+	}
+}

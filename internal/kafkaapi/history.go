@@ -1,0 +1,81 @@
+package kafkaapi
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// getLeaderEpoch identifies a history, and not a term: an election never removes what a consumer
+// has read, but a restore from the archive can.
+func getLeaderEpoch(clusterID event.ClusterID) int32 {
+	if _, isRestored := clusterID.GetRestoreOffset(); !isRestored {
+		return 0
+	}
+	return 1 + int32(binary.BigEndian.Uint32(clusterID[:])>>2)
+}
+
+// checkLeaderEpoch returns the epoch of this cluster. A client that tracks none sends -1.
+func (s *server) checkLeaderEpoch(clientEpoch int32) (int32, error) {
+	clusterID := s.Backend.HistoryGuard.FindClusterID()
+	if clusterID.IsZero() {
+		return 0, kerr.NotLeaderForPartition
+	}
+	epoch := getLeaderEpoch(clusterID)
+	if clientEpoch >= 0 && clientEpoch != epoch {
+		return 0, kerr.FencedLeaderEpoch
+	}
+	return epoch, nil
+}
+
+// checkPosition applies the service.HistoryGuard. A consumer names the cluster by having its ID
+// anywhere in its client ID. The error's text goes to the log, because the responses have no field for it.
+func (c *connection) checkPosition(received *request, nextOffset event.Offset) error {
+	guard := c.Backend.HistoryGuard
+	err := guard.CheckPosition(nextOffset, event.ClusterID{}, "client.id")
+	if err == nil || strings.Contains(received.clientID, guard.FindClusterID().String()) {
+		return nil
+	}
+	c.historyWarning.Do(func() {
+		c.Logger.Warn("refused a Kafka consumer", "client", c.clientHost, "client_id", received.clientID, "error", err)
+	})
+	return kerr.PolicyViolation
+}
+
+// serveOffsetForLeaderEpoch tells a consumer how much of the history that it has read this cluster shares.
+func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *request, body *kmsg.OffsetForLeaderEpochRequest) kmsg.Response {
+	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
+	var filter partitionFilter
+	for _, topic := range body.Topics {
+		answered := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for _, partition := range topic.Partitions {
+			result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+			err := filter.admitPartition(received, topic.Topic, partition.Partition)
+			if err == nil {
+				result.LeaderEpoch = partition.LeaderEpoch
+				result.EndOffset, err = c.findEpochEnd(ctx, partition)
+			}
+			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
+			answered.Partitions = append(answered.Partitions, result)
+		}
+		response.Topics = append(response.Topics, answered)
+	}
+	return response
+}
+
+func (s *server) findEpochEnd(ctx context.Context, query kmsg.OffsetForLeaderEpochRequestTopicPartition) (int64, error) {
+	epoch, err := s.checkLeaderEpoch(query.CurrentLeaderEpoch)
+	if err != nil {
+		return -1, err
+	}
+	if query.LeaderEpoch == epoch {
+		return s.fetchEndOffset(ctx)
+	}
+	restoreOffset, _ := s.Backend.HistoryGuard.FindClusterID().GetRestoreOffset()
+	return int64(restoreOffset), nil
+}

@@ -1,0 +1,72 @@
+package kafkaapi
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// The timestamps that stand for the ends of the log.
+const (
+	latestTimestamp   = -1
+	earliestTimestamp = -2
+)
+
+func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
+	response := kmsg.NewPtrListOffsetsResponse()
+	var filter partitionFilter
+	for _, topic := range body.Topics {
+		answered := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
+		for _, partition := range topic.Partitions {
+			result := kmsg.NewListOffsetsResponseTopicPartition()
+			err := filter.admitPartition(received, topic.Topic, partition.Partition)
+			if err == nil {
+				result.LeaderEpoch, err = c.checkLeaderEpoch(partition.CurrentLeaderEpoch)
+			}
+			if err == nil {
+				result.Offset, result.Timestamp, err = c.findOffset(ctx, partition.Timestamp)
+			}
+			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
+			answered.Partitions = append(answered.Partitions, result)
+		}
+		response.Topics = append(response.Topics, answered)
+	}
+	return response
+}
+
+// findOffset searches by the log's timestamps, because producers' times have no order and no index.
+func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, timestamp int64, err error) {
+	switch {
+	case unixMilli == earliestTimestamp:
+		return 0, -1, nil
+	case unixMilli == latestTimestamp:
+		offset, err = s.fetchEndOffset(ctx)
+		return offset, -1, err
+	case unixMilli < 0:
+		return -1, -1, kerr.UnsupportedVersion
+	}
+	page, err := s.readFromLeader(ctx, service.ReadRequest{Since: time.UnixMilli(unixMilli), Limit: 1})
+	for record, err := range page.Records() {
+		return int64(record.Offset), kafkarecord.GetTimestamp(&record), err
+	}
+	return -1, -1, err
+}
+
+// fetchEndOffset covers every append that was acknowledged before the call.
+func (s *server) fetchEndOffset(ctx context.Context) (int64, error) {
+	page, err := s.readFromLeader(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1})
+	return int64(page.EndOffset), err
+}
+
+func (s *server) readFromLeader(ctx context.Context, query service.ReadRequest) (service.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	query.Consistency = service.ConsistencyLeader
+	return s.Backend.Read(ctx, query)
+}

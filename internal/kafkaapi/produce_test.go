@@ -1,0 +1,151 @@
+package kafkaapi
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+)
+
+func TestFreshGatewayDeduplicatesAndContinuesAProducer(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	for range 2 {
+		conn := dialNewServer(t, config).sendBatch(testBatch{}, "a", "b").sendBatch(testBatch{sequence: 2}, "c")
+		conn.expectOffset(0)
+		conn.expectOffset(2)
+	}
+	conn := dialNewServer(t, config)
+	conn.sendBatch(testBatch{sequence: 3}, "d").expectOffset(3)
+	conn.sendBatch(testBatch{sequence: 3, unixMilli: 99}, "d").expectOffset(3)
+	conn.sendBatch(testBatch{sequence: 3}, "reused sequence").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	conn.sendBatch(testBatch{sequence: 4}, "its successor").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	conn.sendBatch(testBatch{sequence: 9}, "after a gap").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	requireValues(t, log, "a", "b", "c", "d")
+}
+
+func TestSequenceWrapsAroundOnAnyGateway(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	dialNewServer(t, config).sendBatch(testBatch{}, "same").expectOffset(0)
+	for sequence := int32(1 << 29); sequence > 0; sequence += 1 << 29 {
+		_, _, err := config.Store.LocateBatch(t.Context(), 0, 0, sequence)
+		requireNoError(t, err)
+	}
+	predecessor, err := event.NewReservedAppend(fmt.Sprint(event.KafkaIDPrefix, "0/0/", math.MaxInt32-1), "", event.Event{Data: []byte("earlier")})
+	requireNoError(t, err)
+	log.CommitBatch(predecessor)
+	for range 2 {
+		conn := dialNewServer(t, config).sendBatch(testBatch{sequence: math.MaxInt32}, "last").sendBatch(testBatch{}, "same")
+		conn.expectOffset(2)
+		conn.expectOffset(3)
+	}
+	dialNewServer(t, config).sendBatch(testBatch{}, "same").expectOffset(3)
+	dialNewServer(t, config).sendBatch(testBatch{sequence: 1}, "next").expectOffset(4)
+	requireValues(t, log, "same", "earlier", "last", "same", "next")
+}
+
+func TestNewEpochFencesTheOldOneOnEveryGateway(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	paused := dialNewServer(t, config)
+	paused.sendBatch(testBatch{}, "a").expectOffset(0)
+	dialNewServer(t, config).sendBatch(testBatch{epoch: 1}, "b").expectOffset(1)
+	time.Sleep(maxBatchGap)
+	paused.sendBatch(testBatch{sequence: 1}, "b").expectProduceError(kerr.InvalidProducerEpoch)
+	paused.sendBatch(testBatch{}, "a").expectOffset(0)
+	paused.sendBatch(testBatch{sequence: 1}, "b").expectProduceError(kerr.InvalidProducerEpoch)
+	requireValues(t, log, "a", "b")
+}
+
+func TestOversizedBatchAndItsSuccessorStoreNothing(t *testing.T) {
+	for name, values := range map[string][]string{
+		"event":       {strings.Repeat("x", event.MaxEventBytes)},
+		"event count": make([]string, event.MaxAppendEvents+1),
+		"request":     {strings.Repeat("x", 2*maxProduceBytes)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := servicetest.NewLog()
+			conn := dialNewServer(t, newConfig(log)).sendBatch(testBatch{}, values...).sendBatch(testBatch{sequence: int32(len(values))}, "b")
+			conn.expectProduceError(kerr.MessageTooLarge)
+			conn.expectProduceError(kerr.OutOfOrderSequenceNumber)
+			conn.sendBatch(testBatch{}, "b").expectOffset(0)
+			conn.sendBatch(testBatch{sequence: 1}, "c").expectOffset(1)
+			requireValues(t, log, "b", "c")
+		})
+	}
+}
+
+func TestTransientFailuresKeepTheProducersIdentity(t *testing.T) {
+	for code, expected := range map[problem.Code]*kerr.Error{
+		problem.NoQuorum: kerr.NotEnoughReplicas, problem.Overloaded: kerr.NotEnoughReplicas, problem.StorageFull: kerr.NotEnoughReplicas,
+		problem.OutcomeUnknown: kerr.RequestTimedOut,
+	} {
+		log, hasFailed := servicetest.NewLog(), false
+		config := newConfig(log)
+		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+			if hasFailed {
+				log.Append(request, deadline, callback)
+			} else {
+				callback(event.Receipt{}, code)
+			}
+			hasFailed = true
+		})
+		conn := dialNewServer(t, config).sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b")
+		conn.expectProduceError(expected)
+		conn.expectProduceError(kerr.NotEnoughReplicas)
+		conn.sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b").expectOffset(0)
+		conn.expectOffset(1)
+	}
+}
+
+func TestProducerWithoutIdempotenceOrAcknowledgements(t *testing.T) {
+	log, batch := servicetest.NewLog(), testBatch{producerID: -1, epoch: -1, sequence: -1}
+	for i := range int64(2) {
+		conn, unacknowledged := dialNewServer(t, newConfig(log)), batch.buildRequest("a")
+		unacknowledged.Acks = 0
+		conn.sendRequest(unacknowledged)
+		conn.sendBatch(batch, "a").expectOffset(2*i + 1)
+	}
+}
+
+func TestUnsupportedProduceRequestsGetTheirErrors(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	for expected, modify := range map[*kerr.Error]func(body *kmsg.ProduceRequest, batch []byte){
+		kerr.UnknownTopicOrPartition:            func(body *kmsg.ProduceRequest, _ []byte) { body.Topics[0].Topic = "other" },
+		kerr.TransactionalIDAuthorizationFailed: func(body *kmsg.ProduceRequest, _ []byte) { body.TransactionID = new("t") },
+		kerr.InvalidRequiredAcks:                func(body *kmsg.ProduceRequest, _ []byte) { body.Acks = 2 },
+		kerr.UnsupportedForMessageFormat:        func(_ *kmsg.ProduceRequest, batch []byte) { batch[16] = 1 },
+		kerr.CorruptMessage:                     func(_ *kmsg.ProduceRequest, batch []byte) { batch[len(batch)-2]++ },
+	} {
+		body := testBatch{}.buildRequest("a")
+		modify(body, body.Topics[0].Partitions[0].Records)
+		conn.sendRequest(body)
+		conn.expectProduceError(expected)
+	}
+	requireCode(t, conn.roundTrip(&kmsg.InitProducerIDRequest{TransactionalID: new("t")}).(*kmsg.InitProducerIDResponse).ErrorCode, kerr.TransactionalIDAuthorizationFailed)
+	requireValues(t, log)
+}
+
+func FuzzDecodeProduce(f *testing.F) {
+	body := testBatch{}.buildRequest("a")
+	body.Version = 8
+	f.Add(body.AppendTo(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		reference := kmsg.ProduceRequest{Version: 8}
+		decoded, err := decodeProduce(&request{version: 8, body: encoded})
+		if err == nil && reference.ReadFrom(encoded) == nil && (decoded.Acks != reference.Acks || len(decoded.Topics) != len(reference.Topics)) {
+			t.Errorf("decoded %+v, and kmsg %+v", decoded, reference)
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package kafkaapi
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/chain"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkastate"
+)
+
+// maxBatchGap is the pause between two batches after which the producer's entry is read again.
+// Otherwise a gateway that was paused would store what waited in its sockets, although the
+// producer has since given those batches up and taken a new epoch.
+const maxBatchGap = 2 * time.Second
+
+var (
+	errPredecessorFailed   = fmt.Errorf("an earlier batch was not acknowledged; send that one again first: %w", kerr.NotEnoughReplicas)
+	errPredecessorRejected = fmt.Errorf("the preceding batch is not in the log: %w", kerr.OutOfOrderSequenceNumber)
+)
+
+// producerRun is a series of consecutive batches of one producer on one connection. The request IDs are
+//
+//	~kafka/PRODUCER_ID/EPOCH/LAST_SEQUENCE  with idempotence
+//	~kafka/RANDOM/LAST_SEQUENCE             without
+//
+// With the last sequence in the ID, any gateway can name a batch's predecessor from the batch alone.
+// The run is also a chain, because `after` would accept this:
+//  1. The producer gives up batch B, which is stored, and reuses its sequences for batch C.
+//  2. C is refused as a conflict, but its successor D finds B's request ID and is stored.
+//  3. The producer sends C and D again in a new epoch.
+type producerRun struct {
+	// producerID is negative without idempotence.
+	producerID int64
+	epoch      int16
+	idPrefix   string
+
+	// These fields belong to the receiver. The producer's entry has reached storedFloor.
+	link                      chain.Link
+	nextSequence, storedFloor kafkastate.Sequence
+	lastBatchTime             time.Time
+
+	settledCount atomic.Uint64
+	// successorError, once a batch has failed, refuses the batches that are not started yet.
+	successorError atomic.Pointer[error]
+	// hasRefusal belongs to the responder. It means that no later batch of the chain can be stored.
+	hasRefusal bool
+}
+
+func newProducerRun(header *kmsg.RecordBatch) *producerRun {
+	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, link: chain.Link{ChainID: chain.NewID()}}
+	if run.isIdempotent() {
+		run.idPrefix, run.nextSequence = fmt.Sprintf("%s%d/%d/", event.KafkaIDPrefix, run.producerID, run.epoch), kafkastate.Sequence(header.FirstSequence)
+	} else {
+		run.idPrefix = event.KafkaIDPrefix + rand.Text() + "/"
+	}
+	return run
+}
+
+func (r *producerRun) isIdempotent() bool { return r.producerID >= 0 }
+
+// isContinuedBy is false for a retry, which starts a new run.
+func (r *producerRun) isContinuedBy(header *kmsg.RecordBatch) bool {
+	if r == nil || header.ProducerID != r.producerID {
+		return false
+	}
+	if !r.isIdempotent() {
+		return r.successorError.Load() == nil
+	}
+	return header.ProducerEpoch == r.epoch && header.FirstSequence == r.nextSequence.Wrap()
+}
+
+func (r *producerRun) needsEntry(now time.Time) bool {
+	return r.isIdempotent() && (now.Sub(r.lastBatchTime) > maxBatchGap || r.nextSequence.GetFloor() > r.storedFloor)
+}
+
+// formatRequestID names the batch that ends before end, and returns "" if there is none.
+func (r *producerRun) formatRequestID(end kafkastate.Sequence) string {
+	if end == 0 {
+		return ""
+	}
+	return r.idPrefix + strconv.FormatInt(int64(end-1), 10)
+}
+
+func (r *producerRun) takeLink() chain.Link {
+	r.link.RaiseSettledCount(r.settledCount.Load())
+	taken := r.link
+	r.link.Sequence++
+	return taken
+}
+
+// recordFailure keeps the first failure. After a final one the successors get Kafka's sequence
+// error, which makes the producer renumber them. None of them can have been stored.
+func (r *producerRun) recordFailure(err error) {
+	if kerr.IsRetriable(kerr.ErrorForCode(produceErrors.getCode(err))) {
+		r.successorError.CompareAndSwap(nil, &errPredecessorFailed)
+	} else {
+		r.successorError.CompareAndSwap(nil, &errPredecessorRejected)
+	}
+}

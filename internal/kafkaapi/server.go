@@ -1,0 +1,67 @@
+// Package kafkaapi serves the log to Kafka clients as one topic with one partition, from a
+// service.Backend. docs/kafka.md describes it for users.
+package kafkaapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/kafkagroup"
+	"github.com/quorlog/quorlog/internal/kafkastate"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Topic is the name of the only topic. Its only partition is 0.
+const Topic = "events"
+
+// acceptRetryDelay follows errors such as descriptor exhaustion, which closing connections cure.
+const acceptRetryDelay = 20 * time.Millisecond
+
+// Config holds the parameters of Serve.
+type Config struct {
+	// Name and Role are this member's.
+	Name    string
+	Role    service.Role
+	Backend service.Backend
+	Store   kafkastate.Store
+	Logger  *slog.Logger
+}
+
+type server struct {
+	Config
+	topology    topologyCache
+	coordinator *kafkagroup.Coordinator
+}
+
+// Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
+func Serve(ctx context.Context, listener net.Listener, config Config) {
+	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}}
+	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
+	defer s.coordinator.Close()
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		descriptor := budget.ClientDescriptors.NewReservation(nil)
+		if !descriptor.Resize(1) {
+			socket.Close()
+			continue
+		}
+		connections.Go(func() {
+			defer descriptor.Release()
+			s.Logger.Debug("closed a Kafka connection", "client", socket.RemoteAddr(), "error", s.serveConnection(ctx, socket))
+		})
+	}
+}

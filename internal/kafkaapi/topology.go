@@ -1,0 +1,113 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// coordinatorCount gateways share all groups. Clients accept only a coordinator that is in their
+	// metadata, so every client's metadata lists these.
+	coordinatorCount = 3
+	// gatewaysPerClient counts a client's own gateway and its successor.
+	gatewaysPerClient = 2
+	// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
+	// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
+	FollowerNodeID = 1
+	// topologyLifetime keeps a storm of clients from copying the member list once each.
+	topologyLifetime = 100 * time.Millisecond
+)
+
+// broker is a member that serves this API.
+type broker struct {
+	kmsg.MetadataResponseBroker
+	name string
+}
+
+// topology is immutable. Gossip lists all its brokers as alive, except unreachableGateways.
+type topology struct{ gateways, followers, coordinators, unreachableGateways []broker }
+
+// selectBrokers ranks by rendezvous hashing. All members with the same view agree on the result,
+// and the loss of a broker changes it only for the keys that had selected that broker.
+func selectBrokers(candidates []broker, key string, count int) []broker {
+	type rankedIndex struct {
+		rank  uint64
+		index int
+	}
+	seed, best := xxh3.HashString(key), make([]rankedIndex, 0, count+1)
+	for index := range candidates {
+		rank := xxh3.HashStringSeed(candidates[index].name, seed)
+		position, _ := slices.BinarySearchFunc(best, rank, func(other rankedIndex, rank uint64) int { return cmp.Compare(other.rank, rank) })
+		best = slices.Insert(best, position, rankedIndex{rank, index})[:min(len(best)+1, count)]
+	}
+	selected := make([]broker, len(best))
+	for i, current := range best {
+		selected[i] = candidates[current.index]
+	}
+	return selected
+}
+
+func newTopology(members []service.Member) (built topology) {
+	for _, member := range members {
+		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
+		port, err := strconv.ParseUint(portText, 10, 16)
+		added := broker{kmsg.MetadataResponseBroker{NodeID: FollowerNodeID, Host: host, Port: int32(port)}, member.Name}
+		switch isAlive := member.State == service.Alive; {
+		case err != nil:
+		case member.Role == service.RoleGateway && isAlive:
+			built.gateways = append(built.gateways, added)
+		case member.Role == service.RoleGateway:
+			built.unreachableGateways = append(built.unreachableGateways, added)
+		case isAlive:
+			built.followers = append(built.followers, added)
+		}
+	}
+	// The loss of the last follower changes every leader's ID, which takes consumers off FollowerNodeID.
+	seed := uint64(min(len(built.followers), 1))
+	for _, gateways := range [][]broker{built.gateways, built.unreachableGateways} {
+		for i := range gateways {
+			// The Java client names its coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
+			gateways[i].NodeID = max(int32(xxh3.HashStringSeed(gateways[i].name, seed)>>34), FollowerNodeID+1)
+		}
+	}
+	built.coordinators = selectBrokers(built.gateways, "coordinators", coordinatorCount)
+	return built
+}
+
+type topologyCache struct {
+	inspector service.Inspector
+
+	mutex   sync.Mutex
+	current topology
+	expiry  time.Time
+}
+
+func (c *topologyCache) getTopology() topology {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); now.After(c.expiry) {
+		c.current, c.expiry = newTopology(c.inspector.ListMembers()), now.Add(topologyLifetime)
+	}
+	return c.current
+}
+
+func (c *topologyCache) listCoordinatorNames(groupName string) (names []string) {
+	for _, candidate := range selectBrokers(c.getTopology().coordinators, groupName, coordinatorCount) {
+		names = append(names, candidate.name)
+	}
+	return names
+}
+
+// getRoutingKey is the same on all connections of a client, so that it gets the same brokers from every member.
+func (c *connection) getRoutingKey(received *request) string {
+	return c.clientHost + " " + received.clientID
+}

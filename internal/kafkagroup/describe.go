@@ -1,0 +1,32 @@
+package kafkagroup
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// ConsumerProtocolType is the protocol type of ordinary consumer groups.
+const ConsumerProtocolType = "consumer"
+
+// DescribeGroup reports a group without consumers as empty.
+func (c *Coordinator) DescribeGroup(ctx context.Context, name string) (kmsg.DescribeGroupsResponseGroup, error) {
+	described := kmsg.NewDescribeGroupsResponseGroup()
+	described.Group, described.State, described.ProtocolType = name, string(stateEmpty), ConsumerProtocolType
+	current := c.lockGroup(name)
+	if current == nil {
+		_, err := c.getReplaceableClaim(ctx, name)
+		return described, err
+	}
+	defer current.mutex.Unlock()
+	described.State, described.Protocol = string(current.state), current.protocol
+	for _, joined := range current.consumers {
+		metadata, _ := joined.findSubscription(current.protocol)
+		described.ProtocolType = joined.request.ProtocolType
+		described.Members = append(described.Members, kmsg.DescribeGroupsResponseGroupMember{
+			MemberID: joined.id, InstanceID: joined.request.InstanceID, ClientID: joined.client.ID, ClientHost: joined.client.Host,
+			ProtocolMetadata: metadata, MemberAssignment: joined.assignment,
+		})
+	}
+	return described, nil
+}

@@ -1,0 +1,173 @@
+// Package kafkaload runs franz-go producers and consumers against a cluster, and checks what they
+// saw against the log as the native client reads it.
+package kafkaload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+const (
+	producerCount     = 10
+	consumerCount     = 2
+	groupCount        = 2
+	consumersPerGroup = 2
+	pollInterval      = 10 * time.Millisecond
+	// requestTimeout replaces franz-go's 10 s, for which it would wait for a paused member.
+	requestTimeout = 2 * time.Second
+)
+
+// Config holds the parameters of a Load.
+type Config struct {
+	// Seeds are Kafka addresses of members.
+	Seeds       []string
+	Credentials credentials.ClientSource
+	// Reference reads the log through the native protocol.
+	Reference *client.Client
+}
+
+// Load is a running set of clients.
+type Load struct {
+	config Config
+	// ctx ends at the first violation, which is its cause.
+	ctx            context.Context
+	fail           context.CancelCauseFunc
+	goroutines     sync.WaitGroup
+	clients        []*kgo.Client
+	startOffset    int64
+	producers      []*producer
+	views          []*view
+	hasStoppedLoad atomic.Bool
+	// addressByAPI maps a kmsg.Key to the address that most recently got such a request.
+	addressByAPI sync.Map
+}
+
+// Start returns a Load that must be closed. The consumers start at the end of the log.
+func Start(ctx context.Context, config Config) (*Load, error) {
+	l := &Load{config: config}
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	page, err := config.Reference.Read(ctx, client.ReadRequest{Limit: 1, Consistency: client.ConsistencyLeader})
+	l.startOffset = int64(page.EndOffset)
+	for index := range producerCount {
+		err = cmp.Or(err, l.startProducer(index))
+	}
+	for index := range consumerCount {
+		err = cmp.Or(err, l.startConsumer(l.addView(fmt.Sprint("consumer-", index))))
+	}
+	for index := range groupCount {
+		shared := l.addView(fmt.Sprint("group-", index))
+		for consumerIndex := range consumersPerGroup {
+			err = cmp.Or(err, l.startGroupConsumer(shared, consumerIndex))
+		}
+	}
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Load) newClient(clientID string, options ...kgo.Opt) (*kgo.Client, error) {
+	options = append(options, kgo.SeedBrokers(l.config.Seeds...), kgo.ClientID(clientID), kgo.WithHooks(requestHook{&l.addressByAPI}), kgo.WithContext(l.ctx),
+		kgo.RequestTimeoutOverhead(requestTimeout), kgo.DialTimeout(requestTimeout), kgo.MetadataMinAge(250*time.Millisecond), kgo.FetchMaxWait(500*time.Millisecond))
+	secrets, err := credentials.LoadClient(l.config.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if secrets != nil {
+		tlsConfig, token := secrets.PrepareDial()
+		options = append(options, kgo.DialTLSConfig(tlsConfig), kgo.SASL(plain.Auth{User: clientID, Pass: token}.AsMechanism()))
+	}
+	created, err := kgo.NewClient(options...)
+	if err == nil {
+		l.clients = append(l.clients, created)
+	}
+	return created, err
+}
+
+type requestHook struct{ addressByAPI *sync.Map }
+
+func (h requestHook) OnBrokerE2E(broker kgo.BrokerMetadata, key int16, exchange kgo.BrokerE2E) {
+	if exchange.Err() == nil && (kmsg.Key(key) != kmsg.Fetch || broker.NodeID == kafkaapi.FollowerNodeID) {
+		h.addressByAPI.Store(kmsg.Key(key), net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))))
+	}
+}
+
+// GetServingAddress returns the Kafka address that most recently answered a request of the API.
+// For Fetch it is a follower's.
+func (l *Load) GetServingAddress(key kmsg.Key) string {
+	stored, _ := l.addressByAPI.Load(key)
+	address, _ := stored.(string)
+	return address
+}
+
+// WaitForProgress waits until every producer has an acknowledgement of all that it sent before the
+// call, and every consumer and group has read and committed those events.
+func (l *Load) WaitForProgress(ctx context.Context) error {
+	sentCounts, endOffset := make([]int64, len(l.producers)), int64(0)
+	for i, current := range l.producers {
+		sentCounts[i] = max(current.sentCount.Load(), 1)
+	}
+	for i, current := range l.producers {
+		if err := l.waitUntil(ctx, current.name, func() bool { return int64(len(current.listOffsets())) >= sentCounts[i] }); err != nil {
+			return err
+		}
+		endOffset = max(endOffset, current.listOffsets()[sentCounts[i]-1]+1)
+	}
+	for _, current := range l.views {
+		if err := l.waitUntil(ctx, current.name, func() bool { return current.getCommittedOffset() >= endOffset }); err != nil {
+			return err
+		}
+	}
+	return context.Cause(l.ctx)
+}
+
+func (l *Load) waitUntil(ctx context.Context, clientName string, isMet func() bool) error {
+	for !isMet() {
+		if err := context.Cause(l.ctx); err != nil {
+			return err
+		}
+		if !notify.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("the Kafka client %s made no progress: %w", clientName, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// Finish stops the producers, waits for the consumers, and returns the first violation.
+func (l *Load) Finish(ctx context.Context) (Result, error) {
+	l.hasStoppedLoad.Store(true)
+	for _, current := range l.producers {
+		notify.Wait(ctx, current.stopped)
+	}
+	if err := l.WaitForProgress(ctx); err != nil {
+		return Result{}, err
+	}
+	l.Close()
+	return l.checkLog(ctx)
+}
+
+// Close stops all clients. It is idempotent.
+func (l *Load) Close() {
+	l.fail(nil)
+	l.goroutines.Wait()
+	for _, current := range l.clients {
+		current.CloseAllowingRebalance()
+	}
+	l.clients = nil
+}

@@ -1,0 +1,105 @@
+package kafkarecord
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// EncodedBatch is an uncompressed batch of the events with offsets in [From, NextOffset).
+type EncodedBatch struct {
+	From, NextOffset event.Offset
+	Bytes            []byte
+}
+
+// Encoder builds batches for consumers. Set its exported fields before the first Add.
+type Encoder struct {
+	// Buffer is where the batches are appended.
+	Buffer []byte
+	// MaxBytes bounds each batch of more than one record.
+	MaxBytes    int
+	LeaderEpoch int32
+
+	batches []EncodedBatch
+	// header describes the open batch, which begins at Buffer[start], if it has records.
+	header kmsg.RecordBatch
+	start  int
+}
+
+// GetTimestamp returns what consumers see as the time of record, in milliseconds: the producer's
+// time, or else the log's.
+func GetTimestamp(record *event.Record) int64 {
+	if record.ProducerTime.IsZero() {
+		return int64(record.Timestamp) / int64(time.Millisecond)
+	}
+	return record.ProducerTime.UnixMilli()
+}
+
+// Add copies record, whose offset follows that of the previous one.
+func (e *Encoder) Add(record *event.Record) {
+	timestamp, header := GetTimestamp(record), &e.header
+	if len(e.Buffer)-e.start+record.Size()+maxRecordOverheadBytes > e.MaxBytes {
+		e.sealBatch()
+	}
+	if header.NumRecords == 0 {
+		*header = kmsg.RecordBatch{
+			FirstOffset: int64(record.Offset), PartitionLeaderEpoch: e.LeaderEpoch, Magic: magic, FirstTimestamp: timestamp,
+			ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
+		}
+		e.start, e.Buffer = len(e.Buffer), append(e.Buffer, make([]byte, headerBytes)...)
+	}
+	e.Buffer = appendRecord(e.Buffer, &record.Event, timestamp-header.FirstTimestamp, header.NumRecords)
+	header.MaxTimestamp = max(header.MaxTimestamp, timestamp)
+	header.NumRecords++
+}
+
+// Finish returns the batches, which alias Buffer.
+func (e *Encoder) Finish() []EncodedBatch {
+	e.sealBatch()
+	return e.batches
+}
+
+func (e *Encoder) sealBatch() {
+	header, encoded := &e.header, e.Buffer[e.start:]
+	if header.NumRecords == 0 {
+		return
+	}
+	header.Length, header.LastOffsetDelta = int32(len(encoded)-epochPosition), header.NumRecords-1
+	header.AppendTo(encoded[:0])
+	binary.BigEndian.PutUint32(encoded[checksumPosition:], crc32.Checksum(encoded[attributesPosition:], getChecksumTable()))
+	from := event.Offset(header.FirstOffset)
+	e.batches = append(e.batches, EncodedBatch{From: from, NextOffset: from + event.Offset(header.NumRecords), Bytes: encoded})
+	header.NumRecords = 0
+}
+
+func appendRecord(buffer []byte, source *event.Event, timestampDelta int64, offsetDelta int32) []byte {
+	headerCount := int32(len(source.Headers))
+	length := 1 + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
+		getFieldSize(len(source.Key)) + getFieldSize(len(source.Data)) + kbin.VarintLen(headerCount)
+	for _, header := range source.Headers {
+		length += getFieldSize(len(header.Name)) + getFieldSize(len(header.Value))
+	}
+	buffer = append(kbin.AppendVarint(buffer, int32(length)), 0)
+	buffer = kbin.AppendVarint(kbin.AppendVarlong(buffer, timestampDelta), offsetDelta)
+	buffer = appendField(appendField(buffer, source.Key, source.Key == nil), source.Data, source.IsDataNull)
+	buffer = kbin.AppendVarint(buffer, headerCount)
+	for _, header := range source.Headers {
+		buffer = appendField(kbin.AppendVarintString(buffer, header.Name), header.Value, header.IsValueNull)
+	}
+	return buffer
+}
+
+// getFieldSize also holds for null, because the lengths 0 and -1 both take one byte.
+func getFieldSize(length int) int { return kbin.VarintLen(int32(length)) + length }
+
+func appendField(buffer, value []byte, isNull bool) []byte {
+	if isNull {
+		return kbin.AppendVarint(buffer, -1)
+	}
+	return append(kbin.AppendVarint(buffer, int32(len(value))), value...)
+}
