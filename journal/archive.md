@@ -1,0 +1,66 @@
+# The archive's format and protocol
+
+A year is 48 TB, and a voter has a small disk. The latency comparison is measured; the other choices were made by arithmetic
+and by failure schedules, and only the chosen side was built.
+
+## Objects
+
+Copying segment files was the obvious start. It ties the archive to a framing that changed while this was written (direct I/O),
+and a quiet log may not seal a segment for weeks. An object is instead any run of committed batches behind a block index.
+
+Objects have 32 MiB, half of a voter's tail in memory, so a current uploader reads no disk and copies nothing. The key has the hash
+of the index, which has the chained checksums. Two uploaders therefore never write different bytes under one key, and a lost object
+can be written again under its old name. That is also why blocks are not compressed again, although small batches would gain from
+it: the output of a compressor may change with its version.
+
+## The catalog
+
+A year has 1.4 million objects.
+
+| Option | Cost |
+|---|---|
+| One state entry for each object | About 80 MB on every voter and in every checkpoint |
+| Find objects by listing | Keys sort by one of batch, offset and time, and a directory cannot be listed from a key |
+| A tree of catalog objects | A second kind of object, whose loss hides many others |
+| **A skip list in the objects' own indexes** | A record under 5 KB; at most 4 reads among 3,000 objects with cold caches (tested) |
+
+The worry with the skip list was that losing object 256 would hide the 255 before it. Object 257 repeats those references, so
+the search moves to the successor. `TestMissingObjectsHideNoOthers` removes eight chosen objects of 600 and reads all others.
+
+## Who uploads
+
+The leader's link is the scarce one. A lease in the replicated state would need renewals on an idle cluster. Instead voters wait in
+rank order, and the record's version admits one winner. A plain write would be wrong: a paused uploader could move the record back
+behind segments that are already gone.
+
+The record is itself a batch, so "upload whatever is older than a minute" never stops. Such batches do not make an object due.
+
+## Which store is the archive
+
+Reading an object back proves nothing about an unmounted directory: the uploader finds its own file, records it, and removes its
+segments. So a voter writes only where the previous object is, and checks that again after the upload. For the first object, a
+majority of the voters must have left their names there. Before a removal each voter finds the objects itself.
+
+If all five verified every byte, the leader would download the whole log. Only the uploader does; its copy is the one that outlives
+damage. Nothing scrubs objects after their last local copy is gone.
+
+## Lookups
+
+A repeat of an archived ID needs its batch. In the ordinary pool, 256 such repeats against a hung store would hold every worker
+for 5 s, and the index's read locks too. They now move to 64 workers of their own, which read outside those locks, and the excess
+is refused. `TestHungArchiveDelaysOnlyArchivedIDs` commits new appends behind 2,000 of them.
+
+## Installing a checkpoint
+
+Installing into a running voter would make Raft's tail, the feed, the index and the state all jump, and a crash midway would need
+an installation at start-up anyway. There is only that one: the voter stages the files and reopens itself, and its connections drop once.
+
+Three details were not in the first sketch:
+
+- A log that has the checkpoint's base keeps its batches, because later ones may have committed with its acknowledgement.
+  Random seeds found neither this planted bug nor its opposite within 200 seeds; each has a script.
+- An installation raises the counters that the freshness marker compares, so it must not run on a disk that fails the marker. The
+  first rule, "never on a lost disk", would loop for ever on a damaged tail. It now waits only until the loss is recorded.
+- Sources keep removing segments during the copy, so the receiver asks them each second to hold what it lacks.
+
+8,000 seeds with removal, archive outages and kills inside copies and installations found no violation.

@@ -1,0 +1,33 @@
+# Restore
+
+## Replay, or checkpoints in the archive
+
+A restore needs the request ID index, which is about 3 TB after a year and is rewritten by merges. Uploading it would multiply the
+archive's traffic for a rare event. `restore` instead replays every batch. The replicated state then comes for free, so the archive
+has no snapshots, and every byte is verified before a cluster relies on it. The price is time in proportion to the history.
+
+## A new identity
+
+Having `restore` choose a cluster ID needs either one run for all hosts or an ID that the operator copies. An ID derived from the
+archive would be equal for two restores that then diverge. So a restored directory has no ID, and the ordinary bootstrap draws one.
+Its hash now covers the end of the log; otherwise an empty voter could found the cluster with restored ones. A restored voter ignores
+its source's ID, or one surviving old voter would draw it back as a lost disk.
+
+## Old readers
+
+A bare offset cannot say which history it came from, and the SSE `id` is fixed as the offset.
+
+| Option | Result |
+|---|---|
+| An optional `cluster_id` | Protects only readers that were written with a restore in mind |
+| Refuse offsets beyond the end of the log | Protects nobody once the new log has grown past them, which takes seconds |
+| Skip a range of offsets | Breaks the promise of no gaps, and the old end is unknown |
+| **Refuse bare offsets beyond the restore point** | No silent skip. Readers of a restored cluster must send `cluster_id`. |
+
+The last is the default. `--allow-unpinned-reads` selects the first, for when all old readers are known to be gone.
+
+Every member needs the restore point for that. In the replicated state it would make a follower's page depend on a call to the
+leader. It is in the last six bytes of the cluster ID instead, which leaves 80 bits of hash.
+
+The Go client does not refuse bare offsets, because it cannot tell an offset that it got from this cluster, through a receipt or a
+cursor, from a stored one. `Config.ClusterID` is its remedy.
