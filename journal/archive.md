@@ -63,4 +63,8 @@ Three details were not in the first sketch:
   first rule, "never on a lost disk", would loop for ever on a damaged tail. It now waits only until the loss is recorded.
 - Sources keep removing segments during the copy, so the receiver asks them each second to hold what it lacks.
 
+One run of `archive-replacement` failed: the voter resumed its ordinary catch-up during the 2.8 s in which its requests drained,
+passed the checkpoint from the followers' caches, and so kept the whole log. Pulls now stay suspended until it reopens, and an empty
+voter asks for the others' ranges before its first pull.
+
 8,000 seeds with removal, archive outages and kills inside copies and installations found no violation.

@@ -176,3 +176,24 @@ func TestRestoreNamesADamagedObject(t *testing.T) {
 	requireNoError(t, os.Rename(path+".moved", path))
 	startRestore(t, config).waitForExit(0, "The archive ends at offset 12,")
 }
+
+func TestRevokedTokenStaysRevokedAfterARestore(t *testing.T) {
+	t.Parallel()
+	config := planArchiveCluster(t, newArchiveDirectory(t))
+	config.IsSecure = true
+	cluster, directory := startArchiveCluster(t, config), t.TempDir()
+	runCommand := func(arguments ...string) *testProcess {
+		return startProcess(t, slices.Concat([]string{"quorlog"}, arguments, []string{"--cluster-file", cluster.ManifestPath()}))
+	}
+	for _, name := range []string{"kept", "revoked"} {
+		runCommand("token", "create", "--name", name, "--scope", "read", "--output", filepath.Join(directory, name)).waitForExit(0, "")
+	}
+	runCommand("token", "revoke", "revoked").waitForExit(0, "")
+	runCommand("append", "after the revocation").waitForExit(0, "")
+	cluster.waitForStatus(hasArchived(1))
+	cluster.loseAllDisks()
+	startRestore(t, config).waitForExit(0, "")
+	cluster = startArchiveCluster(t, config)
+	runCommand("read", "--token-file", filepath.Join(directory, "revoked")).waitForExit(1, "unauthenticated")
+	runCommand("read", "--token-file", filepath.Join(directory, "kept")).waitForExit(0, "after the revocation")
+}

@@ -43,6 +43,10 @@ func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
 	if isCopyingCheckpoint() {
 		return errInstallRefused
 	}
+	if after.Index == 0 && len(selectCheckpointSources(c.renewHolds(ctx), c.getSummary())) > 0 {
+		notify.Sleep(ctx, holdRenewalInterval)
+		return errInstallRefused
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

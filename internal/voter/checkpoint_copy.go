@@ -50,12 +50,10 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		}
 		for _, source := range sources {
 			err := s.stageCheckpoint(ctx, source.id)
-			if err == nil {
-				s.fail(errCheckpointStaged)
+			if ctx.Err() != nil {
 				return nil
-			} else if ctx.Err() == nil {
-				c.logger.Warn("cannot copy a checkpoint; retrying", "source", c.names[source.id], "error", err)
 			}
+			c.logger.Warn("cannot copy a checkpoint; retrying", "source", c.names[source.id], "error", err)
 		}
 	}
 	return nil
@@ -135,6 +133,8 @@ func callSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) 
 	return reply.Payload, err
 }
 
+// stageCheckpoint stops the voter after a successful copy. It returns only then, because the holds
+// and the suspension of pulls must last while the requests in flight drain.
 func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) error {
 	c := s.consensus
 	defer c.history.checkpointProgress.Store(nil)
@@ -145,7 +145,7 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 			c.renewHolds(ctx)
 		}
 	}()
-	return c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
+	err := c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
 		reply, err := callSource(conn, frameOpen)
 		if err != nil {
 			return err
@@ -166,6 +166,11 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		}
 		return staged.Finish()
 	})
+	if err == nil {
+		s.fail(errCheckpointStaged)
+		<-ctx.Done()
+	}
+	return err
 }
 
 func (c *consensus) copyChunks(ctx context.Context, conn *transport.Conn, staged *voterstore.CheckpointCopy, base event.Tip) error {
