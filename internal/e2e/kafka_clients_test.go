@@ -129,6 +129,10 @@ func testKafkaGroup(t *testing.T, cluster kafkaCluster, library kafkaLibrary) {
 		}
 		library.produceValues(t, cluster, codec, values)
 		expected = append(expected, values...)
+		page, err := cluster.native.Read(t.Context(), client.ReadRequest{Limit: 1, Consistency: client.ConsistencyLeader})
+		if int(page.EndOffset) != len(expected) {
+			t.Fatalf("the log ends at offset %d after the codec %s, expected %d; error %v", page.EndOffset, codec, len(expected), err)
+		}
 	}
 	produceValues("none")
 	stopFirst := library.startConsumer(t, cluster)

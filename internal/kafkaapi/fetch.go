@@ -79,7 +79,8 @@ func (c *connection) redirectToFollower(received *request, result *kmsg.FetchRes
 	if c.Role == service.RoleFollower || received.version < minRedirectVersion || time.Since(c.redirectTime) < redirectInterval {
 		return false
 	}
-	if len(c.topology.getTopology().followers) == 0 {
+	// A single gateway could not take the consumer back; see selectGateways.
+	if view := c.topology.getTopology(); len(view.followers) == 0 || len(view.gateways) < gatewaysPerClient {
 		return false
 	}
 	c.fetcher.discardPages()
@@ -89,7 +90,7 @@ func (c *connection) redirectToFollower(received *request, result *kmsg.FetchRes
 
 // redirectToGateway replaces a follower's error, after which franz-go would stay with that follower.
 func (c *connection) redirectToGateway(received *request, result *kmsg.FetchResponseTopicPartition) (isRedirected bool) {
-	gateways := selectBrokers(c.topology.getTopology().gateways, c.getRoutingKey(received), 1)
+	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
 	if c.Role != service.RoleFollower || received.version < minRedirectVersion || len(gateways) == 0 {
 		return false
 	}

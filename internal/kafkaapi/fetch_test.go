@@ -64,7 +64,7 @@ func (c *testConn) fetchMetadata() (*kmsg.MetadataResponse, int32) {
 
 func TestGatewayServesAConsumerThatItsLaggingFollowerSendsBack(t *testing.T) {
 	config := newConfig(servicetest.FillLog(t, 1, 10, 1))
-	config.Backend.Inspector = servicetest.Member{Members: append(listMembers(service.RoleGateway, 1), listMembers(service.RoleFollower, 1)...)}
+	config.Backend.Inspector = servicetest.Member{Members: append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)}
 	gateway := dialNewServer(t, config)
 	config.Role, config.Backend.Reader = service.RoleFollower, laggingReader{}
 	follower := dialNewServer(t, config)

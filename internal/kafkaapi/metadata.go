@@ -9,17 +9,15 @@ import (
 )
 
 // kafkaJSMetadataVersion identifies kafkajs, which keeps a preferred replica for 5 minutes whatever
-// happens to the leader. Without followers it therefore gets its gateway under FollowerNodeID too.
-// Other clients do not, because librdkafka 2.0 has one node ID for each address.
+// happens to the leader. It starts over only if that replica is listed and refuses connections.
 const kafkaJSMetadataVersion = 6
 
 // serveMetadata names the client's own gateway as the partition's leader, and all its other brokers as replicas.
 func (c *connection) serveMetadata(_ context.Context, received *request, body *kmsg.MetadataRequest) kmsg.Response {
 	view, key, clusterID := c.topology.getTopology(), c.getRoutingKey(received), c.Backend.HistoryGuard.FindClusterID()
-	brokers := slices.Concat(selectBrokers(view.gateways, key, gatewaysPerClient), selectBrokers(view.followers, key, 1), view.coordinators)
-	if body.Version == kafkaJSMetadataVersion && len(view.followers) == 0 && len(brokers) > 0 {
-		brokers = append(brokers, brokers[0])
-		brokers[len(brokers)-1].NodeID = FollowerNodeID
+	brokers := slices.Concat(view.selectGateways(key), selectBrokers(view.followers, key, 1), view.coordinators)
+	if body.Version == kafkaJSMetadataVersion && len(view.followers) == 0 {
+		brokers = append(brokers, selectBrokers(view.unreachableFollowers, key, 1)...)
 	}
 	// A member that is cut off takes all others for dead, and its clients would then know only that member.
 	if !c.Backend.GetStatus().HasQuorum {

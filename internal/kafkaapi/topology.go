@@ -33,8 +33,8 @@ type broker struct {
 	name string
 }
 
-// topology is immutable. Gossip lists all its brokers as alive, except unreachableGateways.
-type topology struct{ gateways, followers, coordinators, unreachableGateways []broker }
+// topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
+type topology struct{ gateways, followers, coordinators, unreachableGateways, unreachableFollowers []broker }
 
 // selectBrokers ranks by rendezvous hashing. All members with the same view agree on the result,
 // and the loss of a broker changes it only for the keys that had selected that broker.
@@ -56,11 +56,21 @@ func selectBrokers(candidates []broker, key string, count int) []broker {
 	return selected
 }
 
+// getNodeID gives a gateway one ID for ever. If a second ID names the address that kafkajs was
+// started with, kafkajs sends an empty Produce and reports success.
+func getNodeID(member service.Member) int32 {
+	if member.Role == service.RoleFollower {
+		return FollowerNodeID
+	}
+	// The Java client names its coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
+	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
+}
+
 func newTopology(members []service.Member) (built topology) {
 	for _, member := range members {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
-		added := broker{kmsg.MetadataResponseBroker{NodeID: FollowerNodeID, Host: host, Port: int32(port)}, member.Name}
+		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name}
 		switch isAlive := member.State == service.Alive; {
 		case err != nil:
 		case member.Role == service.RoleGateway && isAlive:
@@ -69,18 +79,22 @@ func newTopology(members []service.Member) (built topology) {
 			built.unreachableGateways = append(built.unreachableGateways, added)
 		case isAlive:
 			built.followers = append(built.followers, added)
-		}
-	}
-	// The loss of the last follower changes every leader's ID, which takes consumers off FollowerNodeID.
-	seed := uint64(min(len(built.followers), 1))
-	for _, gateways := range [][]broker{built.gateways, built.unreachableGateways} {
-		for i := range gateways {
-			// The Java client names its coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
-			gateways[i].NodeID = max(int32(xxh3.HashStringSeed(gateways[i].name, seed)>>34), FollowerNodeID+1)
+		default:
+			built.unreachableFollowers = append(built.unreachableFollowers, added)
 		}
 	}
 	built.coordinators = selectBrokers(built.gateways, "coordinators", coordinatorCount)
 	return built
+}
+
+// selectGateways returns a client's gateways, its own first. The loss of the last follower changes
+// that one, because only a new leader takes franz-go off FollowerNodeID.
+func (t topology) selectGateways(routingKey string) []broker {
+	gateways := selectBrokers(t.gateways, routingKey, gatewaysPerClient)
+	if len(t.followers) == 0 {
+		slices.Reverse(gateways)
+	}
+	return gateways
 }
 
 type topologyCache struct {
