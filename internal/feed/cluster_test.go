@@ -51,33 +51,19 @@ func (s *memoryStore) appendBatches(batches []event.Batch) {
 	s.batches = append(s.batches, batches...)
 }
 
-func (s *memoryStore) Read(from, through event.Index, maxBytes int) ([]event.Batch, error) {
+func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	s.stallMutex.RLock()
 	defer s.stallMutex.RUnlock()
 	batches := s.listBatches()
-	if s.isDamaged.Load() || int(from) > len(batches) {
+	i := sort.Search(len(batches), func(i int) bool { return isReached(batches[i].Tip()) })
+	if s.isDamaged.Load() || i == len(batches) {
 		return nil, errNotStored
 	}
-	batches = feedplan.NewQuery(feedplan.AtIndex(from), maxBytes).Trim(batches[from-1 : min(int(through), len(batches))])
+	query := feedplan.NewQuery(feedplan.AtIndex(batches[i].Index()), maxBytes)
+	query.Through = through
+	batches = query.Trim(batches[i:])
 	s.readBytes.Add(int64(feedplan.CountBytes(batches)))
 	return slices.Clone(batches), nil
-}
-
-func (s *memoryStore) findIndex(position feedplan.Position) (event.Index, error) {
-	batches := s.listBatches()
-	i := sort.Search(len(batches), func(i int) bool { return position.IsReachedBy(batches[i].Tip()) })
-	if i == len(batches) {
-		return 0, errNotStored
-	}
-	return batches[i].Index(), nil
-}
-
-func (s *memoryStore) FindOffset(offset event.Offset) (event.Index, error) {
-	return s.findIndex(feedplan.AtOffset(offset))
-}
-
-func (s *memoryStore) FindTimestamp(timestamp event.Timestamp) (event.Index, error) {
-	return s.findIndex(feedplan.AtTimestamp(timestamp))
 }
 
 // testCluster runs Logs on loopback sockets, and replaces Raft and gossip. Its leader is voter-1.

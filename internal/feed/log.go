@@ -59,6 +59,8 @@ type Log struct {
 	readAheadBudget *semaphore.Weighted
 	prefetcher      prefetcher
 	catchUpProgress atomic.Pointer[service.CatchUpProgress]
+	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
+	storedEventBytes atomic.Int64
 
 	// confirmSignal wakes Run, and selectSignal wakes followParents.
 	confirmSignal, selectSignal notify.Signal

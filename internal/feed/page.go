@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -14,7 +15,7 @@ const (
 	uncompressedPageBytes = 4 * pageBytes
 	// fullPageBytes ends a page, because the remainder is not worth another query.
 	fullPageBytes = pageBytes * 7 / 8
-	// assumedEventBytes sizes a page's first query, so that a read of one event does not read pageBytes.
+	// assumedEventBytes stands in for Log.storedEventBytes before the first read.
 	assumedEventBytes = 640
 )
 
@@ -56,7 +57,8 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 	var batches []event.Batch
 	query := feedplan.NewQuery(feedplan.AtOffset(span.from), 0)
 	query.EndOffset = span.end
-	for next, byteCount, eventBytes := span.from, 0, assumedEventBytes; next < span.end && byteCount < fullPageBytes; {
+	eventBytes := cmp.Or(int(l.storedEventBytes.Load())*9/8, assumedEventBytes)
+	for next, byteCount := span.from, 0; next < span.end && byteCount < fullPageBytes; {
 		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
 		part, err := l.readForReader(ctx, query)
 		if err == nil && batches != nil {
@@ -68,7 +70,9 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 		last := feedplan.GetLastTip(part)
 		batches, byteCount = append(batches, part...), byteCount+feedplan.CountBytes(part)
 		query.Start, next = feedplan.AtIndex(last.Index+1), last.EndOffset
-		eventBytes = 2 * byteCount / int(next-batches[0].FirstOffset())
+		meanEventBytes := byteCount / int(next-batches[0].FirstOffset())
+		l.storedEventBytes.Store(int64(meanEventBytes))
+		eventBytes = 2 * meanEventBytes
 	}
 	return batches, nil
 }

@@ -23,12 +23,9 @@ const (
 // Store is a member's batches on disk, as in segment.Log and segment.Cache. It is safe for
 // concurrent use. After any error the Log reads from other members; its owner reports damage.
 type Store interface {
-	// Read returns at least one verified batch, and may stop before through.
-	Read(from, through event.Index, maxBytes int) ([]event.Batch, error)
-	// FindOffset returns the index of the batch that holds the event at offset.
-	FindOffset(offset event.Offset) (event.Index, error)
-	// FindTimestamp returns the index of the log's first batch that is not before timestamp.
-	FindTimestamp(timestamp event.Timestamp) (event.Index, error)
+	// ReadAt returns the first batch whose tip satisfies isReached, and any number of its successors
+	// within through and maxBytes. They are verified.
+	ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error)
 }
 
 // storeReader reads a Store on goroutines of its own, so that callers can leave a stalled read.
@@ -75,24 +72,12 @@ func (r *storeReader) readBatches(ctx context.Context, query feedplan.Query, sto
 }
 
 func (r *storeReader) executeQuery(query feedplan.Query, storedIndex event.Index) (batches []event.Batch, err error) {
-	var first event.Index
-	switch query.Start.Unit {
-	case feedplan.UnitIndex:
-		first = event.Index(query.Start.Value)
-	case feedplan.UnitOffset:
-		first, err = r.store.FindOffset(event.Offset(query.Start.Value))
-	case feedplan.UnitTimestamp:
-		first, err = r.store.FindTimestamp(event.Timestamp(query.Start.Value))
-	}
-	if err != nil {
+	if batches, err = r.store.ReadAt(query.Start.IsReachedBy, min(query.Through, storedIndex), query.MaxBytes); err != nil {
 		return nil, err
 	}
 	// Above storedIndex a former leader's Store may hold batches that never committed.
-	if first == 0 || first > storedIndex {
+	if first := batches[0].Index(); first > storedIndex {
 		return nil, fmt.Errorf("batch %d is outside the committed range 1 to %d", first, storedIndex)
-	}
-	if batches, err = r.store.Read(first, max(first, min(query.Through, storedIndex)), query.MaxBytes); err != nil {
-		return nil, err
 	}
 	batches = query.Trim(batches)
 	return batches, checkSelection(query, batches)

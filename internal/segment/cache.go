@@ -128,7 +128,7 @@ func (c *Cache) Append(batches []event.Batch) error {
 }
 
 // getTipBefore returns the tip that batch follows. After a hole its term and timestamp are
-// upper bounds, so FindTimestamp never selects a batch whose predecessor might also qualify.
+// upper bounds, so a read by time never selects a batch whose predecessor might also qualify.
 func (c *Cache) getTipBefore(batch event.Batch) event.Tip {
 	if tip := c.lastIndex.end.tip; batch.Index() == tip.Index+1 {
 		return tip

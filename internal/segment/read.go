@@ -25,27 +25,14 @@ func (c *catalog) Read(from, through event.Index, maxBytes int) ([]event.Batch, 
 	if through < from {
 		return nil, fmt.Errorf("%w: through %d is below from %d", ErrNotStored, through, from)
 	}
-	_, batches, err := c.runQuery(query{isReached: newIndexTarget(from), through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes)})
+	return c.ReadAt(newIndexTarget(from), through, maxBytes)
+}
+
+// ReadAt is Read from the log's first batch whose tip satisfies isReached, even if it is after
+// through. It returns ErrNotStored unless the stored batches prove which batch that is.
+func (c *catalog) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+	_, batches, err := c.runQuery(query{isReached: isReached, through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes)})
 	return batches, err
-}
-
-// FindOffset returns the index of the batch that holds the event at offset.
-func (c *catalog) FindOffset(offset event.Offset) (event.Index, error) {
-	return c.findIndex(func(tip event.Tip) bool { return tip.EndOffset > offset })
-}
-
-// FindTimestamp returns the index of the log's first batch with at least timestamp. It returns
-// ErrNotStored unless the stored batches prove which one that is.
-func (c *catalog) FindTimestamp(timestamp event.Timestamp) (event.Index, error) {
-	return c.findIndex(func(tip event.Tip) bool { return tip.Index > 0 && tip.Timestamp >= timestamp })
-}
-
-func (c *catalog) findIndex(isReached target) (event.Index, error) {
-	first, _, err := c.runQuery(query{isReached: isReached})
-	if err != nil {
-		return 0, err
-	}
-	return first.batch.Index(), nil
 }
 
 func (c *catalog) readRecordAt(index event.Index) (record, error) {
