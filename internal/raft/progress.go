@@ -23,6 +23,8 @@ type progress struct {
 	epoch uint64
 	// isLagging is true while the voter is too far behind to be served from the leader's link.
 	isLagging bool
+	// rejoinDeadline is clock.Never unless deferRejoin is waiting.
+	rejoinDeadline clock.Instant
 	// directUntil is when the voter may again share a copy of each batch with another.
 	directUntil clock.Instant
 	// forwarder is the voter that forwarded the latest message, or NoVoter.
@@ -36,7 +38,7 @@ const recentReplyAge = 4 * HeartbeatInterval
 
 func (r *Replica) resetProgress(id VoterID) {
 	p, lastIndex := &r.leading.progress[id], r.log.getLastIndex()
-	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, forwarder: NoVoter}
+	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, forwarder: NoVoter, rejoinDeadline: clock.Never}
 }
 
 func (r *Replica) isReplicating(id VoterID) bool {
@@ -91,7 +93,7 @@ func (r *Replica) rewind(reply *Message) {
 	}
 	p.epoch++
 	p.directUntil = r.now.Add(directPeriod)
-	p.isLagging = !r.log.contains(start) || !r.canServe(start.Index) || reply.Flags.Has(FlagBacklogged)
+	p.isLagging = !r.log.contains(start) || !r.canServe(start.Index) || reply.Flags.Has(FlagBacklogged) || r.deferRejoin(p, start.Index)
 	if !p.isLagging {
 		p.windowStart, p.sentIndex, p.acceptedIndex = start.Index, start.Index, reply.AcceptedIndex
 		r.sendEmptyAppend(reply.From)

@@ -1,0 +1,29 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+const (
+	// A lagging voter rejoins replication within Limits.ResendBytes/rejoinDivisor of the commit index.
+	rejoinDivisor = 32
+	// maxRejoinDelay bounds the wait for that, because a slow pull may never come so close.
+	maxRejoinDelay = 2 * time.Second
+)
+
+// deferRejoin reports whether a lagging voter, which the leader could serve after index, should go
+// on pulling from other members. The leader would send the remainder at once, and every commit
+// would queue behind it on the leader's link.
+func (r *Replica) deferRejoin(p *progress, index event.Index) bool {
+	if p.isLagging && r.isMajorityWithSelf(r.isReplicating) &&
+		r.log.countBytes(index, r.log.commitIndex) > r.config.Limits.ResendBytes/rejoinDivisor {
+		if p.rejoinDeadline = min(p.rejoinDeadline, r.now.Add(maxRejoinDelay)); r.now < p.rejoinDeadline {
+			return true
+		}
+	}
+	p.rejoinDeadline = clock.Never
+	return false
+}
