@@ -73,7 +73,7 @@ func capVoterLinks(r *run) error {
 		return err
 	}
 	start := time.Now()
-	if err := sleepFor(time.Second)(r); err != nil {
+	if err := sleepFor(2 * time.Second)(r); err != nil {
 		return err
 	}
 	sentBytes, err := r.network.CountSentBytes(0)

@@ -42,6 +42,7 @@ type exchange struct {
 	historyReply
 	source    feedplan.Source
 	roundTrip time.Duration
+	wasQueued bool
 	err       error
 }
 
@@ -70,7 +71,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 	}
 	transfer := feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
-		Duration: time.Since(startTime), RoundTrip: result.roundTrip, IsCommitSlow: result.isCommitSlow,
+		Duration: time.Since(startTime), RoundTrip: result.roundTrip, WasQueued: result.wasQueued, IsCommitSlow: result.isCommitSlow,
 	}
 	if request.priority == feedplan.PriorityCatchUp || request.priority == feedplan.PriorityStarved {
 		transfer.MinWindowBytes = feedplan.CatchUpWindowBytes
@@ -146,13 +147,13 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
 	useConn := func(conn *transport.Conn) exchange {
 		stopCancellation := context.AfterFunc(ctx, conn.Abort)
-		reply, roundTrip, err := runExchange(conn, request, onFrame)
-		if stopCancellation() && err == nil {
+		result := exchange{source: source}
+		if result.err = result.runRequest(conn, request, onFrame); stopCancellation() && result.err == nil {
 			f.pool.putIdle(source.Address, conn)
 		} else {
 			conn.Abort()
 		}
-		return exchange{historyReply: reply, source: source, roundTrip: roundTrip, err: err}
+		return result
 	}
 	if conn := f.pool.takeIdle(source.Address); conn != nil {
 		// A connection that fails before its first frame may date from before the source restarted.
@@ -167,15 +168,15 @@ func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request
 	return useConn(conn)
 }
 
-func runExchange(conn *transport.Conn, request historyRequest, onFrame func()) (reply historyReply, roundTrip time.Duration, err error) {
+func (e *exchange) runRequest(conn *transport.Conn, request historyRequest, onFrame func()) (err error) {
 	startTime, isPaced := time.Now(), false
 	for err = conn.Send(kindRequest, request.encode()); err == nil; {
 		var frame transport.Frame
 		if frame, err = conn.Receive(); err != nil {
 			break
 		}
-		if roundTrip == 0 {
-			roundTrip = time.Since(startTime)
+		if e.roundTrip == 0 {
+			e.roundTrip = time.Since(startTime)
 		}
 		onFrame()
 		isPaced = isPaced || frame.Kind == kindProbe
@@ -185,13 +186,15 @@ func runExchange(conn *transport.Conn, request historyRequest, onFrame func()) (
 			}
 		}
 		switch frame.Kind {
+		case kindQueued:
+			e.wasQueued = true
 		case kindPending, kindProbe:
 		case kindReply:
-			reply, err = decodeHistoryReply(frame.Payload)
-			return reply, roundTrip, err
+			e.historyReply, err = decodeHistoryReply(frame.Payload)
+			return err
 		default:
 			err = newKindError(frame.Kind)
 		}
 	}
-	return historyReply{}, roundTrip, err
+	return err
 }

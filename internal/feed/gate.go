@@ -84,6 +84,12 @@ func (g *gate) observeTransfer(transfer feedplan.Transfer) {
 	g.pacer.ObserveTransfer(clock.Now(), transfer)
 }
 
+func (g *gate) observeCommit() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.pacer.ObserveCommit(clock.Now())
+}
+
 func (g *gate) isTrafficNegligible() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

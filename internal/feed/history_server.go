@@ -142,7 +142,7 @@ func awaitPermit(conn *transport.Conn, reservation *permit) error {
 		case <-reservation.granted:
 			return nil
 		case <-time.After(pendingInterval):
-			if err := conn.Send(kindPending); err != nil {
+			if err := conn.Send(kindQueued); err != nil {
 				return err
 			}
 		}

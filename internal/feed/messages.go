@@ -28,7 +28,8 @@ const (
 //
 //	receiver                     source
 //	kindRequest      ->
-//	                 <-          kindPending   at once, and repeated while the request is queued
+//	                 <-          kindPending   at once, and repeated while the archive is read
+//	                 <-          kindQueued    repeated while the request waits for the send window
 //	                 <-          kindProbe     only before a paced reply
 //	                 <-          kindReply
 //	kindAcknowledge  ->                        one for kindProbe, and one for the reply after it
@@ -45,6 +46,7 @@ const (
 	kindProbe
 	kindReply
 	kindAcknowledge
+	kindQueued
 )
 
 func newKindError(kind transport.Kind) error {

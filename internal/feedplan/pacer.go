@@ -23,6 +23,7 @@ const (
 	CatchUpWindowBytes = 10 * ChunkBytes
 	// negligibleWindowBytes is the largest window whose transfers are assumed to delay no commit.
 	negligibleWindowBytes = 2 * MinWindowBytes
+	restartWindowBytes    = 3 * MinWindowBytes
 	// The window changes once in a round, which has a minimum duration and sample count.
 	roundDuration   = 20 * time.Millisecond
 	minRoundSamples = 4
@@ -43,6 +44,8 @@ type Transfer struct {
 	Duration time.Duration
 	// RoundTrip is that of a small frame, which waited in the same queues as the other replies.
 	RoundTrip time.Duration
+	// WasQueued marks a request that waited long for the source's window. More requests would only wait there too.
+	WasQueued bool
 	// IsCommitSlow is the verdict of the source's CommitMonitor.
 	IsCommitSlow bool
 	// MinWindowBytes, unless 0, overrides both signals.
@@ -53,10 +56,10 @@ type Transfer struct {
 // while it is the limit, and shrinks when transfers meet a standing queue or slow commits. A
 // window smaller than a transfer becomes a pause after that transfer.
 type Pacer struct {
-	windowBytes, maxWindowBytes int
-	inFlightBytes               int
-	pauseEndTime                clock.Instant
-	inactiveTime, nextYieldTime clock.Instant
+	windowBytes, maxWindowBytes   int
+	inFlightBytes                 int
+	pauseEndTime, idleTime        clock.Instant
+	negligibleTime, nextYieldTime clock.Instant
 	// baseRoundTrips holds each peer's typical round trip through empty queues.
 	baseRoundTrips map[string]time.Duration
 	// jitter is the mean difference between consecutive queueing delays, which a standing queue
@@ -95,19 +98,29 @@ func (p *Pacer) Admit(now clock.Instant, byteCount int) (isAdmitted bool, retryT
 	return false, retryTime
 }
 
+// ObserveCommit closes the window of an unused pacer. A window that was learned on an idle log, or
+// never learned, would delay commits for the half second that it takes to shrink.
+func (p *Pacer) ObserveCommit(now clock.Instant) {
+	if now >= p.idleTime {
+		p.windowBytes = min(p.windowBytes, restartWindowBytes)
+	}
+}
+
 // Release returns what Admit reserved.
 func (p *Pacer) Release(byteCount int) { p.inFlightBytes -= byteCount }
 
 // ObserveTransfer records a finished transfer.
 func (p *Pacer) ObserveTransfer(now clock.Instant, transfer Transfer) {
-	if min(p.windowBytes, transfer.ByteCount) > negligibleWindowBytes {
-		p.inactiveTime = now.Add(inactivityDelay)
+	if transfer.ByteCount > negligibleWindowBytes {
+		if p.idleTime = now.Add(inactivityDelay); p.windowBytes > negligibleWindowBytes {
+			p.negligibleTime = p.idleTime
+		}
 	}
 	if excessBytes := min(transfer.ByteCount, ChunkBytes) - p.windowBytes; excessBytes > 0 {
 		p.pauseEndTime = now.Add(min(transfer.Duration*time.Duration(excessBytes)/time.Duration(p.windowBytes), maxPause))
 	}
 	p.round.sampleCount++
-	if p.measureQueueingDelay(transfer) > max(targetQueueingDelay, p.jitter*3/4) {
+	if p.measureQueueingDelay(transfer) > max(targetQueueingDelay, p.jitter*3/4) || transfer.WasQueued {
 		p.round.delayedCount++
 	}
 	if transfer.IsCommitSlow {
@@ -159,4 +172,4 @@ func (p *Pacer) adjustWindow() {
 // IsTrafficNegligible reports whether history has been absent or near its lowest rate for
 // inactivityDelay, so that it is not the cause of the present commit latency. A window that has only
 // just closed does not count: the baseline would then be sampled in every latency spike, and only there.
-func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool { return now >= p.inactiveTime }
+func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool { return now >= p.negligibleTime }

@@ -14,9 +14,9 @@ type linkModel struct {
 	bytesPerSecond float64
 	roundTrip      time.Duration
 	// meanJitter is an exponential scheduling delay in each exchange.
-	meanJitter     time.Duration
-	isCommitSlow   bool
-	minWindowBytes int
+	meanJitter              time.Duration
+	isCommitSlow, wasQueued bool
+	minWindowBytes          int
 
 	pacer         *Pacer
 	now, idleTime clock.Instant
@@ -45,7 +45,7 @@ func (m *linkModel) runFor(duration time.Duration) (utilization float64, queuein
 		m.idleTime = max(m.idleTime, m.now)
 		if isAdmitted, _ := m.pacer.Admit(m.now, ChunkBytes); isAdmitted {
 			roundTrip := m.roundTrip + m.idleTime.Sub(m.now) + time.Duration(random.ExpFloat64()*float64(m.meanJitter))
-			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, IsCommitSlow: m.isCommitSlow, MinWindowBytes: m.minWindowBytes}
+			transfer := Transfer{ByteCount: targetRangeBytes, RoundTrip: roundTrip, Duration: roundTrip + serialization, WasQueued: m.wasQueued, IsCommitSlow: m.isCommitSlow, MinWindowBytes: m.minWindowBytes}
 			m.idleTime = m.idleTime.Add(serialization)
 			m.inFlight = append(m.inFlight, modelTransfer{transfer, m.now.Add(transfer.Duration)})
 		}
@@ -105,6 +105,22 @@ func TestBriefYieldDoesNotRestartBaselineSampling(t *testing.T) {
 	link.runFor(time.Second)
 	requireEqual(t, link.pacer.windowBytes, MinWindowBytes)
 	requireEqual(t, link.pacer.IsTrafficNegligible(link.now), false)
+}
+
+func TestReceiverKeepsFewRequestsAtABusySource(t *testing.T) {
+	link := linkModel{bytesPerSecond: 1250e6, roundTrip: 60 * time.Millisecond, wasQueued: true, pacer: NewPacer(32 << 20)}
+	if link.runFor(5 * time.Second); len(link.inFlight) > 1 {
+		t.Errorf("%d requests are in flight, expected 1", len(link.inFlight))
+	}
+}
+
+func TestCommitsCloseOnlyAnUnusedWindow(t *testing.T) {
+	link := linkModel{bytesPerSecond: 300e6, roundTrip: 3 * time.Millisecond, pacer: NewPacer(32 << 20)}
+	link.runFor(time.Second)
+	link.pacer.ObserveCommit(link.now)
+	requireEqual(t, link.pacer.windowBytes > ChunkBytes, true)
+	link.pacer.ObserveCommit(link.now.Add(inactivityDelay))
+	requireEqual(t, link.pacer.windowBytes, restartWindowBytes)
 }
 
 func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
