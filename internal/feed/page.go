@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
@@ -79,5 +81,9 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 
 // readForReader is a paced readQuery that fails once the member counts as cut off.
 func (l *Log) readForReader(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	return l.readQuery(ctx, historyRequest{Query: query}, feedplan.IsolationTimeout)
+	batches, err := l.readQuery(ctx, historyRequest{Query: query}, feedplan.IsolationTimeout)
+	if l.config.Role == service.RoleFollower {
+		ballast.ObserveBytes(feedplan.CountBytes(batches))
+	}
+	return batches, err
 }
