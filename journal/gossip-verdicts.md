@@ -59,3 +59,25 @@ Each was removed alone, and the virtual-time tests were run.
 A pause above about 3.2 s can be listed as a death, or above 2.2 s if two observers also lost the
 heartbeat before it. The member is listed alive again once it resumes. A firewall that starts to
 reject TCP for two observers causes one false death, which is refuted.
+
+## A starvation scenario that can fail
+
+`gossip-cpu-starvation` first stopped each member for 450 ms in 500 ms. That is shorter than a probe, so nobody was ever
+accused, and it passed with every protection removed. It now stops them for 2.7 s in 3 s, which outlasts a probe and the
+shortest suspicion together (2.25 s). Real processes, 10 of 200 gateways starved for 30 s, one run each:
+
+| Removed | False suspicions | False deaths |
+|---|---|---|
+| Nothing | 76 | 0 |
+| Lifeguard's three extensions, and the extra second without missed heartbeats | 81 | 11 |
+| Only the extra second | 63 | 18 |
+| Only Lifeguard's three extensions | 62 | 0 |
+
+So starvation does not show a gain from Lifeguard here. Its subject is a slow *accuser*, whose timeouts expire while answers
+wait in its socket. Our timeouts count rounds and the socket is drained first, so a stopped accuser has no such timeouts.
+
+The first attempt let a member run for 50 ms in 2.8 s, and gave 53 to 61 false deaths with 635 members, whatever was removed.
+A resumed gateway needs 4 to 14 ms of CPU, but waited up to 90 ms for it on the busy machine. One that misses its turn is
+silent for 5.6 s, and the 5 s limit requires that verdict.
+
+Thirty members that are accused and refute all the time keep every member gossiping at its maximum rate, which costs 1% of a core each.
