@@ -103,17 +103,25 @@ func applyOverload(r *run) error {
 		bestGoodput, isHeld = max(bestGoodput, result.AcknowledgedPerSecond), result.AcknowledgedPerSecond >= heldShare*rate
 	}
 	return markInterval("twice the capacity", func(r *run) error {
-		result, err := r.runBench(int(2*bestGoodput), connectionCount, overloadDuration, "--no-retry")
-		figures := r.result.Figures
-		figures[figureBestGoodput] = Figure(max(bestGoodput, result.AcknowledgedPerSecond))
-		figures[figureGoodput] = 100 * Figure(result.AcknowledgedPerSecond) / figures[figureBestGoodput]
-		if figures[figureRefusalP99] = 0; result.RefusedAttemptCount > 0 {
-			figures[figureRefusalP99] = Figure(result.RefusalP99)
+		for {
+			result, err := r.runBench(int(2*bestGoodput), connectionCount, overloadDuration, "--no-retry")
+			// If the goodput has risen further, that rate was not twice the capacity.
+			if bestGoodput = max(bestGoodput, result.AcknowledgedPerSecond); err != nil || float64(result.Rate) >= 1.9*bestGoodput {
+				addOverloadFigures(r.result.Figures, result, bestGoodput)
+				return err
+			}
 		}
-		figures[figureGatewayShare] = Figure(result.MinServerAcknowledgedPercent * float64(result.Rate) * result.DurationSeconds / float64(result.AcknowledgedCount))
-		figures[figureUnknown] = Figure(result.UnknownAttemptCount)
-		return err
 	})(r)
+}
+
+func addOverloadFigures(figures map[string]Figure, result loadgen.Result, bestGoodput float64) {
+	figures[figureBestGoodput] = Figure(bestGoodput)
+	figures[figureGoodput] = Figure(100 * result.AcknowledgedPerSecond / bestGoodput)
+	if figures[figureRefusalP99] = 0; result.RefusedAttemptCount > 0 {
+		figures[figureRefusalP99] = Figure(result.RefusalP99)
+	}
+	figures[figureGatewayShare] = Figure(result.MinServerAcknowledgedPercent * float64(result.Rate) * result.DurationSeconds / float64(result.AcknowledgedCount))
+	figures[figureUnknown] = Figure(result.UnknownAttemptCount)
 }
 
 // runBench adds the load of one `quorlog bench` process, which must verify its own appends.
