@@ -139,15 +139,19 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 func (g *Generator) startDials() <-chan struct{} {
 	connected, start := make(chan struct{}, g.config.Producers), clock.Now()
 	g.connectDuration = infiniteLatency
-	var connectedCount atomic.Int64
-	for rank := range g.config.Producers {
-		current := g.shards[rank%len(g.shards)].producers[rank/len(g.shards)]
+	var connectedCount, lastRank atomic.Int64
+	for range min(g.config.Producers, maxConcurrentDials) {
 		g.clients.Go(func() {
-			current.connect(current.homeServerIndex, 0)
-			if g.ctx.Err() == nil && int(connectedCount.Add(1)) == g.config.Producers {
-				g.connectDuration = clock.Now().Sub(start)
+			for rank := int(lastRank.Add(1)) - 1; rank < g.config.Producers; rank = int(lastRank.Add(1)) - 1 {
+				current := g.shards[rank%len(g.shards)].producers[rank/len(g.shards)]
+				if current.connect(current.homeServerIndex, 0); g.ctx.Err() != nil {
+					return
+				}
+				if int(connectedCount.Add(1)) == g.config.Producers {
+					g.connectDuration = clock.Now().Sub(start)
+				}
+				connected <- struct{}{}
 			}
-			connected <- struct{}{}
 		})
 	}
 	return connected
