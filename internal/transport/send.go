@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +36,9 @@ func releaseBuffer(buffer []byte) {
 }
 
 type sender struct {
+	// isYielding is true while a goroutine of FlushAfterYield has yet to flush.
+	isYielding atomic.Bool
+
 	mutex sync.Mutex
 	// The queue is chunks followed by buffer, which collects headers and small parts.
 	chunks [][]byte
@@ -138,6 +143,22 @@ func (c *Conn) FlushAsync() {
 			if !c.writeOnce(false) {
 				c.writeUntilEmpty()
 			}
+		}()
+	}
+}
+
+// FlushAfterYield is FlushAsync that lets the runnable goroutines add their frames first. A new
+// goroutine runs ahead of them, so on one thread each would otherwise make its own write.
+func (c *Conn) FlushAfterYield() {
+	// In an overloaded process a yield can last for a second, which must not hold up a long queue.
+	const maxHeldBytes = 16 << 10
+	if c.QueuedBytes() >= maxHeldBytes {
+		c.FlushAsync()
+	} else if !c.sender.isYielding.Swap(true) {
+		go func() {
+			runtime.Gosched()
+			c.sender.isYielding.Store(false)
+			c.Flush()
 		}()
 	}
 }

@@ -212,7 +212,7 @@ func (w *deferredWork) perform() {
 func (w *deferredWork) flushAll() {
 	for _, conn := range w.flushes {
 		if w.isBurst {
-			conn.FlushAsync()
+			conn.FlushAfterYield()
 		} else {
 			conn.Flush()
 		}
