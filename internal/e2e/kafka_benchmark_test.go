@@ -22,6 +22,11 @@ import (
 func generateMixedEvents(count int) [][]byte {
 	events := slices.Concat(loadgen.GenerateEventData(count*4/10, 200), loadgen.GenerateEventData(count/2, 480), loadgen.GenerateEventData(count/10, 2000))
 	mathrand.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
+	// Contiguous events keep cache misses out of the consumer's comparison.
+	contiguous := bytes.NewBuffer(bytes.Join(events, nil))
+	for i := range events {
+		events[i] = contiguous.Next(len(events[i]))
+	}
 	return events
 }
 

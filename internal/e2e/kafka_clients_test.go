@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/member"
@@ -36,8 +37,9 @@ type kafkaCluster struct {
 	native *client.Client
 	seed   string
 	// tlsConfig is nil unless the cluster is secure.
-	tlsConfig *tls.Config
-	token     string
+	tlsConfig   *tls.Config
+	token       string
+	credentials credentials.ClientSource
 }
 
 func startKafkaCluster(t testing.TB, isSecure bool) kafkaCluster {
@@ -53,7 +55,7 @@ func connectToKafka(cluster testCluster) kafkaCluster {
 	native, err := client.New(client.Config{Servers: []string{cluster.GetMember("voter-1").Address}, Timeout: waitTimeout, Credentials: source})
 	requireNoError(cluster.t, err)
 	cluster.t.Cleanup(func() { native.Close() })
-	c := kafkaCluster{testCluster: cluster, native: native, seed: cluster.GetMember("gateway-1").KafkaAddress}
+	c := kafkaCluster{testCluster: cluster, native: native, credentials: source, seed: cluster.GetMember("gateway-1").KafkaAddress}
 	if source.CAFile != "" {
 		authorities, err := os.ReadFile(source.CAFile)
 		requireNoError(c.t, err)
@@ -112,6 +114,10 @@ type kafkaLibrary struct {
 
 func testKafkaLibrary(t *testing.T, library kafkaLibrary) {
 	t.Parallel()
+	t.Run("retries", func(t *testing.T) {
+		t.Parallel()
+		testKafkaRetries(t, library)
+	})
 	for _, isSecure := range []bool{false, true} {
 		t.Run(fmt.Sprint("secure=", isSecure), func(t *testing.T) {
 			t.Parallel()

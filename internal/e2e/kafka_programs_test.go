@@ -32,9 +32,9 @@ func watchConsumerProcess(t *testing.T, process *testProcess) (stop func() []str
 }
 
 func startKcat(t *testing.T, c kafkaCluster, arguments ...string) *testProcess {
-	command := []string{"kcat", "-b", c.seed, "-q", "-u"}
+	command := []string{"kcat", "-b", c.seed, "-q", "-u", "-E"} // Without -E, kcat exits when it has no connection.
 	if c.tlsConfig != nil {
-		command = append(command, "-X", "security.protocol=SASL_SSL", "-X", "ssl.ca.location="+c.GetClientSource().CAFile,
+		command = append(command, "-X", "security.protocol=SASL_SSL", "-X", "ssl.ca.location="+c.credentials.CAFile,
 			"-X", "sasl.mechanism=PLAIN", "-X", "sasl.username=kcat", "-X", "sasl.password="+c.token)
 	}
 	return startProcess(t, append(command, arguments...))
@@ -55,7 +55,7 @@ func TestKafkaWithKcat(t *testing.T) {
 func startKafkaJS(t *testing.T, c kafkaCluster, action, argument string) *testProcess {
 	script, err := filepath.Abs("testdata/kafkajs/client.js")
 	requireNoError(t, err)
-	source := c.GetClientSource()
+	source := c.credentials
 	return startProcess(t, []string{"node", script, c.seed, action, argument}, "CA_FILE="+source.CAFile, "TOKEN_FILE="+source.TokenFile)
 }
 

@@ -80,6 +80,19 @@ func TestKafkaHTTPAndNativeEventsReadBackAlike(t *testing.T) {
 	}
 }
 
+func TestKafkaAcceptsADefaultSizeBatchOfTheSmallestRecords(t *testing.T) {
+	t.Parallel()
+	const recordCount = 150_000
+	kafka := startKafkaCluster(t, false).newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ManualFlushing(), kgo.MaxBufferedRecords(recordCount))
+	var result kgo.FirstErrPromise
+	for range recordCount {
+		kafka.Produce(t.Context(), new(kgo.Record), result.Promise())
+	}
+	requireNoError(t, kafka.Flush(newWaitContext(t)))
+	requireNoError(t, result.Err())
+	pollRecords(t, kafka, recordCount)
+}
+
 func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {
 	t.Parallel()
 	cluster := startKafkaCluster(t, true)

@@ -63,6 +63,9 @@ func NewReservedAppend(requestID, after string, events ...Event) (Append, error)
 		events[i].encode(&encoder)
 	}
 	request.Payload = encoder.Buffer
+	if err := request.checkPayloadSize(); err != nil {
+		return Append{}, err
+	}
 	return request, nil
 }
 
@@ -94,8 +97,8 @@ func (a Append) validate(getEvent func(index int) Event) (totalBytes int, err er
 		return 0, problem.Errorf(problem.InvalidRequest, "after equals the request ID %q; name an earlier append", a.After)
 	case a.EventCount == 0:
 		return 0, problem.Errorf(problem.InvalidRequest, "the append has no events; send at least one")
-	case a.EventCount > MaxAppendEvents:
-		return 0, problem.Errorf(problem.TooLarge, "the append has %d events and the limit is %d; split it", a.EventCount, MaxAppendEvents)
+	case a.EventCount > a.getMaxEventCount():
+		return 0, problem.Errorf(problem.TooLarge, "the append has %d events and the limit is %d; split it", a.EventCount, a.getMaxEventCount())
 	}
 	for index := range a.EventCount {
 		current := getEvent(index)
@@ -114,6 +117,13 @@ func (a Append) validate(getEvent func(index int) Event) (totalBytes int, err er
 		return 0, problem.Errorf(problem.TooLarge, "the append has %d bytes and the limit is %d; split it", totalBytes, MaxAppendBytes)
 	}
 	return totalBytes, nil
+}
+
+func (a Append) checkPayloadSize() error {
+	if len(a.Payload) > MaxPayloadBytes {
+		return problem.Errorf(problem.TooLarge, "the payload has %d bytes and the limit is %d; split the append", len(a.Payload), MaxPayloadBytes)
+	}
+	return nil
 }
 
 // HashContent hashes the events. It covers neither RequestID nor After.
@@ -144,8 +154,8 @@ func DecodeAppend(decoder *wire.Decoder) (Append, error) {
 	if err := decoder.Err(); err != nil {
 		return Append{}, problem.Convert(err, problem.InvalidRequest)
 	}
-	if len(request.Payload) > MaxPayloadBytes {
-		return Append{}, problem.Errorf(problem.TooLarge, "the payload has %d bytes and the limit is %d; split the append", len(request.Payload), MaxPayloadBytes)
+	if err := request.checkPayloadSize(); err != nil {
+		return Append{}, err
 	}
 	events := wire.NewDecoder(request.Payload)
 	if _, err := request.validate(func(int) Event { return decodeEvent(events) }); err != nil {

@@ -70,7 +70,7 @@ func TestNewEpochFencesTheOldOneOnEveryGateway(t *testing.T) {
 func TestOversizedBatchAndItsSuccessorStoreNothing(t *testing.T) {
 	for name, values := range map[string][]string{
 		"event":       {strings.Repeat("x", event.MaxEventBytes)},
-		"event count": make([]string, event.MaxAppendEvents+1),
+		"event count": make([]string, event.MaxKafkaAppendEvents+1),
 		"request":     {strings.Repeat("x", 2*maxProduceBytes)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -38,10 +38,15 @@ type server struct {
 	coordinator *kafkagroup.Coordinator
 }
 
-// Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
-func Serve(ctx context.Context, listener net.Listener, config Config) {
+func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}}
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
+	return s
+}
+
+// Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
+func Serve(ctx context.Context, listener net.Listener, config Config) {
+	s := newServer(config)
 	defer s.coordinator.Close()
 	var connections sync.WaitGroup
 	defer connections.Wait()

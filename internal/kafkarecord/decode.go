@@ -38,8 +38,9 @@ const (
 	// transactionMask covers the attributes of transactional batches and of their markers.
 	transactionMask = 0x30
 
+	minRecordBytes         = 7
 	maxRecordOverheadBytes = 32
-	// MaxBatchBytes bounds a batch, before and after decompression. Any valid append fits.
+	// MaxBatchBytes bounds a batch, before and after decompression.
 	MaxBatchBytes = event.MaxAppendBytes + maxRecordOverheadBytes*event.MaxAppendEvents
 )
 
@@ -96,9 +97,9 @@ func (b *Batch) ConvertToAppend(requestID, after string) (event.Append, error) {
 
 func (b *Batch) validate() error {
 	switch byteCount := int(binary.BigEndian.Uint32(b.encoded[lengthPosition:])) + epochPosition; {
-	case byteCount > MaxBatchBytes || b.Header.NumRecords > event.MaxAppendEvents:
+	case byteCount > MaxBatchBytes || b.Header.NumRecords > event.MaxKafkaAppendEvents:
 		return fmt.Errorf("the batch has %d bytes and %d records, and the limits are %d and %d; lower the producer's batch size: %w",
-			byteCount, b.Header.NumRecords, event.MaxAppendBytes, event.MaxAppendEvents, kerr.MessageTooLarge)
+			byteCount, b.Header.NumRecords, event.MaxAppendBytes, event.MaxKafkaAppendEvents, kerr.MessageTooLarge)
 	case byteCount != len(b.encoded) || b.Header.NumRecords < 1:
 		return fmt.Errorf("the partition has %d bytes, and its first batch %d bytes and %d records; send one batch that is not empty: %w",
 			len(b.encoded), byteCount, b.Header.NumRecords, kerr.InvalidRecord)
@@ -113,6 +114,9 @@ func (b *Batch) validate() error {
 // decodeEvents does not use kmsg.Record, which allocates 40 bytes for each header that a record
 // claims to have. The events alias records.
 func (b *Batch) decodeEvents(records []byte) ([]event.Event, error) {
+	if len(records) < minRecordBytes*int(b.Header.NumRecords) {
+		return nil, fmt.Errorf("%d bytes cannot hold %d records: %w", len(records), b.Header.NumRecords, kerr.InvalidRecord)
+	}
 	events, remaining := make([]event.Event, b.Header.NumRecords), kbin.Reader{Src: records}
 	remainingHeaderCount := event.MaxAppendBytes / event.HeaderOverheadBytes
 	for i := range events {

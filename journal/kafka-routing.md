@@ -1,0 +1,34 @@
+# Which member a Kafka client uses
+
+Kafka has one leader for a partition, and a cluster here has 600 gateways. If each gateway named itself, all clients with the same
+bootstrap list would share a few gateways, and the leader would change with each metadata refresh. Rendezvous hashing of the client's
+address and ID gives every member the same answer. In a test with 3,000 clients, no gateway of 600 gets over 20, and no follower of 30 over 150.
+
+## Followers
+
+A gateway answers a fetch with a preferred read replica. Getting clients off a failed one took three attempts.
+
+| Design | Result |
+|---|---|
+| Each follower has its own node ID | `kafka-follower-fails` failed: no progress in 60 s. franz-go keeps a preferred replica for 30 minutes unless the leader changes. |
+| Node ID 1 is "this client's follower", and metadata changes its address | All four clients move. Kept. |
+| When no follower is left: new node IDs for all gateways, and for kafkajs its gateway also under ID 1 | **Lost data.** kafkajs stores one node ID on its bootstrap broker. With a second ID for that address it sent an empty Produce and reported success. The commit "Give each gateway a single Kafka node ID" removes it. |
+| When no follower is left: the client's second gateway leads, and kafkajs is shown a dead follower | franz-go sees a new leader. kafkajs exhausts its retries and restarts its consumer. Kept. A single gateway does not redirect. |
+
+One case remains: if the gateways shrink to one and then the last follower fails, franz-go waits until one of them returns, or for 30 minutes.
+
+## Groups
+
+| Coordinator | Verdict (reasoned) |
+|---|---|
+| The Raft leader | Every election would rebalance every group, and voters would need a port for clients. |
+| A hash over all gateways | Clients accept only a coordinator that their metadata lists, so metadata would list all 600. |
+| A hash over three gateways, with a claim in the replicated state | Chosen. The claim decides when views of gossip differ, and each commit is conditional on its version. |
+
+Consumers are only in the coordinator's memory. Replicating them would save one rebalance for each coordinator failure, at the cost of
+subscriptions in a namespace of 1 MiB.
+
+## Restores
+
+Leader epochs are Kafka's way to report truncation, but only franz-go was seen to use them at these protocol versions, and they do
+not cover a consumer that restarts from a stored offset. The guard for HTTP readers therefore applies too, with the cluster ID in `client.id`.
