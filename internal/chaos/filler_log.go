@@ -58,11 +58,20 @@ func BuildFillerLog(ctx context.Context, dataParent string, idCount int) (*Prebu
 	}
 	defer debug.FreeOSMemory()
 	l := &PrebuiltLog{directory: directory, isBuilt: true, state: raft.HardState{ClusterID: event.ClusterID(uuid.New()), IsEstablished: true, Term: 1}}
-	if err = l.writeFiller(ctx, event.Offset(idCount)); err == nil {
-		indexConfig := dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), dedup.DirectoryName), Hash: dedup.SipHash}
-		err = dedup.Build(ctx, indexConfig, l.tip, appendFillerID)
-	}
-	if err != nil {
+	writers, ctx := errgroup.WithContext(ctx)
+	isWritten := make(chan struct{})
+	writers.Go(func() error {
+		defer close(isWritten)
+		return l.writeFiller(ctx, event.Offset(idCount))
+	})
+	writers.Go(func() error {
+		config := dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), dedup.DirectoryName), Hash: dedup.SipHash}
+		return dedup.Build(ctx, config, idCount, appendFillerID, func() (event.Tip, error) {
+			<-isWritten
+			return l.tip, nil
+		})
+	})
+	if err := writers.Wait(); err != nil {
 		return nil, errors.Join(fmt.Errorf("build a log of %d request IDs: %w", idCount, err), l.Remove())
 	}
 	return l, nil

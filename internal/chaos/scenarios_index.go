@@ -23,10 +23,17 @@ const (
 	figureClusterRestart = "all_voters_restart_ms"
 )
 
-// indexScenarios are meant to be compared with and without --indexed-ids.
+// emptyLogScenarioName is the reference for index-steady-load.
+const emptyLogScenarioName = "index-steady-load-empty"
+
 var indexScenarios = []Scenario{{
 	Name:        "index-steady-load",
-	Description: "No fault for 12 s. Measures latency and the leader's disk reads.",
+	Description: "No fault for 10 s. Measures latency and the leader's disk reads.",
+	Targets:     []Target{noFailedAppend, noElection},
+	steps:       []step{measureSteadyLoad},
+}, {
+	Name:        emptyLogScenarioName,
+	Description: "The same on an empty log, also with --indexed-ids.",
 	Targets:     []Target{noFailedAppend, noElection},
 	steps:       []step{measureSteadyLoad},
 }, {
@@ -40,6 +47,9 @@ var indexScenarios = []Scenario{{
 
 // AddFillerLog returns the scenario on a cluster whose Config.History is from BuildFillerLog.
 func (s Scenario) AddFillerLog() Scenario {
+	if s.Name == emptyLogScenarioName {
+		return s
+	}
 	s.hasHistory, s.hasDefaultIndexMemory = true, true
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
@@ -94,7 +104,7 @@ func expectOldDuplicates(r *run) error {
 
 // measureSteadyLoad counts all of the leader's reads, 10 MB/s of which are the scrubber's.
 func measureSteadyLoad(r *run) error {
-	const duration = 12 * time.Second
+	const duration = 10 * time.Second
 	leader, err := procfs.NewProc(r.cluster.GetMember(firstLeader(r)[0]).PID)
 	if err != nil {
 		return err

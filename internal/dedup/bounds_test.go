@@ -58,9 +58,9 @@ func TestBuiltIndexFindsEveryIDAndGrows(t *testing.T) {
 	f := newFixture(t, Config{MaxTableEntries: 100})
 	f.log.maxEventCount = 1
 	f.log.appendBatches(215, 10)
-	requireNoError(t, Build(t.Context(), f.config, f.log.tip, func(buffer []byte, offset event.Offset) []byte {
+	requireNoError(t, Build(t.Context(), f.config, len(f.log.originals), func(buffer []byte, offset event.Offset) []byte {
 		return append(buffer, f.log.formatID(int(offset))...)
-	}))
+	}, func() (event.Tip, error) { return f.log.tip, nil }))
 	f.reopenIndex()
 	if tip := f.index.Tip(); tip != f.log.tip || len(f.index.runs) != 4 {
 		t.Fatalf("the index has %d runs through %+v, expected 4 through %+v", len(f.index.runs), tip, f.log.tip)

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,24 +17,28 @@ type RequestIDSource func(buffer []byte, offset event.Offset) []byte
 
 // Build writes the index of a generated log, whose appends have one event each, into an empty
 // directory. The runs have the sizes that merging by tier would leave, but each is written only
-// once. It uses every CPU, and 24 bytes of memory for each request ID.
-func Build(ctx context.Context, config Config, tip event.Tip, source RequestIDSource) error {
+// once. It uses every CPU, and 24 bytes of memory for each request ID. It calls waitForTip last,
+// so the log can be written meanwhile.
+func Build(ctx context.Context, config Config, idCount int, source RequestIDSource, waitForTip func() (event.Tip, error)) error {
 	x, err := Open(config)
 	if err != nil {
 		return err
 	}
 	defer x.Close()
-	entryCounts := listTierSizes(int(tip.EndOffset), x.maxTableEntries)
-	contents := manifest{key: x.key, tip: tip, runs: make([]runDescriptor, len(entryCounts))}
+	entryCounts := listTierSizes(idCount, x.maxTableEntries)
+	contents := manifest{key: x.key, runs: make([]runDescriptor, len(entryCounts))}
 	group, ctx := errgroup.WithContext(ctx)
 	var nextOffset event.Offset
 	for i, entryCount := range entryCounts {
 		firstOffset := nextOffset
 		nextOffset += event.Offset(entryCount)
-		contents.runs[i] = runDescriptor{number: uint64(i + 1), salt: uint64(tip.Checksum) + uint64(i)<<48, entryCount: entryCount}
+		contents.runs[i] = runDescriptor{number: uint64(i + 1), salt: rand.Uint64(), entryCount: entryCount}
 		group.Go(func() error { return x.buildRun(ctx, &contents.runs[i], firstOffset, source) })
 	}
 	if err := group.Wait(); err != nil {
+		return err
+	}
+	if contents.tip, err = waitForTip(); err != nil {
 		return err
 	}
 	return x.directory.writeManifest(contents)
