@@ -2,7 +2,12 @@ package follower
 
 import "time"
 
-// writeBudget is a token bucket that holds one second of bytesPerSecond. The zero value is unlimited.
+// unstaggeredBurstSeconds is small because all followers see a rise in load at the same instant.
+// With a whole second each, thirty of them would saturate the voters' disk for 100 ms.
+const unstaggeredBurstSeconds = 1.0 / 32
+
+// writeBudget is a token bucket. It holds one second of bytesPerSecond after a skip, whose random
+// length staggers the followers, and otherwise unstaggeredBurstSeconds. The zero value is unlimited.
 type writeBudget struct {
 	bytesPerSecond int64
 	availableBytes float64
@@ -12,7 +17,11 @@ type writeBudget struct {
 // spendBytes records a write, and reports whether the budget allows another.
 func (b *writeBudget) spendBytes(now time.Time, byteCount int) bool {
 	rate := float64(b.bytesPerSecond)
-	b.availableBytes = min(rate, b.availableBytes+rate*now.Sub(b.updateTime).Seconds()) - float64(byteCount)
+	capacity := max(b.availableBytes, rate*unstaggeredBurstSeconds)
+	if b.availableBytes < 0 && now.Sub(b.updateTime) <= skipDuration {
+		capacity = rate
+	}
+	b.availableBytes = min(capacity, b.availableBytes+rate*now.Sub(b.updateTime).Seconds()) - float64(byteCount)
 	b.updateTime = now
 	return b.bytesPerSecond == 0 || b.availableBytes > 0
 }

@@ -5,13 +5,16 @@ import (
 	"time"
 )
 
-func TestWriteBudgetAllowsOneSecondOfItsRate(t *testing.T) {
+func TestWriteBudgetAllowsOneSecondOfItsRateOnlyAfterASkip(t *testing.T) {
 	budget, start := writeBudget{bytesPerSecond: 1000}, time.Now()
 	for _, step := range []struct {
 		elapsed   time.Duration
 		byteCount int
 		expected  bool
-	}{{0, 900, true}, {0, 200, false}, {500 * time.Millisecond, 300, true}, {time.Hour, 1001, false}} {
+	}{
+		{0, 30, true}, {0, 100, false}, {500 * time.Millisecond, 300, true}, {500 * time.Millisecond, 100, true}, {500 * time.Millisecond, 100, false},
+		{2 * time.Second, 999, true}, {2 * time.Second, 2, false}, {time.Hour, 40, false},
+	} {
 		if actual := budget.spendBytes(start.Add(step.elapsed), step.byteCount); actual != step.expected {
 			t.Errorf("%+v: got %t", step, actual)
 		}
