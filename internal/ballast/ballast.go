@@ -1,4 +1,5 @@
-// Package ballast keeps garbage collections rare while a process with a small heap receives a replay.
+// Package ballast keeps garbage collections rare: permanently with PrepareHeap, or while a process
+// with a small heap receives a replay.
 //
 // Go collects a small heap after every 4 MiB, which is hundreds of times a second during a replay.
 // It then returns the freed pages to the kernel, so that every buffer is faulted in again.

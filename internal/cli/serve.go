@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/follower"
@@ -112,7 +113,7 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	}
 	runtime.GOMAXPROCS(int(o.threadCount))
 	if config.Role == service.RoleVoter {
-		defer runtime.KeepAlive(prepareVoterHeap())
+		defer runtime.KeepAlive(ballast.PrepareHeap())
 	}
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)

@@ -1,4 +1,4 @@
-package cli
+package ballast
 
 import (
 	"os"
@@ -8,21 +8,21 @@ import (
 )
 
 const (
-	// ballastBytes is added to the garbage that a voter accumulates between two collections. Unlike
+	// permanentBytes is added to the garbage that accumulates between two collections. Unlike
 	// a higher GOGC, it does not multiply a heap that is large already.
-	ballastBytes = 384 << 20
+	permanentBytes = 384 << 20
 	// hugePageHeapBytes exceeds a voter's heap under overload.
 	hugePageHeapBytes = 1 << 30
 )
 
-// prepareVoterHeap makes garbage collections rare, and puts the heap on huge pages. The caller keeps
+// PrepareHeap makes garbage collections rare, and puts the heap on huge pages. The caller keeps
 // ballast reachable; it is never written, so it occupies no memory. Setting GOGC or GOMEMLIMIT
 // leaves the heap to the runtime. journal/commit-path.md has the measurements.
-func prepareVoterHeap() (ballast []byte) {
+func PrepareHeap() (ballast []byte) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
-	ballast = make([]byte, ballastBytes)
+	ballast = make([]byte, permanentBytes)
 	// A killed leader looks paused until the kernel has freed its memory, which takes 130 ms a
 	// gigabyte on small pages. The runtime reuses the lowest free addresses first, so later
 	// allocations inherit the advice for this range.
