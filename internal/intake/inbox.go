@@ -64,16 +64,18 @@ type inbox struct {
 	mutex        sync.Mutex
 	queued       inputs
 	requestBytes int
+	// awaitedCount is the number of queued requests that wakes the driver.
+	awaitedCount int
 	isLeading    bool
 	isStopped    bool
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes}
+	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes, awaitedCount: 1}
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) (err error) {
-	isFirst := false
+	isAwaited := false
 	b.mutex.Lock()
 	switch {
 	case b.isStopped || !b.isLeading && request.Link.IsZero():
@@ -85,15 +87,23 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 			b.queued.refusedLinks = append(b.queued.refusedLinks, request.Link)
 		}
 	default:
-		isFirst = len(b.queued.requests) == 0
+		isAwaited = len(b.queued.requests)+1 == b.awaitedCount
 		b.queued.requests = append(b.queued.requests, *request)
 		b.requestBytes += sequencer.GetQueuedBytes(&request.Append)
 	}
 	b.mutex.Unlock()
-	if isFirst {
+	if isAwaited {
 		b.wakeup.Notify()
 	}
 	return err
+}
+
+func (b *inbox) setAwaitedCount(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.awaitedCount = count; len(b.queued.requests) >= count {
+		b.wakeup.Notify()
+	}
 }
 
 // addControl lets a control supersede a directly preceding one of the same kind.
