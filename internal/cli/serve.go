@@ -89,10 +89,6 @@ func newServeCommand() *cobra.Command {
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
 	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
-	// This halves the leader's outgoing traffic. It is off by default because commits then wait for
-	// a second hop or for two specific disks. Turn it on if four copies of the stored bytes nearly
-	// fill the leader's link; see journal/batch-forwarding.md.
-	flags.BoolVar(&config.ForwardsBatches, "forward-batches", false, "as the leader of five voters, send each batch to two, which forward it to the others")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}

@@ -52,8 +52,6 @@ type Config struct {
 	IndexMemoryBytes int64
 	// Codec compresses the batches that a voter builds as the leader.
 	Codec event.Codec
-	// ForwardsBatches makes a voter, as the leader, ask other voters to forward half of its copies.
-	ForwardsBatches bool
 	// RelayMode is when a gateway sends its appends through another gateway.
 	RelayMode uplink.RelayMode
 

@@ -46,8 +46,6 @@ type Config struct {
 	// Address is where this process listens.
 	Address string
 	Limits  Limits
-	// ForwardsBatches makes this voter, as the leader, ask other voters to forward half of its copies.
-	ForwardsBatches bool
 	// Random supplies nonces and jitter. It must be seeded differently in every process.
 	Random *rand.Rand
 }

@@ -70,7 +70,6 @@ func (r *Replica) followCommit(message *Message) {
 }
 
 func (r *Replica) handleAppend(message *Message) {
-	r.forwardAppend(message)
 	if !r.recognizeLeader(message) || r.isBacklogged() {
 		return
 	}

@@ -46,7 +46,9 @@ func (r *Replica) Propose(now clock.Instant, batch event.Batch) bool {
 		panic("raft: the proposed batch does not extend the log")
 	}
 	r.storeBatches([]event.Batch{batch})
-	r.sendToPeers(r.replicate)
+	for _, id := range r.peerIDs {
+		r.replicate(id)
+	}
 	return true
 }
 
@@ -92,7 +94,9 @@ func (r *Replica) advanceCommit() {
 	r.commitThrough(index)
 	if index == r.log.getLastIndex() {
 		// No batch is about to carry the new commit index, and the followers' feeds wait for it.
-		r.sendToPeers(r.sendEmptyAppend)
+		for _, id := range r.peerIDs {
+			r.sendEmptyAppend(id)
+		}
 	}
 }
 

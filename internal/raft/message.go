@@ -96,9 +96,8 @@ type Message struct {
 	// log that the sender holds in memory and on disk.
 	AcceptedIndex, DurableIndex event.Index
 	// Rank is the receiver's on KindHeartbeat and the sender's on KindPreVote.
-	Rank       uint8
-	Successor  VoterID
-	Forwarding Forwarding
+	Rank      uint8
+	Successor VoterID
 	// Batches extend the log that ends at Previous.
 	Previous event.Tip
 	Batches  []event.Batch
@@ -123,8 +122,6 @@ func (m *Message) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(m.DurableIndex))
 	encoder.PutUint8(m.Rank)
 	encoder.PutUint8(uint8(m.Successor))
-	encoder.PutUint8(uint8(m.Forwarding.To))
-	encoder.PutUvarint(m.Forwarding.Round)
 	m.Previous.Encode(encoder)
 }
 
@@ -148,7 +145,6 @@ func DecodeMessage(payload []byte) (Message, error) {
 		DurableIndex:   event.Index(decoder.ReadUvarint()),
 		Rank:           decoder.ReadUint8(),
 		Successor:      VoterID(decoder.ReadUint8()),
-		Forwarding:     Forwarding{To: VoterID(decoder.ReadUint8()), Round: decoder.ReadUvarint()},
 		Previous:       event.DecodeTip(decoder),
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))

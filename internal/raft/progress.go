@@ -25,12 +25,6 @@ type progress struct {
 	isLagging bool
 	// rejoinDeadline is clock.Never unless deferRejoin is waiting.
 	rejoinDeadline clock.Instant
-	// directUntil is when the voter may again share a copy of each batch with another.
-	directUntil clock.Instant
-	// forwarder is the voter that forwarded the latest message, or NoVoter.
-	forwarder VoterID
-	// probedAcceptedIndex is acceptedIndex at the previous heartbeat.
-	probedAcceptedIndex event.Index
 }
 
 // recentReplyAge is the silence after which a voter is not relied on for scheduling decisions.
@@ -38,7 +32,7 @@ const recentReplyAge = 4 * HeartbeatInterval
 
 func (r *Replica) resetProgress(id VoterID) {
 	p, lastIndex := &r.leading.progress[id], r.log.getLastIndex()
-	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, forwarder: NoVoter, rejoinDeadline: clock.Never}
+	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, rejoinDeadline: clock.Never}
 }
 
 func (r *Replica) isReplicating(id VoterID) bool {
@@ -72,15 +66,10 @@ func (r *Replica) sendEmptyAppend(id VoterID) {
 // probeForLoss provokes a rejection if batches sent a heartbeat interval ago did not arrive.
 func (r *Replica) probeForLoss(id VoterID) {
 	p := &r.leading.progress[id]
-	// A probe would overtake forwarded batches that are merely slow, and cause their resending.
-	isForwarded := p.forwarder != NoVoter && r.isReplicating(p.forwarder)
-	if p.acceptedIndex < p.probedIndex && (!isForwarded || p.acceptedIndex == p.probedAcceptedIndex) {
+	if p.acceptedIndex < p.probedIndex {
 		r.sendEmptyAppend(id)
 	}
-	p.probedIndex, p.probedAcceptedIndex = p.sentIndex, p.acceptedIndex
-	if isForwarded {
-		p.probedIndex = min(p.sentIndex, r.leading.progress[p.forwarder].acceptedIndex)
-	}
+	p.probedIndex = p.sentIndex
 }
 
 // rewind continues after the voter's last batch if the leader has it, or else after the voter's
@@ -92,7 +81,6 @@ func (r *Replica) rewind(reply *Message) {
 		start = reply.Commit
 	}
 	p.epoch++
-	p.directUntil = r.now.Add(directPeriod)
 	p.isLagging = !r.log.contains(start) || !r.canServe(start.Index) || reply.Flags.Has(FlagBacklogged) || r.deferRejoin(p, start.Index)
 	if !p.isLagging {
 		p.windowStart, p.sentIndex, p.acceptedIndex = start.Index, start.Index, reply.AcceptedIndex

@@ -23,9 +23,8 @@ type settings struct {
 	segmentBytes, tailBytes                 int64
 	indexTableEntries                       int
 	// indexHashMask below all ones makes request IDs collide in the index.
-	indexHashMask   uint64
-	maxDiskDelay    time.Duration
-	forwardsBatches bool
+	indexHashMask uint64
+	maxDiskDelay  time.Duration
 }
 
 type cluster struct {

@@ -34,7 +34,6 @@ type Result struct {
 func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := newCluster(random, drawSettings(random), trace)
-	c.forwardsBatches = seed%4 == 3
 	err := c.runChecked(func() {
 		c.network.networkConditions = c.drawNetworkConditions()
 		c.startAll()

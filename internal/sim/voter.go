@@ -42,7 +42,7 @@ func (v *voter) startVoter() {
 	c := v.cluster
 	image := v.openStore()
 	v.replica = raft.NewReplica(raft.Config{
-		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits, ForwardsBatches: c.forwardsBatches,
+		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}, v.getTime(), image)
 	v.summary = raft.Summary{Leader: raft.NoVoter, Commit: image.Committed}
@@ -120,9 +120,6 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 }
 
 func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
-	if message.From != sender.id {
-		sender = v.selectRoute(message.From)
-	}
 	v.stepForPeer(sender, func(now clock.Instant) { v.replica.Step(now, message) })
 }
 

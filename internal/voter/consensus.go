@@ -69,8 +69,7 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 	}
 	c.replica = raft.NewReplica(raft.Config{
 		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: raft.DefaultLimits,
-		ForwardsBatches: host.Config.ForwardsBatches,
-		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, clock.Now(), image)
 	c.adoptClusterID()
 	return c
@@ -204,15 +203,10 @@ func (c *consensus) runClock(ctx context.Context) {
 	}
 }
 
-// receive processes a message that arrived on conn. If another voter forwarded it, replies use
-// this voter's own connection to the sender.
-func (c *consensus) receive(conn *transport.Conn, message *raft.Message, isForwarded bool) {
+// receive processes a message that arrived on conn.
+func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
 	c.step(func(now clock.Instant) {
 		c.replica.Step(now, message)
-		if isForwarded {
-			c.links.requestConn = nil
-			return
-		}
 		c.links.requestConn = conn
 		isFromLeader := message.Term == c.summary.Term && message.From == c.summary.Leader
 		if isFromLeader && (message.Kind == raft.KindAppend || message.Kind == raft.KindHeartbeat) {

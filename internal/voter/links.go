@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,7 +41,7 @@ type links struct {
 	voterSet  string
 	peers     [raft.MaxVoters][laneCount]link
 
-	// requestConn carried the message that the replica processed last, unless that was forwarded.
+	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn
 	encoder     wire.Encoder
 	parts       [][]byte
@@ -96,8 +95,7 @@ func (l *links) getLink(id raft.VoterID, kind raft.MessageKind) *link {
 // queueMessages queues each message on its connection, and appends those to conns for flushing.
 func (l *links) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*transport.Conn {
 	for i := range effects.Replies {
-		reply := &effects.Replies[i]
-		conns = l.queueMessage(conns, cmp.Or(l.requestConn, l.peers[reply.To][laneControl].outbound), reply)
+		conns = l.queueMessage(conns, l.requestConn, &effects.Replies[i])
 	}
 	for i := range effects.Messages {
 		message := &effects.Messages[i]
@@ -176,9 +174,9 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if err != nil {
 			return err
 		}
-		if frame.Kind != frameMessage || message.From != id && message.Kind != raft.KindAppend {
+		if frame.Kind != frameMessage || message.From != id {
 			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
 		}
-		l.consensus.receive(conn, &message, message.From != id)
+		l.consensus.receive(conn, &message)
 	}
 }
