@@ -79,7 +79,8 @@ func (c Codec) appendBlock(target, payloads []byte) []byte {
 // decodeBlock fills target, which has the block's stated uncompressed length, and may overwrite
 // its spare capacity. A block that decodes to any other length fails without allocating it.
 func (c Codec) decodeBlock(target, block []byte) (err error) {
-	encoded, length := block[blockPrefixBytes:], 0
+	var length int
+	encoded := block[blockPrefixBytes:]
 	if c == CodecS2 {
 		if length, err = s2.DecodedLen(encoded); err == nil && length == len(target) {
 			_, err = s2.Decode(target, encoded)
