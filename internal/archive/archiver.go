@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -65,7 +66,7 @@ type Archiver struct {
 	uploadFailure, checkFailure, readFailure failure
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
-	// oldestPending is the tip of the first batch with events that are not archived, or of an earlier one.
+	// oldestPending is the tip of the first batch with events that were not archived at the last measurement, or zero.
 	oldestPending atomic.Pointer[event.Tip]
 	freeBytes     atomic.Int64
 }
@@ -79,11 +80,16 @@ func NewArchiver(config Config) *Archiver {
 
 // Run works until ctx ends, or until a write to the voter's own disk fails.
 func (a *Archiver) Run(ctx context.Context) error {
-	var uploads sync.WaitGroup
-	defer uploads.Wait()
+	var group sync.WaitGroup
+	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	uploads.Go(func() { a.runUploads(ctx) })
+	group.Go(func() { a.runUploads(ctx) })
+	group.Go(func() {
+		for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, measurementInterval) {
+			a.measureProgress(ctx, a.getRecord())
+		}
+	})
 	return a.runRetention(ctx)
 }
 

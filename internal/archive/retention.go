@@ -24,7 +24,6 @@ func (a *Archiver) runRetention(ctx context.Context) error {
 	var probeTime time.Time
 	for notify.Sleep(ctx, rand.N(maxRetentionDelay)) {
 		record := a.getRecord()
-		a.measureProgress(ctx, record)
 		if a.voter.GetClusterID().IsZero() {
 			continue
 		}

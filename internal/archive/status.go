@@ -11,10 +11,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
+	measurementInterval = 500 * time.Millisecond
 	// failureGracePeriod hides a failure that the next attempt corrects, as while voters register.
 	failureGracePeriod = 2 * time.Second
 	// maxExtraLag is how long after Options.Interval an unarchived event causes a warning.
@@ -69,10 +71,14 @@ func (a *Archiver) repeatDamagedRead(ctx context.Context) {
 func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 	a.freeBytes.Store(a.voter.GetFreeBytes())
 	archivedOffset := record.GetLast().End.EndOffset
-	if a.oldestPending.Load().EndOffset > archivedOffset || a.voter.GetLeadership().Commit.EndOffset <= archivedOffset {
+	if a.voter.GetLeadership().Commit.EndOffset <= archivedOffset {
+		a.oldestPending.Store(&event.Tip{})
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxRetentionDelay)
+	if a.oldestPending.Load().EndOffset > archivedOffset {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if batch, err := a.voter.ReadBatchAt(ctx, archivedOffset); err == nil {
 		a.oldestPending.Store(new(batch.Tip()))
@@ -87,7 +93,7 @@ func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,
 		LocalStartOffset: a.voter.GetBase().EndOffset, FreeBytes: a.freeBytes.Load(), IsFailing: err != nil,
 	}
-	if pending := a.oldestPending.Load(); pending.EndOffset > status.EndOffset {
+	if pending := a.oldestPending.Load(); pending.Index > 0 {
 		lag := max(time.Since(pending.Timestamp.Time()), 0)
 		if status.LagSeconds = lag.Seconds(); err == nil && lag > a.config.getInterval()+maxExtraLag {
 			err = fmt.Errorf("the archive %s is %s behind the log; check its speed", a.config.Store, lag.Round(time.Minute))
