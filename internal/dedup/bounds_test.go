@@ -55,15 +55,15 @@ func TestBoundsHideNoStoredID(t *testing.T) {
 }
 
 func TestBuiltIndexFindsEveryIDAndGrows(t *testing.T) {
-	f := newFixture(t, Config{MaxTableEntries: 100})
+	f := newFixture(t, Config{MaxTableEntries: 8})
 	f.log.maxEventCount = 1
 	f.log.appendBatches(215, 10)
 	requireNoError(t, Build(t.Context(), f.config, len(f.log.originals), func(buffer []byte, offset event.Offset) []byte {
 		return append(buffer, f.log.formatID(int(offset))...)
 	}, func() (event.Tip, error) { return f.log.tip, nil }))
 	f.reopenIndex()
-	if tip := f.index.Tip(); tip != f.log.tip || len(f.index.runs) != 4 {
-		t.Fatalf("the index has %d runs through %+v, expected 4 through %+v", len(f.index.runs), tip, f.log.tip)
+	if tip := f.index.Tip(); tip != f.log.tip || len(f.index.runs) != shardCount+4 {
+		t.Fatalf("the index has %d runs through %+v, expected 20 through %+v", len(f.index.runs), tip, f.log.tip)
 	}
 	f.log.appendBatches(100, 10)
 	f.requireCompleteIndex(0)

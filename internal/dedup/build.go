@@ -1,8 +1,8 @@
 package dedup
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,15 +25,23 @@ func Build(ctx context.Context, config Config, idCount int, source RequestIDSour
 		return err
 	}
 	defer x.Close()
-	entryCounts := listTierSizes(idCount, x.maxTableEntries)
-	contents := manifest{key: x.key, runs: make([]runDescriptor, len(entryCounts))}
+	contents := manifest{key: x.key}
+	var contentsMutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	var nextOffset event.Offset
-	for i, entryCount := range entryCounts {
+	for i, entryCount := range listTierSizes(idCount, x.maxTableEntries) {
 		firstOffset := nextOffset
 		nextOffset += event.Offset(entryCount)
-		contents.runs[i] = runDescriptor{number: uint64(i + 1), salt: rand.Uint64(), entryCount: entryCount}
-		group.Go(func() error { return x.buildRun(ctx, &contents.runs[i], firstOffset, source) })
+		group.Go(func() error {
+			filled := newTable(entryCount)
+			defer filled.memory.free()
+			x.fillTable(filled, firstOffset, source)
+			descriptors, err := x.flushShards(ctx, filled, uint64(1+i*shardCount))
+			contentsMutex.Lock()
+			defer contentsMutex.Unlock()
+			contents.runs = append(contents.runs, descriptors...)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -56,30 +64,33 @@ func listTierSizes(entryCount, tableEntries int) (sizes []int) {
 	return sizes
 }
 
-// buildRun completes descriptor.
-func (x *Index) buildRun(ctx context.Context, descriptor *runDescriptor, firstOffset event.Offset, source RequestIDSource) error {
-	filled := newTable(descriptor.entryCount)
-	defer filled.memory.free()
-	x.fillTable(filled, firstOffset, source)
-	writer, err := x.directory.createRun(*descriptor, filled.bounds.listBounds())
-	if err != nil {
-		return err
-	}
-	defer writer.file.Close()
-	flush := job{cursors: []cursor{{source: &tableSource{table: filled}}}, writer: writer}
-	for isComplete := false; !isComplete; {
-		if isComplete, err = flush.writeStep(); err != nil {
+// flushShards writes the runs of a table in parallel.
+func (x *Index) flushShards(ctx context.Context, filled *table, firstRunNumber uint64) ([]runDescriptor, error) {
+	shards := x.listOutputShards(allHashes, filled.capacity)
+	descriptors := make([]runDescriptor, len(shards))
+	var group errgroup.Group
+	for i := range shards {
+		group.Go(func() error {
+			flush := job{table: filled, entryCount: filled.capacity, bounds: filled.bounds.listBounds(), shards: shards, firstRunNumber: firstRunNumber}
+			err := flush.startRun(x.directory, i)
+			if err != nil {
+				return err
+			}
+			defer flush.writer.file.Close()
+			for isWritten := false; !isWritten; {
+				if isWritten, err = flush.writeStep(); err != nil || ctx.Err() != nil {
+					return cmp.Or(err, context.Cause(ctx))
+				}
+			}
+			built, err := flush.writer.finish()
+			if err == nil {
+				descriptors[i] = built.runDescriptor
+				built.release()
+			}
 			return err
-		} else if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
+		})
 	}
-	built, err := writer.finish()
-	if err == nil {
-		*descriptor = built.runDescriptor
-		built.release()
-	}
-	return err
+	return descriptors, group.Wait()
 }
 
 func (x *Index) fillTable(filled *table, firstOffset event.Offset, source RequestIDSource) {

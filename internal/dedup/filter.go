@@ -77,7 +77,7 @@ func planFilters(runs []*run, budgetBytes int64) (pageCounts []int, readRates []
 	pageCounts, readRates = make([]int, len(runs)), make([]float64, len(runs))
 	pageSavings := make([]float64, len(runs))
 	for i, current := range runs {
-		readRates[i], pageSavings[i] = 1, (1-getLayerPassRate(current.entryCount))/float64(getLayerPageCount(current.entryCount))
+		readRates[i], pageSavings[i] = current.shard.getHashShare(), (1-getLayerPassRate(current.entryCount))/float64(getLayerPageCount(current.entryCount))
 	}
 	for remainingPages := int(budgetBytes / filterPageBytes); remainingPages > 0; {
 		best, bestSaving := -1, 0.0

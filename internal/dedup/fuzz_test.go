@@ -42,7 +42,7 @@ func FuzzReadRun(f *testing.F) {
 		requireNoError(t, err)
 		_, err = opened.findOffsets(hash)
 		requireNoError(t, err)
-		_, err = newRunSource(opened).appendNext(nil)
+		_, err = newRunSource(opened, 0).appendNext(nil)
 		requireNoError(t, err)
 	})
 }

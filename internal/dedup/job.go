@@ -12,11 +12,23 @@ import (
 const stepEntries = transferPages * meanPageEntries
 
 // job writes one run in steps, from a sealed table (a flush) or from other runs (a merge).
+// A job that splits its sources writes one run after another.
 type job struct {
-	table   *table
-	inputs  []*run
+	table  *table
+	inputs []*run
+	// entryCount is that of all sources, and identity describes their contents.
+	entryCount int
+	identity   []byte
+	bounds     boundList
+	// shards has an element for each run to write, and outputs holds the finished ones.
+	shards  []shard
+	outputs []*run
+	// firstRunNumber is the first of one consecutive number for each shard.
+	firstRunNumber uint64
+
 	cursors []cursor
-	writer  *runWriter
+	// writer is nil between runs.
+	writer *runWriter
 }
 
 type cursor struct {
@@ -26,19 +38,14 @@ type cursor struct {
 
 // startJob takes either a sealed table or inputs.
 func (x *Index) startJob(sealed *table, inputs []*run) error {
-	started := &job{table: sealed, inputs: inputs}
-	x.maintenance.lastRunNumber++
-	descriptor := runDescriptor{number: x.maintenance.lastRunNumber}
-	var identity wire.Encoder
-	bounds := boundSet{}
+	started := &job{table: sealed, inputs: inputs, firstRunNumber: x.maintenance.lastRunNumber + 1}
+	identity, bounds, source := wire.Encoder{Buffer: manifest{key: x.key}.encode()}, boundSet{}, allHashes
 	if sealed != nil {
-		started.cursors = append(started.cursors, cursor{source: &tableSource{table: sealed}})
-		descriptor.entryCount, bounds = sealed.entryCount, sealed.bounds
+		started.entryCount, bounds = sealed.entryCount, sealed.bounds
 		sealed.tip.Encode(&identity)
 	}
 	for _, input := range inputs {
-		started.cursors = append(started.cursors, cursor{source: newRunSource(input)})
-		descriptor.entryCount += input.entryCount
+		started.entryCount, source = started.entryCount+input.entryCount, input.shard
 		identity.PutUint64(input.salt)
 		if err := x.loadBounds(input); err != nil {
 			return err
@@ -47,22 +54,64 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 			bounds.addBound(current)
 		}
 	}
-	identity.PutRaw(manifest{key: x.key, runs: []runDescriptor{descriptor}}.encode())
-	descriptor.salt = xxh3.Hash(identity.Buffer)
-
-	var err error
-	if started.writer, err = x.directory.createRun(descriptor, bounds.listBounds()); err != nil {
-		return err
-	}
+	started.identity, started.bounds, started.shards = identity.Buffer, bounds.listBounds(), x.listOutputShards(source, started.entryCount)
+	x.maintenance.lastRunNumber += uint64(len(started.shards))
 	x.maintenance.jobs = append(x.maintenance.jobs, started)
-	return nil
+	return started.startRun(x.directory, 0)
+}
+
+// startRun starts the run of j.shards[index].
+func (j *job) startRun(files directory, index int) (err error) {
+	descriptor := runDescriptor{number: j.firstRunNumber + uint64(index), shard: j.shards[index], entryCount: divideRoundingUp(j.entryCount, len(j.shards))}
+	descriptor.salt = xxh3.Hash(append(manifest{runs: []runDescriptor{descriptor}}.encode(), j.identity...))
+	part := allHashes
+	if len(j.shards) > 1 {
+		part = descriptor.shard
+	}
+	if j.table != nil {
+		j.cursors = append(j.cursors, cursor{source: part.selectEntries(&tableSource{table: j.table, position: scaleHash(part.getFirstHash(), j.table.slotCount)})})
+	}
+	for _, input := range j.inputs {
+		j.cursors = append(j.cursors, cursor{source: part.selectEntries(newRunSource(input, part.getFirstHash()))})
+	}
+	j.writer, err = files.createRun(descriptor, j.bounds)
+	return err
+}
+
+// runStep does one step, and reports whether all outputs are durable.
+func (j *job) runStep(files directory) (isComplete bool, err error) {
+	if isWritten, err := j.writeStep(); !isWritten {
+		return false, err
+	}
+	output, err := j.writer.finish()
+	if err != nil {
+		return false, err
+	}
+	if j.outputs, j.writer = append(j.outputs, output), nil; len(j.outputs) == len(j.shards) {
+		return true, nil
+	}
+	return false, j.startRun(files, len(j.outputs))
+}
+
+func (j *job) listRunNames() (names []string) {
+	for i := range j.shards {
+		names = append(names, formatRunName(j.firstRunNumber+uint64(i)))
+	}
+	return names
 }
 
 // abortJobs frees the disk space of unfinished runs. The next cleanup repeats a failed removal.
 func (x *Index) abortJobs() {
 	for _, aborted := range x.maintenance.jobs {
-		_ = aborted.writer.file.Close()
-		_ = x.directory.fs.Remove(x.directory.getPath(formatRunName(aborted.writer.descriptor.number)))
+		if aborted.writer != nil {
+			_ = aborted.writer.file.Close()
+		}
+		for _, output := range aborted.outputs {
+			output.retire()
+		}
+		for _, name := range aborted.listRunNames() {
+			_ = x.directory.fs.Remove(x.directory.getPath(name))
+		}
 	}
 	x.maintenance.jobs, x.maintenance.isCleanupDue = nil, true
 }

@@ -41,7 +41,11 @@ func (x *Index) prefetchLocked(hash uint64) {
 		current.prefetchSlot(hash)
 	}
 	for _, current := range x.runs {
-		if start, stride := current.filter.locateBlocks(hash); start+stride < len(current.filter.resident) {
+		local, isMember := current.shard.localizeHash(hash)
+		if !isMember {
+			continue
+		}
+		if start, stride := current.filter.locateBlocks(local); start+stride < len(current.filter.resident) {
 			atomic.LoadUint64(&current.filter.resident[start])
 			atomic.LoadUint64(&current.filter.resident[start+stride])
 		}

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -85,7 +86,7 @@ func (x *Index) performStep() (backlog int, err error) {
 	for _, current := range state.jobs {
 		backlog += max(1, len(current.inputs)/tierRunCount)
 	}
-	isComplete, err := state.jobs[len(state.jobs)-1].writeStep()
+	isComplete, err := state.jobs[len(state.jobs)-1].runStep(x.directory)
 	if isComplete {
 		err = x.installLastJob()
 	}
@@ -98,11 +99,12 @@ func (x *Index) startMerge() error {
 	if err != nil {
 		return err
 	}
-	idleRuns := x.runs
+	idleRuns, maxShardEntries := x.runs, math.MaxInt
 	for _, current := range x.maintenance.jobs {
-		idleRuns = excludeRuns(idleRuns, current.inputs)
+		// All shards become due at once. Only a much smaller merge preempts another, so they take turns.
+		idleRuns, maxShardEntries = excludeRuns(idleRuns, current.inputs), min(maxShardEntries, current.entryCount/2)
 	}
-	if inputs := selectMergeInputs(idleRuns, x.filterBudgetBytes, freeBytes/2); len(inputs) > 0 {
+	if inputs := selectMerge(idleRuns, x.filterBudgetBytes, freeBytes/2, maxShardEntries); len(inputs) > 0 {
 		return x.startJob(nil, inputs)
 	}
 	return nil
@@ -112,17 +114,15 @@ func excludeRuns(runs, excluded []*run) []*run {
 	return slices.DeleteFunc(slices.Clone(runs), func(current *run) bool { return slices.Contains(excluded, current) })
 }
 
-// installLastJob replaces the job's sources by its run, atomically for lookups.
+// installLastJob replaces the job's sources by its outputs, atomically for lookups.
 func (x *Index) installLastJob() error {
 	state := &x.maintenance
 	finished := state.jobs[len(state.jobs)-1]
-	output, err := finished.writer.finish()
-	if err != nil {
-		return err
+	runs := x.runs
+	for _, output := range finished.outputs {
+		runs = insertRun(runs, output)
 	}
-	runs := insertRun(x.runs, output)
 	if err := x.balanceFilters(runs); err != nil {
-		output.filter.memory.free()
 		return err
 	}
 	runs = excludeRuns(runs, finished.inputs)
@@ -161,7 +161,7 @@ func (x *Index) saveAndCleanUp() error {
 		retainedNames = append(retainedNames, formatRunName(current.number))
 	}
 	for _, current := range state.jobs {
-		retainedNames = append(retainedNames, formatRunName(current.writer.descriptor.number))
+		retainedNames = append(retainedNames, current.listRunNames()...)
 	}
 	if state.isManifestStale {
 		if err := x.directory.writeManifest(contents); err != nil {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// formatVersion covers the manifest and the run files. Another version causes a rebuild.
-	formatVersion = 2
+	formatVersion = 3
 	// maxStoredCount keeps arithmetic on decoded counts from overflowing.
 	maxStoredCount = 1 << 48
 )
@@ -16,7 +16,7 @@ const (
 // It is the payload of a checksummed file:
 //
 //	version u32 | key 2 x u64 | tip | run count uvarint | runs
-//	run: number uvarint | salt u64 | entry count uvarint | entry pages uvarint | bound pages uvarint
+//	run: number uvarint | salt u64 | shard u8 | entry count uvarint | entry pages uvarint | bound pages uvarint
 type manifest struct {
 	key  Key
 	tip  event.Tip
@@ -33,6 +33,7 @@ func (m manifest) encode() []byte {
 	for _, descriptor := range m.runs {
 		encoder.PutUvarint(descriptor.number)
 		encoder.PutUint64(descriptor.salt)
+		encoder.PutUint8(uint8(descriptor.shard))
 		encoder.PutUvarint(uint64(descriptor.entryCount))
 		encoder.PutUvarint(uint64(descriptor.entryPageCount))
 		encoder.PutUvarint(uint64(descriptor.boundPageCount))
@@ -50,10 +51,14 @@ func decodeManifest(encoded []byte) (manifest, error) {
 		decoded.runs = append(decoded.runs, runDescriptor{
 			number:         decoder.ReadUvarint(),
 			salt:           decoder.ReadUint64(),
+			shard:          shard(decoder.ReadUint8()),
 			entryCount:     decodePositiveCount(decoder),
 			entryPageCount: decodePositiveCount(decoder),
 			boundPageCount: decodePositiveCount(decoder),
 		})
+		if last := decoded.runs[len(decoded.runs)-1]; last.shard > shardCount {
+			decoder.Failf("shard is %d, expected at most %d", last.shard, shardCount)
+		}
 	}
 	return decoded, decoder.Finish()
 }

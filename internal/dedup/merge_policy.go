@@ -14,7 +14,33 @@ const (
 
 func getTier(source *run) int { return bits.Len(uint(source.entryCount)) / 2 }
 
-// selectMergeInputs returns the prefix of runs, which is ordered smallest first, to merge next.
+// selectMerge returns the inputs of the next merge: among the unsplit runs, or else the smallest
+// merge of a shard, if it has at most maxShardEntries. runs is ordered smallest first.
+func selectMerge(runs []*run, filterBudgetBytes, maxOutputBytes int64, maxShardEntries int) (selected []*run) {
+	var runsByShard [1 + shardCount][]*run
+	for _, current := range runs {
+		runsByShard[current.shard] = append(runsByShard[current.shard], current)
+	}
+	if selected = selectMergeInputs(runsByShard[allHashes], filterBudgetBytes, maxOutputBytes); len(selected) > 0 {
+		return selected
+	}
+	for _, shardRuns := range runsByShard[1:] {
+		inputs := selectMergeInputs(shardRuns, filterBudgetBytes/shardCount, maxOutputBytes)
+		if entryCount := countEntries(inputs); entryCount > 0 && entryCount <= maxShardEntries {
+			selected, maxShardEntries = inputs, entryCount
+		}
+	}
+	return selected
+}
+
+func countEntries(runs []*run) (entryCount int) {
+	for _, current := range runs {
+		entryCount += current.entryCount
+	}
+	return entryCount
+}
+
+// selectMergeInputs returns the prefix of the runs of one shard to merge next.
 //
 // While filters fit in memory, an extra run costs a lookup only a cache miss, so runs are merged
 // by tier, which writes each entry once for each tier. Each run without a filter costs a disk

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -16,10 +17,13 @@ func BenchmarkProjection(b *testing.B) {
 			requireNoError(b, err)
 			var runs []*run
 			var writtenBytes, meanReads, maxReads, maxDiskBytes float64
-			addRun := func(entryCount int) {
-				added := &run{runDescriptor: runDescriptor{entryCount: entryCount}}
-				added.entryPageCount = added.getHomePageCount()
-				runs, writtenBytes = insertRun(runs, added), writtenBytes+float64(added.getPageCount()*pageBytes)
+			addRuns := func(source shard, entryCount int) {
+				shards := index.listOutputShards(source, entryCount)
+				for _, current := range shards {
+					added := &run{runDescriptor: runDescriptor{shard: current, entryCount: entryCount / len(shards)}}
+					added.entryPageCount = added.getHomePageCount()
+					runs, writtenBytes = insertRun(runs, added), writtenBytes+float64(added.getPageCount()*pageBytes)
+				}
 				var diskBytes float64
 				for _, current := range runs {
 					diskBytes += float64(current.getPageCount() * pageBytes)
@@ -28,25 +32,23 @@ func BenchmarkProjection(b *testing.B) {
 			}
 			flushCount := size.billionIDs * 1e9 / index.maxTableEntries
 			for flush := range flushCount {
-				addRun(index.maxTableEntries)
+				addRuns(allHashes, index.maxTableEntries)
 				for {
-					inputs, entryCount := selectMergeInputs(runs, index.filterBudgetBytes, 1<<62), 0
+					inputs := selectMerge(runs, index.filterBudgetBytes, math.MaxInt64, math.MaxInt)
 					if len(inputs) == 0 {
 						break
 					}
-					for _, input := range inputs {
-						entryCount += input.entryCount
-					}
-					addRun(entryCount)
+					addRuns(inputs[0].shard, countEntries(inputs))
 					runs = excludeRuns(runs, inputs)
 				}
-				if flush >= flushCount/2 {
+				const samplePeriod = 13
+				if flush >= flushCount/2 && flush%samplePeriod == 0 {
 					var reads float64
 					_, readRates := planFilters(runs, index.filterBudgetBytes)
 					for _, rate := range readRates {
 						reads += rate
 					}
-					meanReads, maxReads = meanReads+reads/float64(flushCount/2), max(maxReads, reads)
+					meanReads, maxReads = meanReads+reads/float64(flushCount/2/samplePeriod), max(maxReads, reads)
 				}
 			}
 			b.ReportMetric(0, "ns/op")

@@ -22,7 +22,9 @@ const (
 type runDescriptor struct {
 	number uint64
 	// salt derives from the checksums of the indexed batches, so it identifies the contents.
-	salt           uint64
+	salt  uint64
+	shard shard
+	// entryCount determines the layout. After a split it is the mean of the shards.
 	entryCount     int
 	entryPageCount int
 	boundPageCount int
@@ -64,7 +66,8 @@ func newRun(descriptor runDescriptor, lookupFile, scanFile vfs.File) *run {
 
 // mayContainLocked answers from memory.
 func (r *run) mayContainLocked(requestID []byte, hash uint64) bool {
-	return r.filter.mayContain(hash) && r.bounds.mayContain(requestID)
+	local, isMember := r.shard.localizeHash(hash)
+	return isMember && r.filter.mayContain(local) && r.bounds.mayContain(requestID)
 }
 
 // insertRun returns a copy of runs, which is ordered smallest first, that includes added.
@@ -101,6 +104,7 @@ var pagePool = sync.Pool{New: func() any { return new(page) }}
 
 // findOffsets returns the offset of every entry with hash. Its errors wrap ErrDamaged.
 func (r *run) findOffsets(hash uint64) (offsets []event.Offset, err error) {
+	hash, _ = r.shard.localizeHash(hash)
 	current, _ := pagePool.Get().(*page)
 	defer pagePool.Put(current)
 	for pageNumber := r.getHomePage(hash); pageNumber < r.getFirstBoundPage(); pageNumber++ {
@@ -147,11 +151,11 @@ func (s *pageScanner) readNext() (*page, error) {
 	return current, nil
 }
 
-// runSource reads all entries of a run.
+// runSource reads the entries of a run from the home page of a hash on.
 type runSource struct{ scanner *pageScanner }
 
-func newRunSource(source *run) runSource {
-	return runSource{scanner: newPageScanner(source, source.getFilterPageCount(), source.getFirstBoundPage(), transferPages)}
+func newRunSource(source *run, firstHash uint64) runSource {
+	return runSource{scanner: newPageScanner(source, source.getHomePage(firstHash), source.getFirstBoundPage(), transferPages)}
 }
 
 func (s runSource) appendNext(buffer []entry) ([]entry, error) {
