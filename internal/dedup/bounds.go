@@ -48,7 +48,8 @@ func newBound(requestID []byte) bound {
 	if !hasUUIDPrefix(requestID) {
 		start = max(len(requestID)-uuidLength, 0)
 	}
-	sequence, kind := requestID[start:], uint64(0)
+	var kind uint64
+	sequence := requestID[start:]
 	if hasUUIDPrefix(sequence) {
 		sequence, kind = sequence[:uuidLength], uint64(sequence[uuidVersionIndex])<<8
 	} else {
