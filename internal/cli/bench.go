@@ -34,7 +34,7 @@ append failed.`,
 	flags.IntVar(&config.Readers, "readers", 0, "tailing readers in all (default one on each follower)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
 	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, or http with one request at a time on each connection")
-	var eventSize byteSize
+	var eventSize eventSizeFlag
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
 	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
 	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
@@ -57,7 +57,7 @@ append failed.`,
 		if config.Servers, err = connection.listServers(service.RoleVoter); err != nil {
 			return err
 		}
-		config.EventBytes, config.Timeout, config.Progress = int(eventSize), connection.timeout, command.ErrOrStderr()
+		config.EventBytes, config.Timeout, config.Progress = int(eventSize.byteSize), connection.timeout, command.ErrOrStderr()
 		loadgen.LimitThreads()
 		result, err := loadgen.Run(command.Context(), config)
 		switch {
