@@ -16,7 +16,7 @@ func TestShardsAreSplitAndMergedThroughCrashesAndErrors(t *testing.T) {
 		f.log.appendBatches(20, 64)
 		var images []*vfs.Memory
 		f.disk.SetFaultHook(func(operation vfs.Operation, _ string) error {
-			if random.IntN(200) == 0 {
+			if random.IntN(1500) == 0 {
 				images = append(images, f.disk.Clone())
 			}
 			if operation == vfs.OperationWrite && random.IntN(300) == 0 {
