@@ -17,6 +17,8 @@ const (
 	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
 	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
 	replicaBroadcastDelay = 100 * time.Millisecond
+	// surgeReadCount ends an interval of load early, so that a sudden peak builds no backlog first.
+	surgeReadCount = 1000
 	// leaderSilenceThreshold is four heartbeats. A member asks only after a longer silence of its own route.
 	leaderSilenceThreshold = 100 * time.Millisecond
 )
@@ -49,6 +51,9 @@ func (s *Server) Run(ctx context.Context) {
 		case <-broadcastTimer:
 			broadcastTimer = nil
 			s.broadcastChange()
+		case <-s.loadSurged:
+			s.measureLoad()
+			s.broadcastChange()
 		case <-groupTimer:
 			group = (group + 1) % announcementGroupCount
 			s.measureLoad()
@@ -57,6 +62,13 @@ func (s *Server) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (s *Server) countRemoteRead(frameCount int64) {
+	s.remoteFrameCount.Add(frameCount)
+	if s.remoteReadCount.Add(1) == surgeReadCount {
+		s.loadSurged.Notify()
 	}
 }
 

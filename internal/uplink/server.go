@@ -54,6 +54,7 @@ type Server struct {
 	leadershipChanged notify.Signal
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
+	loadSurged                        notify.Signal
 
 	// mutex is held from reading the leadership to queueing it, so that no connection gets an
 	// older announcement after a newer one.
@@ -69,7 +70,7 @@ type Server struct {
 
 // NewServer returns a Server. It announces changes only while Run is running.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, leadershipChanged: notify.NewSignal(), groups: map[*transport.Conn]int{}}
+	return &Server{config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(), groups: map[*transport.Conn]int{}}
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.
@@ -84,8 +85,7 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 			break
 		}
 		if frameCount++; isRemote && !conn.HasBufferedFrame() {
-			s.remoteReadCount.Add(1)
-			s.remoteFrameCount.Add(frameCount)
+			s.countRemoteRead(frameCount)
 			frameCount = 0
 		}
 		if err := s.handleFrame(conn, frame, &queries); err != nil {
