@@ -99,6 +99,8 @@ func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {
 	}
 }
 
+func (t *attemptTable[Token]) hasUnrelayed() bool { return len(t.byID) > t.relayedCount }
+
 func (t *attemptTable[Token]) setDueTime(a *attempt[Token], dueAt clock.Instant) {
 	if a.dueAt != dueAt {
 		a.dueAt = dueAt

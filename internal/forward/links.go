@@ -62,7 +62,7 @@ func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 	if voter != f.route.voter {
 		return
 	}
-	if len(f.pending.byID) > f.pending.relayedCount {
+	if f.pending.hasUnrelayed() {
 		f.pingAt = now.Add(busyPingDelay)
 	} else {
 		f.pingAt = now.Add(idlePingDelay)
@@ -80,12 +80,28 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
+		f.expeditePing(now)
 		return
 	}
+	f.hasExpeditedPing = false
 	for _, a := range f.pending.listInOrder() {
 		if !a.isRelayed {
 			f.sendCopy(now, a)
 		}
+	}
+}
+
+// isUrgent reports whether this member is one of the few that carry a busy leader's load. A new
+// leader needs tens of milliseconds to announce itself to all the others.
+func (f *Forwarder[Token]) isUrgent(now clock.Instant) bool {
+	return f.IsLeaderBusy(now) && f.pending.hasUnrelayed()
+}
+
+// expeditePing is called at a sign that the leader is about to change.
+func (f *Forwarder[Token]) expeditePing(now clock.Instant) {
+	if !f.hasExpeditedPing && f.isUrgent(now) {
+		f.hasExpeditedPing = true
+		f.pingVoters(now)
 	}
 }
 
@@ -107,12 +123,15 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 	if now >= f.router.getDeadline() {
 		f.updateRoute(now, f.removeStalledLinks(now))
 	}
-	if now < f.pingAt {
-		return
+	if now >= f.pingAt {
+		f.pingVoters(now)
 	}
-	// All voters are pinged together. If this member is cut off, all links then stall together,
-	// and an old announcement on a dead link never becomes an indirect route.
-	f.pingAt = now.Add(idlePingDelay)
+}
+
+// pingVoters pings all voters together. If this member is cut off, all links then stall together,
+// and an old announcement on a dead link never becomes an indirect route.
+func (f *Forwarder[Token]) pingVoters(now clock.Instant) {
+	f.pingAt, f.effects.ArePingsUrgent = now.Add(idlePingDelay), f.isUrgent(now)
 	for _, l := range f.router.links {
 		l.stallAt = min(l.stallAt, now.Add(stallTimeout))
 		if l.probeAt == clock.Never {

@@ -102,6 +102,8 @@ type Effects[Token any] struct {
 	Sends []Send
 	// Pings name voters to ask for an announcement.
 	Pings []string
+	// ArePingsUrgent asks those voters to announce a new leader to this member before the others.
+	ArePingsUrgent bool
 	// Redials name voters whose connections made no progress. The Forwarder already regards them
 	// as disconnected. The driver aborts each connection, and calls Connect once it has a new one.
 	Redials []string

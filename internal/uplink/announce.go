@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -17,6 +18,10 @@ const (
 	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
 	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
 	replicaBroadcastDelay = 100 * time.Millisecond
+	// A new leader announces itself to the members that sent an urgent ping within urgentDuration,
+	// and urgentLead later to the rest, whose packets would delay the first commits.
+	urgentDuration = 2 * time.Second
+	urgentLead     = 30 * time.Millisecond
 	// surgeReadCount ends an interval of load early, so that a sudden peak builds no backlog first.
 	surgeReadCount = 1000
 	// leaderSilenceThreshold is four heartbeats. A member asks only after a longer silence of its own route.
@@ -38,9 +43,12 @@ func (s *Server) Run(ctx context.Context) {
 			wasLeading := isLeading
 			leadership := s.config.GetLeadership()
 			isLeading = leadership.HasQuorum && leadership.Leader == s.config.Identity.Name
-			if isLeading || wasLeading {
+			switch {
+			case isLeading && !wasLeading && s.announceToUrgent():
+				broadcastTimer = time.After(urgentLead)
+			case isLeading || wasLeading:
 				s.broadcastChange()
-			} else if broadcastTimer == nil {
+			case broadcastTimer == nil:
 				broadcastTimer = time.After(replicaBroadcastDelay)
 			}
 			if !isLeading {
@@ -89,6 +97,25 @@ func (s *Server) removeConnection(conn *transport.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.groups, conn)
+	delete(s.urgentUntil, conn)
+}
+
+func (s *Server) markUrgent(conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.urgentUntil[conn] = time.Now().Add(urgentDuration)
+}
+
+// announceToUrgent returns false if no connection is urgent.
+func (s *Server) announceToUrgent() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refreshLatest()
+	maps.DeleteFunc(s.urgentUntil, func(_ *transport.Conn, until time.Time) bool { return time.Now().After(until) })
+	for conn := range s.urgentUntil {
+		s.sendLatest(conn)
+	}
+	return len(s.urgentUntil) > 0
 }
 
 func (s *Server) sendAnnouncement(conn *transport.Conn) {

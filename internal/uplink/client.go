@@ -172,9 +172,13 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	}
 	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
 	c.queueRelayEffects(now, &effects, work)
+	pingKind := kindPing
+	if effects.ArePingsUrgent {
+		pingKind = kindUrgentPing
+	}
 	for _, voter := range effects.Pings {
 		conn := c.links[voter].conn
-		_ = conn.Queue(kindPing) // A ping that cannot be queued is unanswered, which ends the connection.
+		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
 		work.addFlush(conn)
 	}
 	for _, voter := range effects.Redials {

@@ -18,6 +18,7 @@ import (
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
 //	to the voter    ping          (empty; answered by an announcement)
+//	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool
@@ -30,6 +31,7 @@ const (
 	kindRequest
 	kindAnnouncement
 	kindReply
+	kindUrgentPing
 )
 
 // The values of a reply's outcome field.

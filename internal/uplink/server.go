@@ -64,13 +64,18 @@ type Server struct {
 	load            forward.LoadMeter
 	connectionCount int
 	latest          announcement
+	// urgentUntil holds the connections that have sent an urgent ping.
+	urgentUntil map[*transport.Conn]time.Time
 	// needsBroadcast is true while some connections have not been sent the latest leadership.
 	needsBroadcast bool
 }
 
 // NewServer returns a Server. It announces changes only while Run is running.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(), groups: map[*transport.Conn]int{}}
+	return &Server{
+		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
+		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
+	}
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.
@@ -99,7 +104,10 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 }
 
 func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, queries *errgroup.Group) error {
-	if frame.Kind == kindPing {
+	if frame.Kind == kindUrgentPing {
+		s.markUrgent(conn)
+	}
+	if frame.Kind == kindPing || frame.Kind == kindUrgentPing {
 		s.sendAnnouncement(conn)
 		return nil
 	}
