@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -42,7 +42,7 @@ func SelectRelay(self string, gateways []service.Endpoint) service.Endpoint {
 	if local := slices.DeleteFunc(slices.Clone(relays), isRemote); len(local) > 0 {
 		relays = local
 	}
-	getWeight := func(relay relayCandidate) uint64 { return xxhash.Sum64String(self + " " + relay.Name) }
+	getWeight := func(relay relayCandidate) uint64 { return xxh3.HashString(self + " " + relay.Name) }
 	return slices.MaxFunc(relays, func(a, b relayCandidate) int { return cmp.Compare(getWeight(a), getWeight(b)) }).Endpoint
 }
 
@@ -53,7 +53,7 @@ func listRelays(gateways []service.Endpoint) (relays []relayCandidate) {
 	}
 	candidates := make([]relayCandidate, len(gateways))
 	for i, gateway := range gateways {
-		candidates[i] = relayCandidate{gateway, xxhash.Sum64String(gateway.Name), gatewayCounts[getHost(gateway)]}
+		candidates[i] = relayCandidate{gateway, xxh3.HashString(gateway.Name), gatewayCounts[getHost(gateway)]}
 	}
 	slices.SortFunc(candidates, func(a, b relayCandidate) int {
 		return cmp.Or(cmp.Compare(b.hostGatewayCount, a.hostGatewayCount), cmp.Compare(a.hash, b.hash))
