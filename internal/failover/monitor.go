@@ -106,6 +106,12 @@ func (m *Monitor) ObserveVoter(now clock.Instant, name string, processNonce uint
 	m.allowance.recordMessage(now, name, processNonce, m.term)
 }
 
+// ObserveOwnDeposition records that this voter was deposed while it still led. It saw no silence,
+// but is itself the proof that the deposed leader was alive.
+func (m *Monitor) ObserveOwnDeposition(now clock.Instant) {
+	m.allowance.raisedUntil = now.Add(RaisedAllowanceDuration)
+}
+
 // NextDeadline returns when Tick next has work, or clock.Never. Any input may change it.
 func (m *Monitor) NextDeadline() clock.Instant {
 	if !m.isWatching() {

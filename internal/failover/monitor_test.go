@@ -218,6 +218,13 @@ func TestAllowanceRisesAfterALiveLeaderWasDeposed(t *testing.T) {
 	}
 }
 
+func TestDeposedLeaderRaisesItsOwnAllowance(t *testing.T) {
+	h := newHarness(t)
+	h.ObserveOwnDeposition(h.now)
+	h.cutLink(toleratedPause)
+	h.requireNoSuspicion()
+}
+
 func TestAllowanceStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
 	h := newHarness(t)
 	h.cutLink(toleratedPause)

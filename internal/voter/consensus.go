@@ -127,6 +127,9 @@ func (c *consensus) applySummary(current raft.Summary) {
 		c.adoptClusterID()
 		c.watcher.ClearLeader()
 	}
+	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring {
+		c.watcher.ObserveOwnDeposition()
+	}
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}

@@ -65,6 +65,9 @@ func (w *Watcher) ObserveAccusation(name string) {
 	w.applyInput(func(now clock.Instant) { w.monitor.ObserveAccusation(now, name) })
 }
 
+// ObserveOwnDeposition records that a higher term has ended this voter's leadership.
+func (w *Watcher) ObserveOwnDeposition() { w.applyInput(w.monitor.ObserveOwnDeposition) }
+
 // ObserveVoter records any Raft message. It shows whether a deposed leader's process was alive.
 func (w *Watcher) ObserveVoter(name string, processNonce uint64) {
 	w.mutex.Lock()
