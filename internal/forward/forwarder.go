@@ -55,8 +55,8 @@ type Forwarder[Token any] struct {
 	routeStart clock.Instant
 	// refusalStart, while there is no route, is when new operations begin to be refused.
 	refusalStart clock.Instant
-	// hasExpeditedPing is true once expeditePing has acted on the current route or its loss.
-	hasExpeditedPing bool
+	// urgentPingAt keeps the answers to an urgent ping from causing the next one.
+	urgentPingAt clock.Instant
 	// pingAt is when the voters are pinged, unless the route's voter is heard first.
 	pingAt        clock.Instant
 	lastAttemptID uint64

@@ -52,6 +52,10 @@ func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, 
 		f.leaderBusyUntil = now.Add(busyDuration)
 	}
 	f.updateRoute(now, now.Add(-quorumLossDelay))
+	if f.isUrgent(now) && now >= f.urgentPingAt {
+		f.urgentPingAt = now.Add(AnnouncementInterval / 2)
+		f.pingVoters(now)
+	}
 	f.recordContact(now, voter)
 }
 
@@ -80,10 +84,8 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
-		f.expeditePing(now)
 		return
 	}
-	f.hasExpeditedPing = false
 	for _, a := range f.pending.listInOrder() {
 		if !a.isRelayed {
 			f.sendCopy(now, a)
@@ -92,17 +94,10 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 }
 
 // isUrgent reports whether this member is one of the few that carry a busy leader's load. A new
-// leader needs tens of milliseconds to announce itself to all the others.
+// leader needs tens of milliseconds to announce itself to all the others, so such a member pings
+// the voters after each of the leader's announcements.
 func (f *Forwarder[Token]) isUrgent(now clock.Instant) bool {
 	return f.IsLeaderBusy(now) && f.pending.hasUnrelayed()
-}
-
-// expeditePing is called at a sign that the leader is about to change.
-func (f *Forwarder[Token]) expeditePing(now clock.Instant) {
-	if !f.hasExpeditedPing && f.isUrgent(now) {
-		f.hasExpeditedPing = true
-		f.pingVoters(now)
-	}
 }
 
 // KernelProbe returns how overdue the acknowledgement of voter's kernel is, for a ping that was
@@ -124,6 +119,7 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 		f.updateRoute(now, f.removeStalledLinks(now))
 	}
 	if now >= f.pingAt {
+		f.pingAt = now.Add(idlePingDelay)
 		f.pingVoters(now)
 	}
 }
@@ -131,7 +127,7 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 // pingVoters pings all voters together. If this member is cut off, all links then stall together,
 // and an old announcement on a dead link never becomes an indirect route.
 func (f *Forwarder[Token]) pingVoters(now clock.Instant) {
-	f.pingAt, f.effects.ArePingsUrgent = now.Add(idlePingDelay), f.isUrgent(now)
+	f.effects.ArePingsUrgent = f.isUrgent(now)
 	for _, l := range f.router.links {
 		l.stallAt = min(l.stallAt, now.Add(stallTimeout))
 		if l.probeAt == clock.Never {

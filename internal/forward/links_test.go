@@ -25,3 +25,15 @@ func TestSilentKernelIsRedialedAndOnlyVoterThatHearsLeaderIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestSenderToBusyLeaderPingsOnceForEachAnnouncement(t *testing.T) {
+	h := newConnectedHarness(t)
+	view := makeView(1, "a")
+	view.IsBusy = true
+	h.announceView("a", view)
+	h.submitAppends("x")
+	h.announceView("a", view)
+	if !slices.Equal(h.pings, voterNames) {
+		t.Errorf("pinged %v, expected each voter once", h.pings)
+	}
+}

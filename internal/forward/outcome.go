@@ -87,8 +87,6 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 	a.hasUnknownReply = a.hasUnknownReply || code == problem.OutcomeUnknown
 	if code != problem.NotLeader {
 		a.lastProblem = reply.Problem
-	} else {
-		f.expeditePing(now)
 	}
 	switch {
 	case code == problem.RequestIDConflict:

@@ -20,7 +20,7 @@ const (
 	replicaBroadcastDelay = 100 * time.Millisecond
 	// A new leader announces itself to the members that sent an urgent ping within urgentDuration,
 	// and urgentLead later to the rest, whose packets would delay the first commits.
-	urgentDuration = 2 * time.Second
+	urgentDuration = 3 * forward.AnnouncementInterval
 	urgentLead     = 30 * time.Millisecond
 	// surgeReadCount ends an interval of load early, so that a sudden peak builds no backlog first.
 	surgeReadCount = 1000
