@@ -69,14 +69,11 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 	if err != nil {
 		return exchange{}, fmt.Errorf("fetch %s from other members: %w", request.Start, err)
 	}
-	transfer := feedplan.Transfer{
+	f.gate.observeTransfer(feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
 		Duration: time.Since(startTime), RoundTrip: result.roundTrip, WasQueued: result.wasQueued, IsCommitSlow: result.isCommitSlow,
-	}
-	if request.priority == feedplan.PriorityCatchUp || request.priority == feedplan.PriorityStarved {
-		transfer.MinWindowBytes = feedplan.CatchUpWindowBytes
-	}
-	f.gate.observeTransfer(transfer)
+		MinWindowBytes: request.priority.GetMinReceiveWindow(),
+	})
 	return result, nil
 }
 

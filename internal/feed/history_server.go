@@ -125,14 +125,11 @@ func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memor
 	if _, err := receivePayload(conn, kindAcknowledge); err != nil {
 		return err
 	}
-	transfer := feedplan.Transfer{
+	l.sendGate.observeTransfer(feedplan.Transfer{
 		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
 		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow,
-	}
-	if request.priority == feedplan.PriorityStarved {
-		transfer.MinWindowBytes = feedplan.StarvedWindowBytes
-	}
-	l.sendGate.observeTransfer(transfer)
+		MinWindowBytes: request.priority.GetMinSendWindow(),
+	})
 	return nil
 }
 

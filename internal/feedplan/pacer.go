@@ -16,11 +16,6 @@ const (
 	targetQueueingDelay = 1500 * time.Microsecond
 	// maxJitterSample keeps one retransmission from passing for jitter.
 	maxJitterSample = 10 * time.Millisecond
-	// StarvedWindowBytes is the smallest window of a source that serves PriorityStarved.
-	StarvedWindowBytes = 4 * ChunkBytes
-	// CatchUpWindowBytes is the smallest window of a voter that catches up. No commit waits for its
-	// link, so it keeps a request queued at each source, and leaves the pacing to them.
-	CatchUpWindowBytes = 10 * ChunkBytes
 	// negligibleWindowBytes is the largest window whose transfers are assumed to delay no commit.
 	negligibleWindowBytes = 2 * MinWindowBytes
 	restartWindowBytes    = 3 * MinWindowBytes

@@ -93,8 +93,15 @@ func TestPacerFillsLinkWhoseJitterExceedsTheTargetDelay(t *testing.T) {
 	}
 }
 
+func TestCatchUpYieldsOnlyToOneReplyInFlight(t *testing.T) {
+	link := linkModel{bytesPerSecond: 100e6, roundTrip: time.Millisecond, isCommitSlow: true, minWindowBytes: PriorityCatchUp.GetMinSendWindow(), pacer: NewPacer(32 << 20)}
+	if utilization, _ := link.runFor(5 * time.Second); utilization < 0.7 || len(link.inFlight) > 1 {
+		t.Errorf("the utilization is %.2f, with %d replies in flight", utilization, len(link.inFlight))
+	}
+}
+
 func TestStarvedCatchUpDoesNotYield(t *testing.T) {
-	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, minWindowBytes: StarvedWindowBytes, pacer: NewPacer(32 << 20)}
+	link := linkModel{bytesPerSecond: 300e6, roundTrip: time.Millisecond, isCommitSlow: true, minWindowBytes: PriorityStarved.GetMinSendWindow(), pacer: NewPacer(32 << 20)}
 	if utilization, delay := link.runFor(5 * time.Second); utilization < 0.7 || delay > 5*time.Millisecond {
 		t.Errorf("the utilization is %.2f and the queue %s", utilization, delay)
 	}

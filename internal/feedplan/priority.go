@@ -14,3 +14,25 @@ const (
 	// PriorityUrgent is exempt from pacing, because appends wait for it.
 	PriorityUrgent
 )
+
+// GetMinSendWindow returns the bytes that a source keeps in flight whatever its pacer observes.
+// A catch-up never pauses, because most slow commits have another cause.
+func (p Priority) GetMinSendWindow() int {
+	switch p {
+	case PriorityCatchUp:
+		return ChunkBytes
+	case PriorityStarved:
+		return 4 * ChunkBytes
+	default:
+		return 0
+	}
+}
+
+// GetMinReceiveWindow is GetMinSendWindow for the receiver. No commit waits for the link of a
+// lagging voter, so it keeps a request queued at each source, and leaves the pacing to them.
+func (p Priority) GetMinReceiveWindow() int {
+	if p == PriorityCatchUp || p == PriorityStarved {
+		return 10 * ChunkBytes
+	}
+	return 0
+}
