@@ -3,6 +3,7 @@ package ballast
 import (
 	"os"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,7 +27,10 @@ func PrepareHeap() (ballast []byte) {
 	// A killed leader looks paused until the kernel has freed its memory, which takes 130 ms a
 	// gigabyte on small pages. The runtime reuses the lowest free addresses first, so later
 	// allocations inherit the advice for this range.
-	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
+	heap := make([]byte, hugePageHeapBytes)
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
+	heapAddress := uintptr(unsafe.Pointer(&heap[0]))
 	runtime.GC()
+	go prefaultHeap(heapAddress)
 	return ballast
 }
