@@ -14,8 +14,8 @@ gave the standard base64 encoder 29% of all CPU time, and half of the encoding.
 | `encoding/base64` | 252, 246, 248 |
 | `segmentio/asm/base64` (SIMD), chosen | 365, 411, 374 |
 
-Single-event POSTs stay on `net/http`: 60 to 75 µs a sequential round trip, and 29 allocations. At 70,000/s, each of 600
-gateways gets one every 8.6 ms, so a private HTTP parser was not tried.
+Single-event POSTs first stayed on `net/http`: 60 to 75 µs a sequential round trip, and 29 allocations. At 70,000/s, each of 600
+gateways gets one every 8.6 ms, so a private HTTP parser seemed needless. That was wrong; see `http-appends.md`.
 
 ## Native protocol
 

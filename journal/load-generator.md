@@ -53,7 +53,23 @@ What did not help:
 - GOGC=1000 left one collection in each run, and the p99 ranged from 1 to 57 ms while the machine was partly busy. It would
   also multiply the record, which reaches gigabytes at the top rate.
 
-Not tried: one epoll loop for each sender instead of a goroutine for each connection, which would remove both the stacks and the wake-ups.
+## One epoll loop for each sender
+
+That removed the stacks and the wake-ups, and the ballast fell to 68 MiB. The sockets are duplicated out of the Go runtime's poller, which would still wake for each reply.
+
+| Change (single runs on a busy machine) | Before | After |
+|---|---|---|
+| JSON from padded fragments and word-wide digit conversion; a test shows that the bytes are the same | 870 ns an append | 450 ns |
+| That, a ring for the attempts in flight, and no payload allocation: user time for 400,000 appends, with verification | 4.4 s | 3.0 s |
+| The epoll loop and shared decoding of readers' batches, at 35,000/s on 4,500 connections | 2.8 cores | 1.9 cores |
+
+Readers hash every batch that they receive, and only the first with that hash decodes it.
+
+`go test -run '^$' -bench TopRate -cpu 16 ./internal/loadgen` held 999,358/s against servers that only acknowledge, with 2.8 cores in the senders (one run).
+A sender then steps every 500 µs, so that a write carries several appends. That delay counts as latency.
+
+We expected peak load to fall from 5 cores to about 2. It takes 4.3 to 4.5 on an idle machine. In the profile at half of peak load, 72% was
+system calls, and 31% was one kernel function, under the wake-up of the gateway: on loopback the sender also pays for the receiver's TCP input.
 
 ## Checks that could not fail
 

@@ -34,7 +34,7 @@ type fakeCluster struct {
 }
 
 // startServers returns a Config for a short run against the cluster.
-func (c *fakeCluster) startServers(t *testing.T) Config {
+func (c *fakeCluster) startServers(t testing.TB) Config {
 	c.entries = map[string]event.DirectoryEntry{}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)

@@ -209,3 +209,17 @@ func TestAttemptWindowAgreesWithAMap(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkTopRate offers 1,000,000 JSON appends a second to servers that only acknowledge.
+func BenchmarkTopRate(b *testing.B) {
+	cluster := &fakeCluster{interceptAppend: func(_ service.Member, _ event.Append, callback service.AppendCallback) {
+		callback(event.Receipt{Count: 1}, nil)
+	}}
+	config := cluster.startServers(b)
+	config.Rate, config.Producers, config.Duration = 1_000_000, 64, 4*time.Second
+	for b.Loop() {
+		result, _ := Run(b.Context(), config) // The empty log fails the verification.
+		b.ReportMetric(result.AcknowledgedPerSecond, "appends/s")
+		b.ReportMetric(float64(result.P99), "p99-ms")
+	}
+}
