@@ -70,7 +70,6 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.KafkaListenAddress, "kafka-listen", "", "on a gateway or follower: `ADDRESS` at which to serve Kafka clients (default none)")
 	flags.StringVar(&config.KafkaAdvertiseAddress, "kafka-advertise", "", "`ADDRESS` at which clients reach --kafka-listen (default the same, with the host of --advertise for a wildcard)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials", "", "this member's `DIR` from quorlog init, needed off loopback; SIGHUP reloads it")
-	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow listeners off loopback, with no encryption or authentication")
 	flags.StringSliceVar(&options.voters, "voters", nil, "on a voter: `NAME=ADDRESS,...` of all 1, 3 or 5 voters")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")

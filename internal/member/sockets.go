@@ -21,11 +21,11 @@ type sockets struct {
 }
 
 func bindSockets(config Config) (*sockets, error) {
-	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.CredentialsDirectory != "" || config.IsInsecure)
+	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.CredentialsDirectory != "")
 	if err != nil {
 		return nil, err
 	}
-	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.CredentialsDirectory != "" || config.IsInsecure)
+	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.CredentialsDirectory != "")
 	if err != nil {
 		return nil, err
 	}
