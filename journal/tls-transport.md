@@ -40,6 +40,9 @@ all processes together rise from 19.7 to 21.3 cores (one run). The gateways then
 is queueing for the CPU; the generator's own send delay also doubles. In the profiled run the first two seconds were several times worse than the
 rest, for a reason that was not found.
 
+With few processes (`5 12 --rate 70000 --duration 6s`, on another machine of the same size), p99 was 13.3, 11.7 and 10.0 ms without
+security and 14.0, 14.9 and 22.5 ms with it. The median rises by 27%, so the number of processes is not the whole explanation.
+
 ## A wrong diagnosis
 
 The first secure cluster never formed, and its voters were busy with hundreds of handshakes. Voters start a dial every 25 ms until one
