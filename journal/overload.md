@@ -32,7 +32,10 @@ producer 5 µs an append (derived). Load would have to move between gateways, an
 
 ## A saturated leader
 
-`quorlog-chaos run overload-leader` needed no change: 96% of 119,000/s, refusals in 6 ms, the worst gateway at 96% of the mean share, 834 MB, no election.
+With three gateways, `quorlog-chaos run overload-leader` needed no change: 96% of 119,000/s, refusals in 6 ms, the worst gateway at 96% of the mean share, 834 MB, no election.
+
+**A miss.** With `--peak` (one run, idle machine), goodput was 65% of 40,000/s, refusals took 2.0 s, and 221,000 attempts had no definite answer. There was no election, the worst gateway got
+88% of the mean share, and a voter used 1.1 GB at most. The likely cause is that a gateway admits 4,096 unanswered appends before its window applies, and at 130 a second each, none reaches that.
 
 ## Reconnect storm
 
