@@ -75,8 +75,11 @@ func Open(config Config) (*Host, error) {
 		Logger:       config.Logger,
 	})
 	h.State = logstate.NewClient(h.Uplink)
+	voterAddresses := map[string]string{}
 	h.Membership.Subscribe(func(changed service.Member) {
-		if changed.Role == service.RoleVoter {
+		// A refresh redials at once. For an accusation, every member would dial a voter that is down.
+		if changed.Role == service.RoleVoter && (changed.State == service.Alive || changed.Address != voterAddresses[changed.Name]) {
+			voterAddresses[changed.Name] = changed.Address
 			h.Uplink.RefreshVoters()
 		}
 	})
