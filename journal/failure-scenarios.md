@@ -41,3 +41,36 @@ Its producers wait 1,421 ms: 200 ms until it pings, and 1,200 ms for the answer.
 a cut link and a paused leader look the same, so a timeout below 900 ms would make all 600 gateways resend their pending
 appends through other voters in every tolerated pause. A shorter wait needs more evidence, such as another voter's
 commit position advancing while the leader is silent. That has not been tried.
+
+## A cheap cap
+
+One HTB queue on the loopback interface put every packet of 635 members under one lock, and saturated the machine. Now lock-free filters
+redirect only a capped address's packets through its own veth pair. In a profile of the leader, that costs about 5% of its CPU time.
+A packet between two capped members now passes both caps.
+
+Compressing batches in parallel, and merging the index beside the inserts, builds 2 GB of history (5.7 GB of events) in about 6 s.
+
+## What another member's failure costs
+
+`p99_ratio` compared one window with the 2 s before it, and one stall of 20 ms sets the p99 of 2 s. The fault is now repeated, and all
+its windows are compared with control windows of the same length between them. A longer window would have diluted the onset.
+Single runs at peak load:
+
+| Scenario | p99 ratio | Note |
+|---|---|---|
+| `no-fault` | 1.33 | The noise that remains with 10 s on each side |
+| `gateway-killed` | 1.05 | |
+| `voter-paused` | 1.77, 0.95 | The second while the host withheld CPU |
+| `voter-killed` | 2.64 | While the host withheld CPU |
+
+The timelines show a real cost: for 100 to 300 ms after each verdict, the median doubles or triples. Every member handles about twenty
+packets and timers then, which is nothing on its own machine, but here 600 gateways share 13 CPUs that are 80% busy. A killed voter also
+resets 630 connections, and gossip about it made every member redial it twice more. Those redials are gone.
+
+Gossip to two peers in five rounds, instead of three in four, would lower the peak. It missed the 5 s limit in the virtual-time test.
+
+## Faults of the current leader
+
+`leader-pauses` and `leader-fsync-stalls` hit the first leader three times. A needless election still missed their target, but was counted
+once, because the later faults then hit a follower. They now follow the leader. `leader-successor-pauses` covers a leader that has just been
+elected and has only three other voters; it had one election and a gap of 921 ms with 10 members.

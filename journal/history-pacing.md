@@ -92,3 +92,37 @@ delay was measured against the lowest round trip ever seen:
 | Typical; three quarters of the jitter (kept) | 0.72 | 10.2 ms |
 
 The whole jitter as the target lengthened the queue beyond 5 ms on a path with only 2 ms of jitter.
+
+## Catch-up and replay at peak load
+
+The 17% and 3.5 times above were the harness: see `failure-scenarios.md`. With cheap caps, one catch-up of 3 GB still had not ended
+after 130 s. Its cause was not established, and it did not recur after the changes below.
+
+"Small" is an 8-core machine with 13 members at 15,000 appends/s, whose links are capped at 25 MB/s. "Peak" has 635 members on 32 cores,
+and caps of 98 MB/s. Each figure is one run, and the rows are cumulative. A run without any fault had a p99 ratio of 1.33.
+
+| Catch-up | Setting | Share of the spare link | p99 ratio | Longest gap, ms |
+|---|---|---|---|---|
+| The receiver keeps ten requests open, and sources yield at 135% of the baseline | Small | 88%, 81% | 4.4, 3.3 | 199, 218 |
+| The leader waits until the voter is within 512 KiB | Small | 87%, 91% | 1.23, 0.93 | 36, 97 |
+| The same | Peak | 57% | 3.5 | 53 |
+| A source never pauses a catch-up | Peak | 89%, 88% | 1.39, 1.68 | 41, 45 |
+
+- **The worst delay came after the copy.** The leader took a voter back as soon as it was within 16 MiB, and sent those at once through
+  its own link. `from_leader_percent` did not show this, because it counts only pulled bytes.
+- **Pausing bought nothing at peak.** Latency was highest in the seconds with the smallest windows: the pacer followed delays that it had
+  not caused. Yielding at 115% or 120% lowered the share to 77% and 73% in the small setting, and did not lower the p99.
+- The median latency still rises 1.8 to 1.9 times at peak. The five voters share eight CPUs that are over 80% busy, and the lagging one
+  indexes 470,000 request IDs a second on them.
+
+| Replay | Setting | MB/s stored | p99 ratio |
+|---|---|---|---|
+| Never yields | Small | 590 | 3.4 |
+| Yields at 125% | Small | 163, 158 | 1.82, 1.47 |
+| Yields at 105% | Small | 43, 111 | 2.01, 1.54 |
+| Also starts with a small window, and keeps one request at a busy source | Small | 131, 155, 119 | 1.52, 1.26, 1.78 |
+| Before these changes, uncompressed | Peak | 391 | 2.42 |
+| After them | Peak | 242, 167 | 1.20, 1.05 |
+
+The baseline used to adapt whenever the window was at its minimum. That happens exactly in latency spikes, so it only ever rose.
+It now adapts after a whole second there.
