@@ -60,6 +60,7 @@ Single runs at peak load:
 |---|---|---|
 | `no-fault` | 1.33 | The noise that remains with 10 s on each side |
 | `gateway-killed` | 1.05 | |
+| `follower-paused` | 0.94 | |
 | `voter-paused` | 1.77, 0.95 | The second while the host withheld CPU |
 | `voter-killed` | 2.64 | While the host withheld CPU |
 

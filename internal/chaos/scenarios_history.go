@@ -19,9 +19,9 @@ import (
 const (
 	megabyte = 1_000_000
 	// laggingVoterName is the voter that Scenario.hasLaggingVoter leaves without history.
-	laggingVoterName       = "voter-5"
-	replayDuration         = 8 * time.Second
-	historyControlDuration = 8 * time.Second
+	laggingVoterName   = "voter-5"
+	replayDuration     = 8 * time.Second
+	minControlDuration = 8 * time.Second
 
 	figureDiskRate    = "disk_mb_per_second"
 	figureLeaderShare = "from_leader_percent"
@@ -39,13 +39,13 @@ var historyScenarios = []Scenario{{
 	hasHistory:      true,
 	hasLaggingVoter: true,
 	setupSteps:      []step{measureSpareDiskRate, capVoterLinks},
-	steps:           []step{shareSegmentsDuring(compareLatency(1, historyControlDuration, chainSteps(startDeferredMembers, measureCatchUp))), measureHistorySize},
+	steps:           []step{shareSegmentsDuring(runCatchUp), measureHistorySize},
 }, {
 	Name:        "history-follower-replay",
 	Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
 	Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
 	hasHistory:  true,
-	steps:       []step{compareLatency(1, historyControlDuration, replayHistory), measureHistorySize},
+	steps:       []step{compareLatency(1, replayDuration, replayHistory), measureHistorySize},
 }}
 
 // measureSpareDiskRate writes and syncs as a voter does, without pacing, beside the live load.
@@ -88,6 +88,13 @@ func capVoterLinks(r *run) error {
 		}
 		return conditions
 	}}, sortedVoterNames)
+}
+
+// runCatchUp has a control window of a second for each gigabyte. A copy that takes minutes meets
+// rare stalls, which a short window would lack.
+func runCatchUp(r *run) error {
+	controlDuration := max(minControlDuration, time.Duration(r.config.History.MinBytes/megabyte)*time.Millisecond)
+	return compareLatency(1, controlDuration, chainSteps(startDeferredMembers, measureCatchUp))(r)
 }
 
 // measureCatchUp waits until the lagging voter is ready, and adds the figures of its copy.

@@ -1,0 +1,46 @@
+# Replay throughput
+
+## Problem
+
+One reader replayed a follower's cold cache at 430 to 505 MB/s of random events. The disk gives 2 to 3 GB/s. All figures come from
+`BenchmarkRead` in `internal/e2e`, and count the events' data.
+
+## Changes
+
+The profile put 60% of the CPU time in the client. Its heap is a few megabytes, so Go collected it every few pages and returned the memory
+to the kernel, and the receiving goroutine faulted each new buffer in. Records belong to the caller, so buffers cannot be pooled.
+
+These are single runs. The first two rows ran on a machine that other jobs kept busy, and the others on an idle 8-core one.
+
+| Change | Case | MB/s before | After |
+|---|---|---|---|
+| The client decodes pages ahead, each on its own goroutine | `Tail`, JSON | 612 | 898 |
+| 32 MiB of ballast while the client receives over 16 MiB/s | `Tail`, JSON; random | 898; 283 | 1,280; 784 |
+| The same ballast in the follower | HTTP tail, JSON; random | 301; 405 | 435; 550 |
+| Pages sized by the stored event size, not by 640 bytes | HTTP pages of 1,000, JSON | 213 | 266 |
+
+`quorlog read` now streams after its first page, and shares the HTTP API's JSON encoder. `--format jsonl` had 113 MB/s on the busy machine.
+
+A read by offset found its batch with one direct read, and then read it again. It is one read now. The gain was lost in the noise of the runs.
+
+## What did not help
+
+- **Joining ready pages up to 1 MiB.** On three machines, `Tail` changed by between -17% and +22%.
+- **CUBIC instead of BBR.** 562 MB/s against 738, on two different machines.
+
+With the files on tmpfs, that rate was only 938 MB/s. Sampled stacks show the follower's one sending goroutine copying and writing for about 60% of the time.
+
+## Result
+
+One run on an idle 32-core machine, with a history of 250 MB:
+
+| From a follower | JSON | Random |
+|---|---|---|
+| `Client.Tail`, MB/s | 1,303 | 963 |
+| The same through a follower with an empty cache | 822 | 461 |
+| HTTP tail | 316 | 519 |
+| Pages of 1,000: client; HTTP | 283; 253 | 538; 372 |
+| `quorlog read`: raw; jsonl | 577; 326 | 535; 337 |
+| One event at a random offset, ms: follower read; leader read | 0.48; 0.86 | 0.48; 1.03 |
+| Request ID lookup, ms | 0.76 | 0.85 |
+| `quorlog read --limit 1`, ms | 15 | 14 |
