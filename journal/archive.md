@@ -68,3 +68,18 @@ passed the checkpoint from the followers' caches, and so kept the whole log. Pul
 voter asks for the others' ranges before its first pull.
 
 8,000 seeds with removal, archive outages and kills inside copies and installations found no violation.
+
+## Latency at peak load
+
+`scripts/bench-archive 30 600 --rate 70000 --duration 16s --readers 30` on one 32-core AMD EPYC virtual machine, with a window of
+128 MiB. The runs are in order, row by row; each verified its log and failed no append. The target is 1.2 times the p99.
+
+| p99 without an archive | Directory on tmpfs | SeaweedFS on the same machine |
+|---|---|---|
+| 71.9 ms | 80.2 ms (1.12) | 37.1 ms (0.52) |
+| 20.7 ms | 21.7 ms (1.05) | 27.4 ms (1.33) |
+| 16.2 ms | 15.6 ms (0.96) | 11.9 ms (0.73) |
+
+The directory meets it. The S3 column proves nothing either way: the time that the CPUs waited for their host fell from 264 s to 5 s
+over the series, and that moved p99 far more than archiving did. A run has only about five uploads and one or two removals. Three
+pairs on a busier machine were no better: 420 and 87 ms, 76 and 89 ms, and 129 and 35 ms.
