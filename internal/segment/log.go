@@ -61,7 +61,7 @@ func OpenLog(config LogConfig) (*Log, Recovery, error) {
 			directory:    directory{fileSystem: config.FS, path: config.Directory, suffix: logSuffix},
 			segmentBytes: segmentBytes,
 		},
-		writer:         recordWriter{strideBytes: getStrideBytes(segmentBytes), allocatedEnd: vfs.RoundUpToBlock(segmentBytes)},
+		writer:         recordWriter{strideBytes: getStrideBytes(segmentBytes)},
 		newSegmentSalt: config.Salt,
 		needsTrim:      true,
 		spools:         map[event.Index]spool{},

@@ -11,13 +11,6 @@ import (
 // maxRetainedBufferBytes bounds the encoding buffer that is kept between writes.
 const maxRetainedBufferBytes = 8 << 20
 
-// A write of up to maxZeroingWriteBytes is extended with zeros to zeroAheadBytes. The next ones then
-// overwrite blocks, and their syncs need no update of the file system's metadata.
-const (
-	maxZeroingWriteBytes = 32 << 10
-	zeroAheadBytes       = 256 << 10
-)
-
 // recordWriter appends records to the last segment of a Log or Cache.
 //
 // A Log uses direct I/O, so each of its writes covers whole blocks:
@@ -35,16 +28,13 @@ type recordWriter struct {
 	// partialBlock holds the file's bytes from the last block boundary to the end of the
 	// records. It is empty unless isDirect.
 	partialBlock []byte
-	// writtenEnd is the end of the zeros that were written ahead, and allocatedEnd bounds it.
-	writtenEnd, allocatedEnd int64
-	salt                     uint64
-	buffer                   []byte
+	salt         uint64
+	buffer       []byte
 }
 
 // openDirect opens a segment whose records end at endPosition, which is 0 for a new file.
 func (w *recordWriter) openDirect(fileSystem vfs.FS, path string, endPosition int64) error {
 	w.closeFile()
-	w.writtenEnd = 0
 	file, err := fileSystem.OpenReadWrite(path)
 	if err != nil {
 		return err
@@ -86,10 +76,6 @@ func (w *recordWriter) writeRecords(index sparseIndex, batches []event.Batch, sy
 	}
 	if w.isDirect {
 		end = vfs.RoundUpToBlock(end)
-		if end > w.writtenEnd && end-start <= maxZeroingWriteBytes {
-			end = max(end, min(start+zeroAheadBytes, w.allocatedEnd))
-			w.writtenEnd = end
-		}
 	}
 	buffer := w.getBuffer(end - start)
 	encoded := append(buffer[:0], w.partialBlock...)
