@@ -1,5 +1,7 @@
 # The request ID index
 
+This is the first design. [index-at-scale.md](index-at-scale.md) replaces its filters and its extension to 160 billion IDs.
+
 ## Problem
 
 P3 has no time window, so the leader must prove that each new request ID is absent from up to 160 billion others, at
@@ -11,7 +13,7 @@ The figures in this section are derived, not measured.
 
 | Option | Cost | Verdict |
 |---|---|---|
-| A general LSM store such as Pebble, keyed by the ID | At least 44 B an ID before compression. Its background goroutines cannot run in the seeded simulator. | Not built or measured |
+| A general LSM store such as Pebble, keyed by the ID | At least 44 B an ID before compression. Its background goroutines cannot run in the seeded simulator. | Measured later; see [index-at-scale.md](index-at-scale.md) |
 | One hash table on disk | One random 4 KiB write an insert: 287 MB/s at 70,000/s, eight times the log | Rejected |
 | Sorted runs of (hash, offset) with a page index in memory | 8 B for 255 IDs: 31 MB at 1 billion, 5 GB at 160 billion, all read at start-up | Rejected: memory is unbounded |
 | Sorted runs whose page is computed from the hash | Pages are 88% full: 18.3 B an ID, plus 1.5 B of filter. No page index. | Chosen |
