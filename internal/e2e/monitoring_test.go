@@ -9,7 +9,7 @@ import (
 )
 
 // waitForBody polls url until its body contains every expected string.
-func waitForBody(t *testing.T, url string, expected ...string) (body string) {
+func waitForBody(t *testing.T, url string, expected ...string) {
 	t.Helper()
 	waitUntil(t, func() error {
 		response, err := httpClient.Get(url)
@@ -17,10 +17,8 @@ func waitForBody(t *testing.T, url string, expected ...string) (body string) {
 		defer response.Body.Close()
 		content, err := io.ReadAll(response.Body)
 		requireNoError(t, err)
-		body = string(content)
-		return checkContains(body, expected...)
+		return checkContains(string(content), expected...)
 	})
-	return body
 }
 
 func checkContains(text string, expected ...string) error {

@@ -79,21 +79,20 @@ func (c Codec) appendBlock(target, payloads []byte) []byte {
 // decodeBlock fills target, which has the block's stated uncompressed length, and may overwrite
 // its spare capacity. A block that decodes to any other length fails without allocating it.
 func (c Codec) decodeBlock(target, block []byte) (err error) {
-	var length int
+	var decoded []byte
 	encoded := block[blockPrefixBytes:]
 	if c == CodecS2 {
-		if length, err = s2.DecodedLen(encoded); err == nil && length == len(target) {
-			_, err = s2.Decode(target, encoded)
+		if length, err := s2.DecodedLen(encoded); err == nil && length != len(target) {
+			return fmt.Errorf("it states %d decoded bytes, expected %d", length, len(target))
 		}
+		decoded, err = s2.Decode(target, encoded)
 	} else {
 		decoder := zstdDecoders.Get().(*zstd.Decoder)
 		defer zstdDecoders.Put(decoder)
-		var decoded []byte
 		decoded, err = decoder.DecodeAll(encoded, target[:0])
-		length = len(decoded)
 	}
-	if err == nil && length != len(target) {
-		return fmt.Errorf("it decodes to %d bytes, expected %d", length, len(target))
+	if err == nil && len(decoded) != len(target) {
+		return fmt.Errorf("it decodes to %d bytes, expected %d", len(decoded), len(target))
 	}
 	return err
 }
