@@ -9,7 +9,7 @@ import (
 
 const (
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
-	readAheadPageCount = 6
+	readAheadPageCount = 4
 	// minReplayPageBytes is the size from which a page is worth a goroutine.
 	minReplayPageBytes = 64 << 10
 )

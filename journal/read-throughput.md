@@ -23,16 +23,18 @@ These are single runs. The first two rows ran on a machine that other jobs kept 
 
 A read by offset found its batch with one direct read, and then read it again. It is one read now. The gain was lost in the noise of the runs.
 
-## What did not help
+Joining the pages that are ready, up to 1 MiB, first looked useless: on three 8-core machines `Tail` changed by between -17% and +22%.
+Three runs each on an idle 32-core machine then gave 920 to 986 MB/s without it and 1,053 to 1,116 with it, for random events. JSON did not change.
 
-- **Joining ready pages up to 1 MiB.** On three machines, `Tail` changed by between -17% and +22%.
-- **CUBIC instead of BBR.** 562 MB/s against 738, on two different machines.
+## What limits it
 
+CUBIC instead of BBR did not help (562 MB/s against 738, on two different 8-core machines).
 With the files on tmpfs, that rate was only 938 MB/s. Sampled stacks show the follower's one sending goroutine copying and writing for about 60% of the time.
 
 ## Result
 
-One run on an idle 32-core machine, with a history of 250 MB:
+In those three runs, with a history of 310 MB, JSON replayed at 1,663 to 2,096 MB/s. The HTTP tail had 405 to 429 MB/s of JSON, and 609 to 641 MB/s of
+random events. One run of the other cases, on another 32-core machine and before pages were joined:
 
 | From a follower | JSON | Random |
 |---|---|---|

@@ -17,7 +17,7 @@ func streamBatches(ctx context.Context, reassembler *feedplan.Reassembler,
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan readResult)
+	results := make(chan readResult, historyBytes/feedplan.ChunkBytes)
 	for !reassembler.IsDone() {
 		if query, ok := reassembler.TakeQuery(); ok {
 			readers.Go(func() {
@@ -29,15 +29,18 @@ func streamBatches(ctx context.Context, reassembler *feedplan.Reassembler,
 			})
 			continue
 		}
-		batches, err := reassembler.TakeBatches()
-		if err != nil {
-			return err
-		}
-		if batches != nil {
-			if err := consume(batches); err != nil {
+		// Waiting results are added first, so that TakeBatches can join them.
+		if len(results) == 0 {
+			batches, err := reassembler.TakeBatches()
+			if err != nil {
 				return err
 			}
-			continue
+			if batches != nil {
+				if err := consume(batches); err != nil {
+					return err
+				}
+				continue
+			}
 		}
 		select {
 		case result := <-results:

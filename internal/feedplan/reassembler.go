@@ -9,6 +9,9 @@ import (
 // targetRangeBytes is below ChunkBytes, so that one reply usually covers a whole range.
 const targetRangeBytes = ChunkBytes * 2 / 3
 
+// maxJoinedBytes bounds the results that one call of TakeBatches joins.
+const maxJoinedBytes = 1 << 20
+
 // indexRange is unrequested while chargedBytes is 0, and then in flight until it has batches.
 type indexRange struct {
 	first, last  event.Index
@@ -71,17 +74,20 @@ func (r *Reassembler) AddResult(batches []event.Batch) {
 	r.meanBatchBytes += (byteCount/len(batches) - r.meanBatchBytes) / 4
 }
 
-// TakeBatches returns the next batches in log order, or nil if they have not arrived.
-func (r *Reassembler) TakeBatches() ([]event.Batch, error) {
-	if r.IsDone() || r.ranges[0].batches == nil {
-		return nil, nil
+// TakeBatches returns the next batches in log order, or nil if they have not arrived. It joins the
+// results that have, so a consumer that falls behind pays its cost for each call less often.
+func (r *Reassembler) TakeBatches() (batches []event.Batch, err error) {
+	for byteCount := 0; !r.IsDone() && r.ranges[0].batches != nil; {
+		next := r.ranges[0]
+		if byteCount += next.chargedBytes; batches != nil && byteCount > maxJoinedBytes {
+			break
+		}
+		if err := CheckChain(r.tip, next.batches[0]); err != nil {
+			return nil, err
+		}
+		r.chargeRange(0, 0)
+		batches, r.tip, r.ranges = append(batches, next.batches...), GetLastTip(next.batches), slices.Delete(r.ranges, 0, 1)
 	}
-	batches := r.ranges[0].batches
-	if err := CheckChain(r.tip, batches[0]); err != nil {
-		return nil, err
-	}
-	r.chargeRange(0, 0)
-	r.tip, r.ranges = GetLastTip(batches), slices.Delete(r.ranges, 0, 1)
 	return batches, nil
 }
 
