@@ -23,7 +23,7 @@ const (
 	// While the leader is busy, a member writes to it flushesPerRoundTrip times within the latency
 	// of an append. The added delay is then the same small share on any network.
 	flushesPerRoundTrip = 4
-	maxFlushInterval    = 4 * time.Millisecond
+	maxFlushInterval    = 20 * time.Millisecond
 	// Each latency sample has a weight of 1/latencySmoothing.
 	latencySmoothing = 32
 )
