@@ -94,3 +94,22 @@ All passed, with no election and no false death.
 
 Throughput fell to almost nothing for several seconds when the partition began and when it healed. The generator's own send delay
 had a p99 of 3.6 and 2.0 s, which indicates that the machine had no idle CPU.
+
+## Stalls and restarts at peak load, with relays
+
+The setup of [relays.md](relays.md), at 70,000/s. A gap is the worst of twenty hosts, which is up to 60 ms even with no fault.
+
+| Fault | Gap, ms | Target, ms |
+|---|---|---|
+| fsync stalls, during the stalls | 35, 43, 28 | 50 |
+| Rolling restart | **59, 61** | 50 |
+| Killed | 55 | 150 |
+
+The stalls needed no change of their own. For transfers we tried three explanations, with a SIGTERM of the leader every 2 s:
+
+- **Gossip and redials after the exit.** They raise the hosts from 50% to 72% busy for half a second, which is too little.
+- **Announcing to 635 members in random order.** Members that send to a busy leader now ping every voter each second, and a new leader
+  tells them 30 ms before the rest. The median host's gaps were 88, 37, 51 and 54 ms without that, and 63, 33, 22 and 46 ms with it.
+  A first version pinged only once the route was lost. It gained nothing, because relays that learned of the loss late waited the 30 ms too.
+- **First touches of memory.** `perf` showed a new leader spending 0.9 CPU-seconds clearing huge pages, with its sequencer blocked for up to
+  99 ms. A voter now faults in 96 MiB ahead of its heap. The median gap fell from 79 ms (6 transfers) to 50 ms (9, the worst 114 ms).

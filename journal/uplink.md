@@ -73,3 +73,24 @@ Any fixed size is too long a queue for some link, and the send queue omits the k
 all three. The limit lapses after 300 ms without a reply, so a paused leader still causes no refusal.
 
 When the gateway's CPU is the limit instead, refusing costs nearly as much as forwarding. Goodput then still fell, from about 25,000/s to between 1,000 and 20,000.
+
+## Redialing a silent kernel
+
+After a 900 ms outage, TCP's next retransmission came at 1.4 s. With an outage every 2 s, that left too little time to clear the backlog.
+A member now reads `TCP_INFO` 250 ms after an unanswered ping, and redials if data is in flight and nothing was acknowledged.
+A paused leader's kernel acknowledges, so its connections stay. Connects then time out after 50 ms, and an eighth longer each time.
+
+A voter that misses the leader's heartbeats says so, and members then do not send through it. Its copies would double the backlog.
+
+| `quorlog-chaos run --peak` | Before | After |
+|---|---|---|
+| `leader-links-flap`, failed appends | 102,000 to 296,000 | 0, 0, 0 |
+| `leader-links-flap`, elections | 1, 2, 1, 1 | 1, 1, 1 |
+| `leader-loses-gateway-links`, those gateways' gap | 1.4 s | 450 ms |
+| `leader-pauses`, backlog | up to 1,040 ms | 341 ms, with changes to the commit path too |
+
+Two flapping runs at peak load on separate machines also had one election and no failed append.
+
+The second election was not reproduced, in one run at peak load or 24 at 500/s, so its cause is inferred. The backlog saturated the machine, and
+the voters had only 140 ms left to reconnect. The logs also showed that the deposed leader suspected its successor after 300 ms in every
+outage, because it had seen no silence that would raise its allowance. It now raises it when it is deposed.
