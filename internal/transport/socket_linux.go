@@ -57,7 +57,11 @@ func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
 	var errno syscall.Errno
 	hasDeadline := false
 	err := c.raw.Write(func(descriptor uintptr) bool {
-		count, errno = writeVectors(descriptor, chunks)
+		if len(chunks) == 1 {
+			count, errno = writeChunk(descriptor, chunks[0])
+		} else {
+			count, errno = writeVectors(descriptor, chunks)
+		}
 		if errno != syscall.EAGAIN || !mayBlock {
 			return true
 		}
@@ -73,6 +77,15 @@ func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
 		return 0, os.NewSyscallError("writev", errno)
 	}
 	return count, err
+}
+
+// writeChunk is writeVectors without its large stack frame, which makes a new goroutine's stack grow.
+func writeChunk(descriptor uintptr, chunk []byte) (int, syscall.Errno) {
+	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&chunk[0])), uintptr(len(chunk)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), 0
 }
 
 // writeVectors is a non-blocking writev; see readDescriptor for why it uses RawSyscall.
