@@ -13,6 +13,9 @@ import (
 // maxRefusedLinks bounds inputs.refusedLinks. Beyond it, successors are refused at their deadlines.
 const maxRefusedLinks = 16 << 10
 
+// maxSpinCount failed attempts to lock a mutex take a few microseconds.
+const maxSpinCount = 2000
+
 type controlKind uint8
 
 const (
@@ -74,9 +77,20 @@ func newInbox(maxRequestBytes int) *inbox {
 	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes, awaitedCount: 1}
 }
 
+// lockAfterSpinning spins even while other goroutines are runnable, unlike sync.Mutex. Parking and
+// waking a goroutine takes many times as long as the mutex is held.
+func (b *inbox) lockAfterSpinning() {
+	for range maxSpinCount {
+		if b.mutex.TryLock() {
+			return
+		}
+	}
+	b.mutex.Lock()
+}
+
 func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 	isAwaited := false
-	b.mutex.Lock()
+	b.lockAfterSpinning()
 	switch {
 	case b.isStopped || !b.isLeading && request.Link.IsZero():
 		// The driver answers an append of a chain, after the acknowledgements of the ended term.

@@ -1,10 +1,6 @@
 package sequencer
 
-import (
-	"sync/atomic"
-
-	"github.com/quorlog/quorlog/internal/dedup"
-)
+import "github.com/quorlog/quorlog/internal/dedup"
 
 // bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.
 const bucketsPerCommittedID = 4
@@ -38,10 +34,6 @@ func (c *committedIDs) getCount() int { return c.entries.getLength() }
 func (c *committedIDs) getBucket(hash uint64) *uint64 {
 	return &c.buckets[hash&uint64(len(c.buckets)-1)]
 }
-
-// prefetchBucket loads the first memory that find and add need. In a loop of nothing else, the
-// cache misses overlap. The load is atomic because the compiler would remove a plain one.
-func (c *committedIDs) prefetchBucket(hash uint64) { atomic.LoadUint64(c.getBucket(hash)) }
 
 func (c *committedIDs) add(state *idState) {
 	added, _ := c.entries.extend(1)

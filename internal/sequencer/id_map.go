@@ -7,7 +7,7 @@ import "hash/maphash"
 // CPU cache. It is never iterated, so its random seed affects no output.
 type idMap struct {
 	seed maphash.Seed
-	// buckets has a power-of-two length of at least twice count.
+	// buckets has a power-of-two length of at least eight times count, so collisions are rare.
 	buckets []*idState
 	count   int
 }
@@ -28,7 +28,7 @@ func (m *idMap) find(requestID string, hash uint64) *idState {
 }
 
 func (m *idMap) add(state *idState) {
-	if m.count++; 2*m.count > len(m.buckets) {
+	if m.count++; 8*m.count > len(m.buckets) {
 		m.doubleBuckets()
 	}
 	m.linkState(state)

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"sync/atomic"
+	"unsafe"
+
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 )
@@ -49,6 +52,13 @@ type idTable struct {
 	// committed holds the committed request IDs from firstOffset, in log order.
 	committed     committedIDs
 	indexedOffset event.Offset
+}
+
+// prefetchBuckets loads the first memory that any operation on hash needs. In a loop of nothing
+// else, the cache misses overlap. The loads are atomic because the compiler would remove plain ones.
+func (t *idTable) prefetchBuckets(hash uint64) {
+	atomic.LoadUint64(t.committed.getBucket(hash))
+	atomic.LoadPointer((*unsafe.Pointer)(unsafe.Pointer(t.states.getBucket(hash))))
 }
 
 // acquire returns the state of requestID with one more reference. An absentBefore below firstOffset

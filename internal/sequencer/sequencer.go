@@ -95,7 +95,7 @@ func (s *Sequencer) Submit(now clock.Instant, requests ...Request) {
 			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
 		}
 		for i := range chunk {
-			s.ids.committed.prefetchBucket(hashes[i])
+			s.ids.prefetchBuckets(hashes[i])
 		}
 		for i := range chunk {
 			s.submitRequest(now, &chunk[i], hashes[i])
@@ -188,7 +188,7 @@ func (s *Sequencer) Commit(tip event.Tip) {
 		states := s.window.removeOldest()
 		s.replies = slices.Grow(s.replies, len(states))
 		for _, state := range states {
-			s.ids.committed.prefetchBucket(state.hash)
+			s.ids.prefetchBuckets(state.hash)
 		}
 		for _, state := range states {
 			s.ids.markCommitted(state)
