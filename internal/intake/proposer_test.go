@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/chain"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+func TestProposerKeepsTheOrderOfDraftsAndStopsAtARejection(t *testing.T) {
+	const draftCount, acceptedCount = 20, 15
+	var tip event.Tip
+	proposer := newProposer(&Config{Codec: event.CodecZstd, Propose: func(batch event.Batch) bool {
+		if !batch.Follows(tip) || batch.CommitIndex() != tip.Index {
+			t.Errorf("draft %d was proposed as batch %d after batch %d", batch.CommitIndex(), batch.Index(), tip.Index)
+		}
+		if tip.Index == acceptedCount {
+			return false
+		}
+		tip = batch.Tip()
+		return true
+	}}, notify.NewSignal(), event.Tip{})
+	// Earlier drafts are larger, so their encoding ends later.
+	for index := range event.Index(draftCount) {
+		request := event.Append{RequestID: "a", EventCount: 1, Payload: make([]byte, event.MaxAppendBytes>>index)}
+		proposer.startProposal(&event.Draft{CommitIndex: index, Appends: []event.Append{request}})
+	}
+	if actual := proposer.finishProposals(); actual != draftCount-acceptedCount {
+		t.Errorf("%d drafts were rejected, expected %d", actual, draftCount-acceptedCount)
+	}
+}
+
+// Otherwise the successor would be resent without the knowledge that its predecessor has committed.
+func TestChainLearnsOfAnEndedTermAfterItsAcknowledgements(t *testing.T) {
+	voter := newLeader(t, vfs.NewMemory())
+	deadline, results := time.Now().Add(service.DefaultTimeout), make(chan appendResult, 2)
+	committed, successorSent := make(chan struct{}), make(chan struct{})
+	voter.AppendLinked(newAppend("a", ""), chain.Link{ChainID: 1}, deadline, func(_ event.Receipt, err error) {
+		close(committed)
+		<-successorSent
+		results <- appendResult{err: err}
+	})
+	<-committed
+	voter.StepDown()
+	voter.AppendLinked(newAppend("b", "a"), chain.Link{ChainID: 1, Sequence: 1}, deadline, func(_ event.Receipt, err error) {
+		results <- appendResult{err: err}
+	})
+	close(successorSent)
+	voter.requireError(results, nil)
+	voter.requireError(results, problem.NotLeader)
+}
