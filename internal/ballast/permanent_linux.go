@@ -2,7 +2,7 @@ package ballast
 
 import (
 	"os"
-	"runtime"
+	"runtime/debug"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,13 +24,22 @@ func PrepareHeap() (ballast []byte) {
 		return nil
 	}
 	ballast = make([]byte, permanentBytes)
-	// A killed leader looks paused until the kernel has freed its memory, which takes 130 ms a
-	// gigabyte on small pages. The runtime reuses the lowest free addresses first, so later
-	// allocations inherit the advice for this range.
-	heap := make([]byte, hugePageHeapBytes)
-	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
-	heapAddress := uintptr(unsafe.Pointer(&heap[0]))
-	runtime.GC()
+	heapAddress := adviseHugePages()
+	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
+	debug.FreeOSMemory()
 	go prefaultHeap(heapAddress)
 	return ballast
+}
+
+// adviseHugePages returns the address of garbage that has that advice. The runtime reuses the lowest
+// free addresses first, so later allocations inherit it. A killed leader looks paused until the kernel
+// has freed its memory, which takes 130 ms a gigabyte on small pages.
+//
+// If it were inlined, the compiler could keep the pointer, and the range would stay live.
+//
+//go:noinline
+func adviseHugePages() uintptr {
+	heap := make([]byte, hugePageHeapBytes)
+	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
+	return uintptr(unsafe.Pointer(&heap[0]))
 }
