@@ -9,5 +9,5 @@ func LimitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 12)) }
 
 // allocateBallast raises the live heap, so that garbage collections are seconds apart from the start.
 func (g *Generator) allocateBallast() {
-	g.heapBallast = make([]byte, min(g.config.Rate, PeakRate)<<10)
+	g.heapBallast = make([]byte, 6*min(g.config.Rate, PeakRate)<<10)
 }
