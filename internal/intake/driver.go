@@ -11,12 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-const (
-	// maxDeliveryCount bounds the goroutines that call callbacks.
-	maxDeliveryCount = 64
-	// maxWakeupDelay bounds how long requests wait in the inbox of a sleeping driver.
-	maxWakeupDelay = time.Millisecond
-)
+// maxDeliveryCount bounds the goroutines that call callbacks.
+const maxDeliveryCount = 64
 
 // driver is the state of the sequencing goroutine, the only one that calls the sequencer.
 type driver struct {
@@ -34,19 +30,16 @@ type driver struct {
 	expiryTimer *time.Timer
 	// timerExpiry is the instant for which expiryTimer was last set.
 	timerExpiry clock.Instant
-	wakeupTimer *time.Timer
 }
 
 func (d *driver) run() {
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
-	d.wakeupTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
-	defer d.wakeupTimer.Stop()
 	for {
 		// Requests that were accepted before the stop still get their replies.
 		wasStopped := d.isStopped
-		hadRequests := d.applyInputs(true)
+		d.applyInputs(true)
 		if wasStopped {
 			return
 		}
@@ -56,13 +49,12 @@ func (d *driver) run() {
 			d.applyInputs(false)
 		}
 		if !d.isStopped {
-			d.limitWakeups(hadRequests)
 			d.waitForInput()
 		}
 	}
 }
 
-func (d *driver) applyInputs(includesRequests bool) (hadRequests bool) {
+func (d *driver) applyInputs(includesRequests bool) {
 	arrived := &d.arrived
 	d.inbox.swapInputs(arrived, includesRequests)
 	defer arrived.reset()
@@ -76,7 +68,7 @@ func (d *driver) applyInputs(includesRequests bool) (hadRequests bool) {
 		for i := range arrived.requests {
 			arrived.requests[i].Callback(event.Receipt{}, sequencer.ErrNotLeader)
 		}
-		return len(arrived.requests) > 0
+		return
 	}
 	for _, lookup := range arrived.lookups {
 		if lookup.requester == d.current {
@@ -88,7 +80,6 @@ func (d *driver) applyInputs(includesRequests bool) (hadRequests bool) {
 	for _, link := range arrived.refusedLinks {
 		d.current.RefuseSuccessors(link)
 	}
-	return len(arrived.requests) > 0
 }
 
 func (d *driver) applyControl(received control) {
@@ -162,19 +153,6 @@ func (d *driver) startLookups() {
 			requester.CompleteLookup(requestID, dedup.Result{}, err)
 		}
 	}
-}
-
-// limitWakeups lets requests collect in the inbox until they suffice for a batch. Otherwise every
-// append would wake a thread, only to be queued in the sequencer.
-func (d *driver) limitWakeups(hadRequests bool) {
-	awaitedCount := 1
-	if hadRequests && d.current != nil {
-		awaitedCount = d.current.GetAwaitedCount()
-	}
-	if awaitedCount > 1 {
-		d.wakeupTimer.Reset(maxWakeupDelay)
-	}
-	d.inbox.setAwaitedCount(awaitedCount)
 }
 
 // waitForInput wakes for index progress only while the sequencer waits for it, because the index

@@ -13,9 +13,6 @@ import (
 // maxRefusedLinks bounds inputs.refusedLinks. Beyond it, successors are refused at their deadlines.
 const maxRefusedLinks = 16 << 10
 
-// maxSpinCount failed attempts to lock a mutex take a few microseconds.
-const maxSpinCount = 2000
-
 type controlKind uint8
 
 const (
@@ -67,30 +64,17 @@ type inbox struct {
 	mutex        sync.Mutex
 	queued       inputs
 	requestBytes int
-	// awaitedCount is the number of queued requests that wakes the driver.
-	awaitedCount int
 	isLeading    bool
 	isStopped    bool
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes, awaitedCount: 1}
-}
-
-// lockAfterSpinning spins even while other goroutines are runnable, unlike sync.Mutex. Parking and
-// waking a goroutine takes many times as long as the mutex is held.
-func (b *inbox) lockAfterSpinning() {
-	for range maxSpinCount {
-		if b.mutex.TryLock() {
-			return
-		}
-	}
-	b.mutex.Lock()
+	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes}
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) (err error) {
-	isAwaited := false
-	b.lockAfterSpinning()
+	isFirst := false
+	b.mutex.Lock()
 	switch {
 	case b.isStopped || !b.isLeading && request.Link.IsZero():
 		// The driver answers an append of a chain, after the acknowledgements of the ended term.
@@ -101,23 +85,15 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 			b.queued.refusedLinks = append(b.queued.refusedLinks, request.Link)
 		}
 	default:
-		isAwaited = len(b.queued.requests)+1 == b.awaitedCount
+		isFirst = len(b.queued.requests) == 0
 		b.queued.requests = append(b.queued.requests, *request)
 		b.requestBytes += sequencer.GetQueuedBytes(&request.Append)
 	}
 	b.mutex.Unlock()
-	if isAwaited {
+	if isFirst {
 		b.wakeup.Notify()
 	}
 	return err
-}
-
-func (b *inbox) setAwaitedCount(count int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.awaitedCount = count; len(b.queued.requests) >= count {
-		b.wakeup.Notify()
-	}
 }
 
 // addControl lets a control supersede a directly preceding one of the same kind.

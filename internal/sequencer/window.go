@@ -39,12 +39,3 @@ func (w *window) admitsBatch(ready *attemptList, limits *Limits) bool {
 	}
 	return ready.count*limits.PipelineDepth >= w.appendCount || ready.byteCount >= limits.BatchBytes
 }
-
-// GetAwaitedCount returns how many more appends the next partial batch needs, unless a commit comes
-// first. It is 1 while lookups run, because an append should start its own without delay.
-func (s *Sequencer) GetAwaitedCount() int {
-	if s.lookups.inflightCount > 0 {
-		return 1
-	}
-	return max(1, s.window.appendCount/s.limits.PipelineDepth-s.ready.count)
-}
