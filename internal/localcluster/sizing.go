@@ -43,12 +43,16 @@ func listAllowedCPUs() ([]int, error) {
 func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 	// The last CPUs stay free for clients, which would otherwise queue behind the gateways too.
 	voterEnd, followerEnd, gatewayEnd := len(cpus)*8/32, len(cpus)*13/32, len(cpus)*26/32
+	isPinned := len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount
 	var threadCount int
 	var roleCPUs []int
 	var flags []string
 	switch role {
 	case service.RoleVoter:
-		threadCount, roleCPUs = clamp(len(cpus)/4, 2, 8), cpus[:voterEnd]
+		threadCount, roleCPUs = clamp(len(cpus)/2, 2, 16), cpus[:voterEnd]
+		if isPinned {
+			threadCount = min(threadCount, len(roleCPUs))
+		}
 		flags = []string{"--index-memory", formatMiB(256)}
 	case service.RoleFollower:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.FollowerCount, 1, 4), cpus[voterEnd:followerEnd]
@@ -61,7 +65,7 @@ func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:gatewayEnd]
 	}
 	flags = append(flags, "--threads", strconv.Itoa(threadCount))
-	if len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount {
+	if isPinned {
 		flags = append(flags, "--cpus", formatCPUList(roleCPUs))
 	}
 	return flags
