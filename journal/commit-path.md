@@ -17,7 +17,7 @@ Unless stated, figures are single verified runs on a 32-core virtual machine: `s
 | 384 MiB of ballast, and the heap on huge pages | Four to eight collections a second | p99 at 20,000/s: 8.5 to 3.3 ms. At 400,000/s: 191 to 15 ms. | Yes |
 | Those pages are faulted in ahead | See below | p99 on three 8-core machines at 50,000/s: 33, 30, 46 to 11, 11, 21 ms, faulting at start | Yes |
 | A new index table is faulted in before it is searched | p99 rose in the seconds in which the counts imply a new table | Not timed by itself | Yes |
-| Committed IDs in rings without pointers, and prefetched buckets | 65,000 objects to mark; cache misses | `BenchmarkAppend`, 8 cores: 1,213-1,258 to 1,022-1,073 ns. The new side had the next row too. | Yes |
+| Committed IDs in rings without pointers, and prefetched buckets | 65,000 objects to mark; cache misses | `BenchmarkAppend`, 8 cores: 1,213-1,258 to 1,022-1,073 ns | Yes |
 | The sequencer wakes only when a batch is due | A wake-up for each append | About 0.1 core; p99 at peak 9.55 and 9.47 ms | No |
 | Spinning for the inbox's mutex | Parking took 10% of an overloaded leader | p99 at 800,000/s 29.6 and 27.5 ms, with the same CPU | No |
 | A pipeline depth of 2; 4 threads a voter; scheduler slices of 300 µs | | Within the variation | No |

@@ -43,8 +43,9 @@ func newLeader(t testing.TB, disk vfs.FS) *fakeVoter {
 }
 
 // startPipeline gives the index four tables of 340 entries.
+// It uses S2 because a pooled zstd encoder has a channel, which synctest bubbles cannot share.
 func (v *fakeVoter) startPipeline() {
-	v.Pipeline, v.stopPipeline = runPipeline(v.t, Config{FS: v.disk, IndexDirectory: testDirectory, IndexMemoryBytes: 64 << 10, Log: v, Codec: event.CodecZstd, Propose: v.proposeBatch})
+	v.Pipeline, v.stopPipeline = runPipeline(v.t, Config{FS: v.disk, IndexDirectory: testDirectory, IndexMemoryBytes: 64 << 10, Log: v, Codec: event.CodecS2, Propose: v.proposeBatch})
 }
 
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
