@@ -62,11 +62,11 @@ Single runs at peak load:
 | `gateway-killed` | 1.05 | |
 | `follower-paused` | 0.94 | |
 | `voter-paused` | 1.77, 0.95 | The second while the host withheld CPU |
-| `voter-killed` | 2.64, 1.19 | Both on an overloaded host; the second, without the redials below, had a control p99 of 588 ms |
+| `voter-killed` | 2.64, 1.19, 4.21 | All on a disturbed machine. The last two, without the redials below, had a control p99 of 588 and 99 ms. |
 
 The timelines show a real cost: for 100 to 300 ms after each verdict, the median doubles or triples. Every member handles about twenty
 packets and timers then, which is nothing on its own machine, but here 600 gateways share 13 CPUs that are 80% busy. A killed voter also
-resets 630 connections, and gossip about it made every member redial it twice more. Those redials are gone.
+resets 630 connections, and gossip about it made every member redial it twice more. Those redials are gone; the gain is not measured.
 
 Gossip to two peers in five rounds, instead of three in four, would lower the peak. It missed the 5 s limit in the virtual-time test.
 
