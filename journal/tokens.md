@@ -33,5 +33,5 @@ commit confirmation, so the leader sends no lists.
   final, although they already had a new token. The rotation test saw one refused append in 915. The connection now closes with no reply.
 - An HTTP client with a kept-alive connection and the old token never recovered. A 401 now closes the connection.
 - The first test demanded that a restarted gateway never show its status to a revoked token. Under the race detector on two busy cores, a
-  gateway did. Refusing status until a voter is reached would hide the very warning that says why none is. So status stays open in that
-  state, while admin requests, appends and reads are refused.
+  gateway did. Refusing status until a voter is reached would hide the very warning that says why none is. So status stayed open in that
+  state, until an audit moved the warning to the log and closed it; see `audit.md`.

@@ -92,8 +92,10 @@ func TestEventsNeedConfirmedRevocations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authenticator := newUnconfirmedAuthenticator()
 		grant := requireGrant(t, authenticator, Claims{Scopes: []Scope{ScopeAdmin}})
-		if err := grant.Authorize(ScopeAdmin); !errors.Is(err, problem.NoQuorum) {
-			t.Errorf("an admin request before any voter's list has error %v", err)
+		for _, scope := range []Scope{ScopeAppend, ScopeRead, ScopeAny, ScopeAdmin} {
+			if err := grant.Authorize(scope); !errors.Is(err, problem.NoQuorum) {
+				t.Errorf("scope %s before any voter's list: %v, expected no_quorum", scope, err)
+			}
 		}
 		authenticator.AddRevocations(nil, false)
 		for scope, expected := range map[Scope]error{ScopeAppend: problem.NoQuorum, ScopeRead: problem.NoQuorum, ScopeAny: nil, ScopeAdmin: nil} {

@@ -12,7 +12,7 @@ import (
 // credentials, and permits everything. It is safe for concurrent use.
 type Grant struct {
 	claims Claims
-	// revocations is nil in MemberGrant, which has no scope that consults it.
+	// revocations is nil in MemberGrant, which has no token.
 	revocations *revocationState
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
@@ -32,7 +32,7 @@ func (g *Grant) Context() context.Context {
 // Authorize returns a *problem.Error unless the token is still valid and has the required scope.
 // It can block only during the first StartupTimeout of the process.
 func (g *Grant) Authorize(required Scope) error {
-	if g == nil || required == ScopePublic {
+	if g == nil || required == ScopePublic || g == MemberGrant && required == ScopeAny {
 		return nil
 	}
 	if required != ScopeAny && !slices.Contains(g.claims.Scopes, required) && !slices.Contains(g.claims.Scopes, ScopeAdmin) {

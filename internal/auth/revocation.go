@@ -13,7 +13,10 @@ import (
 // StartupTimeout is how long a new process holds requests while it fetches the revoked token IDs.
 const StartupTimeout = 3 * time.Second
 
-var errUnconfirmed = problem.Errorf(problem.NoQuorum, "this member has not reached a quorum since it started, so it cannot check the token for revocation; retry later or through another member")
+var (
+	errUnconfirmed = problem.Errorf(problem.NoQuorum, "this member has not reached a quorum since it started, so it cannot check the token for revocation; retry later or through another member")
+	errNoList      = problem.Errorf(problem.NoQuorum, "this member has reached no voter since it started, so it cannot check the token for revocation; use another member, and see this one's log for the cause")
+)
 
 // latch is a condition that becomes true once.
 type latch struct {
@@ -64,11 +67,15 @@ type revocationState struct {
 
 // waitForList returns an error unless the list is current enough for a request that needs required.
 func (r *revocationState) waitForList(required Scope) error {
-	isForEvents := required == ScopeAppend || required == ScopeRead
-	if required == ScopeAny || r.confirmed.waitUntil(r.startupEnded) || !isForEvents && r.received.isSet() {
+	switch {
+	case !r.received.waitUntil(r.startupEnded):
+		return errNoList
+	case required == ScopeAny || r.confirmed.waitUntil(r.startupEnded):
 		return nil
+	case required == ScopeAppend || required == ScopeRead:
+		return errUnconfirmed
 	}
-	return errUnconfirmed
+	return nil
 }
 
 // EndStartup releases the held requests early, so that they do not delay a shutdown.

@@ -100,7 +100,17 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 		})
 	}
 
-	requireNoError(t, cluster.Kill(names...))
+	requireNoError(t, errors.Join(cluster.Kill(names...), cluster.Restart("gateway-1")))
+	waitUntil(t, func() error {
+		_, err := cluster.connectWithToken("gateway-1", tokenPath).GetStatus(t.Context(), "")
+		if err == nil {
+			t.Fatal("a gateway that has reached no voter showed its status to the revoked token")
+		} else if strings.Contains(err.Error(), "has reached no voter") {
+			return nil
+		}
+		return err
+	})
+	requireNoError(t, cluster.Kill("gateway-1"))
 	for _, restarted := range [][]string{{"voter-1", "gateway-1"}, names} {
 		requireNoError(t, cluster.Restart(restarted...))
 		for _, name := range slices.Backward(restarted) {
@@ -109,7 +119,10 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 				if !errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrUnauthenticated) {
 					t.Fatalf("%s answered a read with the revoked token with %v", name, err)
 				}
-				return checkRejection(name)
+				if err = checkRejection(name); err != nil && !errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrNoQuorum) {
+					t.Fatal(err)
+				}
+				return err
 			})
 		}
 		if len(restarted) < len(names) {

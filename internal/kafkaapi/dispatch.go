@@ -59,6 +59,10 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 		return nil, fmt.Errorf("%s needs SASL authentication", received.key.Name())
 	}
 	received.denial = c.login.grant.Authorize(selected.scope)
+	// A Metadata response has no field for an error. Clients try another broker after a closed connection.
+	if received.denial != nil && selected.scope == auth.ScopeAny {
+		return nil, received.denial
+	}
 	return selected.start(c, ctx, received)
 }
 

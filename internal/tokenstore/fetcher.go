@@ -2,10 +2,12 @@ package tokenstore
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -23,16 +25,28 @@ const (
 	minFetchInterval = time.Second
 	// maxFetchInterval bounds the delay of a revocation on a member that receives no gossip.
 	maxFetchInterval = 5 * time.Minute
+	warningInterval  = time.Minute
 )
+
+var errNoVoter = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
 
 // FetchRevocations keeps the Authenticator of dialer current until ctx ends. It asks a voter at
 // the start, and whenever gossip shows that another member knows more revocations.
 func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint, logger *slog.Logger) {
 	authenticator, retryDelay, loggedCount := dialer.Identity.Authenticator, minRetryDelay, 0
 	defer authenticator.EndStartup()
-	replyTimeout := minReplyTimeout
+	replyTimeout, warningTime := minReplyTimeout, time.Now().Add(auth.StartupTimeout)
 	for attempt := rand.IntN(1 << 16); ctx.Err() == nil; attempt++ {
-		if voters := listVoters(); len(voters) == 0 || fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address, replyTimeout) != nil {
+		err := errNoVoter
+		if voters := listVoters(); len(voters) > 0 {
+			err = fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address, replyTimeout)
+		}
+		if err != nil {
+			// A member without a list shows nobody its status, so only its log can name the cause.
+			if now := time.Now(); now.After(warningTime) && !authenticator.HasConfirmedRevocations() && ctx.Err() == nil {
+				warningTime = now.Add(warningInterval)
+				logger.Warn("cannot fetch the list of revoked tokens; retrying", "error", err)
+			}
 			notify.Sleep(ctx, retryDelay)
 			retryDelay, replyTimeout = min(2*retryDelay, maxRetryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
 			continue

@@ -24,23 +24,29 @@ const (
 	replicaPollInterval   = 500 * time.Millisecond
 )
 
-// Run applies the revocations that commit, and saves them, until ctx ends.
-func (s *Server) Run(ctx context.Context) {
+// LoadRevocations must precede Run and ServeConn, which would otherwise send an empty list.
+func (s *Server) LoadRevocations() {
 	path := filepath.Join(s.DataDirectory, revocationFileName)
 	saved, err := readRevocationFile(path)
 	if err == nil {
+		s.savedCount = len(saved)
 		s.Authenticator.AddRevocations(saved, false)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.Logger.Warn("rebuilding the list of revoked tokens from the log", "path", path, "error", err)
 	}
+}
+
+// Run applies the revocations that commit, and saves them, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	path := filepath.Join(s.DataDirectory, revocationFileName)
 	for hasFailed := false; notify.Sleep(ctx, replicaPollInterval); {
-		if s.applyReplica(); s.Authenticator.CountRevocations() == len(saved) {
+		if s.applyReplica(); s.Authenticator.CountRevocations() == s.savedCount {
 			continue
 		}
 		ids := s.Authenticator.ListRevocations()
 		err := vfs.WriteChecksummedFile(vfs.OS, path, append([]byte{revocationFileVersion}, encodeIDs(ids)...))
 		if err == nil {
-			saved = ids
+			s.savedCount = len(ids)
 		} else if !hasFailed {
 			s.Logger.Warn("saving the list of revoked tokens failed and will be retried", "error", err)
 		}
@@ -68,7 +74,5 @@ func (s *Server) applyReplica() {
 			ids = append(ids, record.ID)
 		}
 	}
-	if len(ids) > 0 {
-		s.Authenticator.AddRevocations(ids, false)
-	}
+	s.Authenticator.AddRevocations(ids, false)
 }

@@ -18,7 +18,7 @@ import (
 // and the delay between attempts to reach one.
 const confirmationDelay = 100 * time.Millisecond
 
-// Server is a voter's side of the store. All fields are required.
+// Server is a voter's side of the store. All exported fields are required.
 type Server struct {
 	Authenticator *auth.Authenticator
 	Confirmer     service.CommitConfirmer
@@ -26,6 +26,9 @@ type Server struct {
 	Replica       *logstate.Replica
 	DataDirectory string
 	Logger        *slog.Logger
+
+	// savedCount is the number of IDs in the revocation file.
+	savedCount int
 }
 
 // ServeConn is the handler of transport.ChannelTokens.

@@ -15,5 +15,6 @@ func startTokenStore(host *member.Host, c *consensus) (handler transport.Handler
 		Authenticator: host.Identity.Authenticator, Confirmer: host.Uplink, State: host.State, Replica: c.state,
 		DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
 	}
+	server.LoadRevocations()
 	return server.ServeConn, member.StartComponent(server.Run)
 }
