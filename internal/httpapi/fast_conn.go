@@ -20,6 +20,8 @@ const (
 	// deadlineSlack lets many requests share one update of the idle deadline.
 	deadlineSlack = 10 * time.Second
 	minReadBytes  = 1 << 10
+	// maxTrailingLineEndBytes is how many CR and LF bytes net/http skips after the body of a POST.
+	maxTrailingLineEndBytes = 4
 )
 
 // fastConn answers simple requests without net/http, at about half the CPU time for a gateway.
@@ -31,6 +33,8 @@ type fastConn struct {
 	deadline           time.Time
 	// allowedHost is the last Host that passed the check for DNS rebinding.
 	allowedHost string
+	// skippableBytes is how many more CR and LF bytes may precede the next request.
+	skippableBytes int
 }
 
 // serveSimpleRequests returns what net/http must serve further, or nil if conn is finished.
@@ -64,6 +68,7 @@ func (c *fastConn) serveRequests() error {
 			return errNotSimple // net/http finds the same error, and reports it.
 		}
 		c.received = c.received[:copy(c.received, c.received[request.byteCount:])]
+		c.skippableBytes = maxTrailingLineEndBytes
 		if err := c.writeResponse(c.handler.appendEvent(validated)); err != nil {
 			return err
 		}
@@ -73,7 +78,11 @@ func (c *fastConn) serveRequests() error {
 
 func (c *fastConn) readRequest() (simpleRequest, error) {
 	for hasFragment := false; ; {
+		for ; c.skippableBytes > 0 && len(c.received) > 0 && (c.received[0] == '\r' || c.received[0] == '\n'); c.skippableBytes-- {
+			c.received = slices.Delete(c.received, 0, 1)
+		}
 		if len(c.received) > 0 {
+			c.skippableBytes = 0
 			if request, err := parseSimpleRequest(c.received); !errors.Is(err, errIncomplete) {
 				return request, err
 			}

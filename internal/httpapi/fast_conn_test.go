@@ -38,6 +38,16 @@ func TestPipelinedRequestsSurviveTheChangeToNetHTTP(t *testing.T) {
 	}
 }
 
+func TestLineEndAfterABodyIsSkipped(t *testing.T) {
+	for _, extraFields := range []string{"X-Unknown: 1\r\n", ""} {
+		conn := startServer(t, servicetest.NewLog().NewBackend()).sendRaw("")
+		for offset, requestID := range []string{"a", "b"} {
+			conn.writeText(formatPost(requestID, extraFields) + "\r\n")
+			conn.readResponse().expectBody(201, fmt.Sprintf(`{"offset":%d,"duplicate":false}`, offset))
+		}
+	}
+}
+
 func TestSimpleRequestsGetTheResponsesOfNetHTTP(t *testing.T) {
 	backend := servicetest.NewLog().NewBackend()
 	backend.Appender = servicetest.AppenderFunc(func(request event.Append, _ time.Time, callback service.AppendCallback) {
