@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -29,6 +30,21 @@ const (
 // errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
 // store opens, so a running voter never sees its log, index or state jump.
 var errCheckpointStaged = errors.New("a checkpoint is staged")
+
+// waitUntilUnlocked returns false if ctx ends first. A disk that is slower than diskShutdownTimeout
+// keeps the stopped voter's lock, and the voter would exit instead of installing its checkpoint.
+func waitUntilUnlocked(ctx context.Context, dataDirectory string) bool {
+	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, healthInterval) {
+		lock, err := vfs.OS.Lock(dataDirectory)
+		if err == nil {
+			lock.Close()
+		}
+		if !errors.Is(err, vfs.ErrLocked) {
+			return true // Opening the store reports any other error.
+		}
+	}
+	return false
+}
 
 // peerRange is the committed batches on another voter's disk: those after baseIndex, through storedIndex.
 type peerRange struct {

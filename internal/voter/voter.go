@@ -34,6 +34,9 @@ func Run(ctx context.Context, config member.Config) error {
 		if err := runUntilCheckpoint(ctx, config); !errors.Is(err, errCheckpointStaged) {
 			return err
 		}
+		if !waitUntilUnlocked(ctx, config.DataDirectory) {
+			return nil
+		}
 	}
 }
 
