@@ -13,6 +13,7 @@ import (
 )
 
 func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
+	t.Parallel()
 	cluster := startSecureCluster(t)
 	names, oldToken, oldCA := cluster.ListMembers().ListNames(), cluster.createToken("append"), filepath.Join(t.TempDir(), "ca.pem")
 	requireNoError(t, os.Link(cluster.GetClientSource().CAFile, oldCA))
@@ -22,14 +23,14 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 		cluster.runCommand("token", "create", "--name", "load", "--scope", "append,read", "--output", source.TokenFile)
 	}
 	replaceToken()
-	var generators []*loadgen.Generator
-	for _, protocol := range []loadgen.Protocol{loadgen.ProtocolNative, loadgen.ProtocolHTTP} {
+	startLoad := func(protocol loadgen.Protocol) *loadgen.Generator {
 		generator, err := loadgen.Start(t.Context(), loadgen.Config{
-			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Producers: 4, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
+			Servers: cluster.ListMembers().ListAddresses(), Credentials: source, Rate: 200, Protocol: protocol, Timeout: waitTimeout, IsMixed: protocol == loadgen.ProtocolNative,
 		})
 		requireNoError(t, err)
-		generators = append(generators, generator)
+		return generator
 	}
+	nativeLoad, httpLoad := startLoad(loadgen.ProtocolNative), startLoad(loadgen.ProtocolHTTP)
 
 	cluster.runCommand("credentials", "renew")
 	cluster.reloadCredentials(names...)
@@ -42,18 +43,16 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 		}
 		if step == "activate" {
 			replaceToken()
+			// An HTTP client sends its token with each request, so its operator must deploy the new one.
+			previousLoad := httpLoad
+			httpLoad = startLoad(loadgen.ProtocolHTTP)
+			expectNoRefusal(t, previousLoad)
 		}
 	}
 	time.Sleep(transport.UntrustedClosePeriod)
 	cluster.waitUntilReady()
-	for _, generator := range generators {
-		result, err := generator.Finish()
-		requireNoError(t, errors.Join(err, result.Err()))
-		if result.AcknowledgedCount == 0 || result.FailedCount+result.AbandonedCount > 0 {
-			t.Errorf("%s: %d acknowledged, %d failed and %d abandoned appends", result.Protocol, result.AcknowledgedCount, result.FailedCount, result.AbandonedCount)
-		}
-		t.Logf("%s: %d leader changes, longest gap %v", result.Protocol, result.LeaderChangeCount, result.MaxAckGap)
-	}
+	expectNoRefusal(t, nativeLoad)
+	expectNoRefusal(t, httpLoad)
 
 	for _, name := range names {
 		if _, err := cluster.connectWithToken(name, oldToken).GetStatus(t.Context(), ""); !errors.Is(err, client.ErrUnauthenticated) {
@@ -64,4 +63,14 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 	// A new process finds the voters only if they have signed their records with the new gossip key.
 	requireNoError(t, cluster.Restart("gateway-1"))
 	cluster.waitUntilReady()
+}
+
+func expectNoRefusal(t *testing.T, generator *loadgen.Generator) {
+	t.Helper()
+	result, err := generator.Finish()
+	requireNoError(t, errors.Join(err, result.Err()))
+	if result.AcknowledgedCount == 0 || result.RefusedAttemptCount > 0 {
+		t.Errorf("%s: %d acknowledged appends and %d refused attempts", result.Protocol, result.AcknowledgedCount, result.RefusedAttemptCount)
+	}
+	t.Logf("%s: %d leader changes, longest gap %v", result.Protocol, result.LeaderChangeCount, result.MaxAckGap)
 }

@@ -65,6 +65,9 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
 		return false
 	}
+	if delay <= header.Timeout && processLateAllowance.admitAppend(now) {
+		return false
+	}
 	budget.CPURefusalCount.Add(1)
 	encoder := wire.Encoder{Buffer: c.idBuffer[:0]}
 	if encoder.PutUvarint(uint64(header.ID)); c.conn.Queue(native.KindProblem, encoder.Buffer, encodedStaleRefusal) != nil {

@@ -1,0 +1,31 @@
+package nativeapi
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+// lateAppendsPerSecond take about 1% of a saturated member's CPU. If no more are late, other work
+// causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
+const lateAppendsPerSecond = 500
+
+var processLateAllowance lateAllowance
+
+// lateAllowance counts the appends that exceed maxQueueDelay in each second.
+type lateAllowance struct {
+	mutex     sync.Mutex
+	windowEnd clock.Instant
+	count     int
+}
+
+func (a *lateAllowance) admitAppend(now clock.Instant) (isAdmitted bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if now >= a.windowEnd {
+		a.windowEnd, a.count = now.Add(time.Second), 0
+	}
+	a.count++
+	return a.count <= lateAppendsPerSecond
+}
