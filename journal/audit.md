@@ -44,3 +44,47 @@ Each of the first two repeated the 22 power losses and the schedule in which eve
 
 A second model reviewed the corrected check against the four fault timelines, and confirmed that it fails a build that commits on two disks.
 A client that floods its own connection, as the load generator did, can still starve itself.
+
+## The archive, security, Kafka and the faster paths
+
+A model that had written none of it read retention, checkpoints, restore, the sequencer, the request ID index, relays, the replicated state, the Kafka API, the HTTP fast path,
+TLS and tokens. This was a reading with targeted tests, with no independent checker. It found no schedule that loses, repeats or reorders an acknowledged append.
+
+| Finding | Fix |
+|---|---|
+| A restarted follower or gateway that reached no voter showed its status, members and metrics to a revoked token. Kafka's Metadata and FindCoordinator ignored the authorization's result. | Every token is refused until a list arrives, and the log names the cause |
+| A voter could send an empty list of revocations before it had read its file | It reads the file first |
+| A gateway with 100 appends a second refused some as `overloaded` while handshakes or other processes took its CPU | See below |
+| The fast path answered 400 to the request after a POST body that was followed by CRLF. net/http skips those bytes. | It skips them too |
+| A voter whose storage took over 3 s to stop before a checkpoint's installation would find its own lock, and exit (derived) | It waits for the lock |
+
+Still open, and derived from the code:
+
+- Until a quorum confirms its list, a member checks status and admin requests against any voter's list. That of a wiped voter is empty.
+- Only an append advances the durable request ID index. Segments after the last append that hold only cursor writes therefore stay on the disk until the next append.
+- Kafka's leader epoch is a hash of a restored cluster's ID, so a second restore can lower it. A client that ignores older epochs then needs a restart.
+
+### Two tests that had been loosened
+
+The revocation test again fails if a revoked token ever gets a status. It now also restarts a gateway with no voter running.
+
+The rotation test had been made serial, with 4 producers, after it saw refusals. We ran its first form under the race detector on two cores, beside three other clusters, and printed each refusal.
+We had expected `no_quorum` after the old CA's connections closed. There was none. All native refusals came from the shedding of late appends, which cannot shorten a delay that appends do not cause.
+
+| A saturated member refuses | Runs with a refusal |
+|---|---|
+| Every append that is 100 ms late | 4 of 4, with over 1,000 each |
+| Those beyond 500 a second, those past half their timeout, and those of a flooded connection | 1 of 4 |
+| The same, but past their whole timeout | 1 of 14; we did not record which rule applied |
+| **Those beyond 500 a second, and those past their timeout** | 0 of 10 |
+
+The old assertion also hid 25 responses with status 401 in each run: the HTTP load kept its old token on open connections. The test now restarts that load with the new token, and permits no refused attempt.
+
+### Other changed tests
+
+| Change | Judgment |
+|---|---|
+| `p99_ratio` uses paired windows | The limit is the same, and a missing figure fails. Five kills are pooled, so one bad round weighs a fifth as much, and later controls follow a restart. Compare `control_p99_ms` with that of `no-fault`. |
+| Starvation stops a gateway for 2.7 s instead of 450 ms; detection takes the worst round; a link's cap counts all that it receives | Stricter |
+| Pauses and stalls select the current leader | The same, since no election is permitted |
+| Readers share a cache of digests | As strict: its key is a 128-bit hash of the bytes that each reader received, with the range |
