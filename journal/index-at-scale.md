@@ -60,15 +60,19 @@ variant ignores collisions. We keep our own index for the CPU: every voter inser
 The builder writes a log of empty events in 66,667 segments and its index, 40 GB in all, which the five voters share through hard links. The index is evicted from the
 page cache before each measurement, and a run reads 2% of it.
 
-The first measurement preceded the shards described below. The host took CPU from the machine, so the latencies are noisy. The build took 150 s.
+The first measurement preceded the shards described below, and its host took much CPU from the machine. Each figure is one run.
 
-| Figure | A billion IDs | Empty log, run after each |
+| Figure | Before shards, busy host | With shards, quiet host |
 |---|---|---|
-| p99, ms | 48, 62, 33 | 50, 24; the third run exceeded our time limit |
-| The leader's disk reads, with up to 10 MB/s of scrubbing | 46 MB/s | 0.1 MB/s |
-| Largest voter | 1.2 to 1.4 GB | |
-| Gap after the leader is killed | 70 ms | |
-| Restart of one voter; of all five | 1.9 s; 2.0 s | |
+| Build | 150 s | 102 s |
+| p99, ms | 48, 62, 33 | 16.6 |
+| p99 on an empty log, run after each, ms | 50, 24; the third exceeded our time limit | 12.2 |
+| The leader's disk reads, with up to 10 MB/s of scrubbing | 46 MB/s | 46 MB/s |
+| Largest voter | 1.4 GB | 1.7 GB |
+| Gap when the leader stops | 70 ms after SIGKILL | 15 ms after SIGTERM |
+| Restart of one voter; of all five | 1.9 s; 2.0 s, as the kernel's caches were dropped | 0.44 s; 1.1 s, with a cached directory |
+
+Network faults were not measured with this index.
 
 ## 160 billion IDs (derived)
 
