@@ -57,11 +57,11 @@ TLS and tokens. This was a reading with targeted tests, with no independent chec
 | A gateway with 100 appends a second refused some as `overloaded` while handshakes or other processes took its CPU | See below |
 | The fast path answered 400 to the request after a POST body that was followed by CRLF. net/http skips those bytes. | It skips them too |
 | A voter whose storage took over 3 s to stop before a checkpoint's installation would find its own lock, and exit (derived) | It waits for the lock |
+| Only an append advanced the durable request ID index, which bounds retention. Cursor writes alone could thus fill a disk, which then refuses the append that would free it (derived). | The manifest also advances over batches without request IDs |
 
 Still open, and derived from the code:
 
 - Until a quorum confirms its list, a member checks status and admin requests against any voter's list. That of a wiped voter is empty.
-- Only an append advances the durable request ID index. Segments after the last append that hold only cursor writes therefore stay on the disk until the next append.
 - Kafka's leader epoch is a hash of a restored cluster's ID, so a second restore can lower it. A client that ignores older epochs then needs a restart.
 
 ### Two tests that had been loosened

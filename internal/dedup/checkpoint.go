@@ -41,7 +41,7 @@ func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
 	return checkpoint, nil
 }
 
-// SealTable makes Maintain flush every inserted entry.
+// SealTable makes Maintain flush every inserted batch.
 func (x *Index) SealTable() {
 	x.insertMutex.Lock()
 	defer x.insertMutex.Unlock()
@@ -50,5 +50,17 @@ func (x *Index) SealTable() {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		active.isSealed = true
+	} else {
+		x.isTipFlushDue.Store(true)
+	}
+}
+
+// advanceFlushedTip makes the manifest cover the batches without request IDs that follow the last
+// flush. Otherwise a log of only cursor writes would keep all its segments, and fill the disk.
+func (x *Index) advanceFlushedTip() {
+	x.insertMutex.Lock()
+	defer x.insertMutex.Unlock()
+	if state, tip := &x.maintenance, *x.tip.Load(); len(x.tables) == 0 && len(x.runs) > 0 && tip != state.flushedTip {
+		state.flushedTip, state.isManifestStale, state.isCleanupDue = tip, true, true
 	}
 }

@@ -94,6 +94,8 @@ type Index struct {
 	tip atomic.Pointer[event.Tip]
 	// isVerified is false until the log has shown the batch that the manifest names.
 	isVerified atomic.Bool
+	// isTipFlushDue is set by a SealTable that found no table to seal.
+	isTipFlushDue atomic.Bool
 
 	batchDirectories directoryCache
 	maintenance      maintenanceState

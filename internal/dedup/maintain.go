@@ -20,10 +20,10 @@ type maintenanceState struct {
 	isCleanupDue    bool
 }
 
-// IsMaintenanceDue reports whether Insert, Lookup or CheckLeaderTip has left work for Maintain.
+// IsMaintenanceDue reports whether Insert, Lookup, SealTable or CheckLeaderTip has left work for Maintain.
 func (x *Index) IsMaintenanceDue() bool {
 	_, sealedCount := x.getSealedTables()
-	return sealedCount > 0 || x.getDamage() != nil
+	return sealedCount > 0 || x.isTipFlushDue.Load() || x.getDamage() != nil
 }
 
 // Maintain does one step of loading filters, flushing or merging. Call it after Open and when
@@ -67,6 +67,9 @@ func (x *Index) getSealedTables() (oldest *table, sealedCount int) {
 
 func (x *Index) performStep() (backlog int, err error) {
 	state := &x.maintenance
+	if x.isTipFlushDue.Swap(false) {
+		x.advanceFlushedTip()
+	}
 	if state.isCleanupDue {
 		return max(1, len(state.jobs)), x.saveAndCleanUp()
 	}
