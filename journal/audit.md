@@ -88,3 +88,5 @@ The old assertion also hid 25 responses with status 401 in each run: the HTTP lo
 | Starvation stops a gateway for 2.7 s instead of 450 ms; detection takes the worst round; a link's cap counts all that it receives | Stricter |
 | Pauses and stalls select the current leader | The same, since no election is permitted |
 | Readers share a cache of digests | As strict: its key is a 128-bit hash of the bytes that each reader received, with the range |
+| `TestIdleMemberDetectsAPartition` waits 1.6 s after the detection instead of 1 s | As strict: detection takes 1.5 s instead of 2.45 s, so the refusal is due sooner after the partition |
+| The simulator's `verifyStorage` starts at the voter's own base | It would have accepted a lost prefix. It now requires that the archive covers that base. |

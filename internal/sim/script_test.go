@@ -89,7 +89,9 @@ func (s *script) verifyStorage() {
 		if !v.isRunning {
 			continue
 		}
-		for next := v.disk.store.Log().Base().Index + 1; next <= v.summary.StoredIndex; {
+		baseIndex := v.disk.store.Log().Base().Index
+		s.expectTrue(baseIndex <= s.archive.endIndex, fmt.Sprintf("the archive has the %d batches that %s removed", baseIndex, v.name))
+		for next := baseIndex + 1; next <= v.summary.StoredIndex; {
 			batches, err := v.disk.store.Log().Read(next, v.summary.StoredIndex, historyChunkBytes)
 			s.checker.requireSuccess(err)
 			s.checker.observeServedBatches(v.name, batches)
