@@ -37,6 +37,15 @@ The commit "Remove the inbox's spinning and its deferred wake-ups" removes those
 | 800,000/s JSON | 8.7, 29.6, 42.5; and 8.6, 27.5, 34.9 | 1,000,000/s gave 920,000/s at 2.2 cores, with 20 threads and a larger window |
 
 On another 32-core machine, shortly after other jobs, 400,000/s of random events gave only 260,000/s. The cause was not established.
+The peers ran only there, with random events, 64 connections and, unlike quorlog, a second of warm-up:
+
+| p99 ms | etcd 3.7.5 | NATS 2.15.3 | quorlog, directly after them | Three minutes later | Then with `GOGC=100` |
+|---|---|---|---|---|---|
+| 5,000/s | 14.3 | 78 | 57 | 6.9, 5.8 | 3.9 |
+| 20,000/s | 31.4 | 78 | 28 | 6.0, 8.7 | 5.6 |
+
+The first pair is unexplained. At these rates the ballast and huge pages gained nothing on that machine. With them, one run of
+`quorlog-chaos run --peak leader-killed` had a gap of 39 ms.
 
 ## Wrong guesses
 
