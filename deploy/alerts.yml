@@ -46,8 +46,10 @@ groups:
         annotations:
           summary: "The p99 of syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
       - alert: QuorlogDiskFilling
+        # With a working archive the log stops growing at the local window, so its trend predicts nothing.
         expr: >
-          (quorlog_disk_free_bytes / quorlog_disk_size_bytes < 0.15 or predict_linear(quorlog_disk_free_bytes[1h], 6 * 3600) < 0)
+          (quorlog_disk_free_bytes / quorlog_disk_size_bytes < 0.15
+          or predict_linear(quorlog_disk_free_bytes[1h], 6 * 3600) < 0 unless quorlog_archive_failing == 0)
           and on (instance) quorlog_member_info{role="voter"}
         for: 10m
         labels: {severity: critical}

@@ -19,3 +19,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cursor: billing}
             exp_annotations: {summary: Cursor billing is over 15 minutes behind the log.}
+  - name: a growing log is no alert until the archive fails
+    interval: 1m
+    input_series:
+      - {series: 'quorlog_member_info{instance="a", role="voter"}', values: 1x60}
+      - {series: 'quorlog_disk_size_bytes{instance="a"}', values: 1000x60}
+      - {series: 'quorlog_disk_free_bytes{instance="a"}', values: 1000-5x60}
+      - {series: 'quorlog_archive_failing{instance="a"}', values: 0x30 1x29}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: QuorlogDiskFilling}
+      - eval_time: 45m
+        alertname: QuorlogDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The disk of a is over 85% full, or fills within 6 hours."}
