@@ -42,7 +42,8 @@ type Config struct {
 	// DisableDiscovery restricts the client to Servers.
 	DisableDiscovery bool
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
-	// [ErrHistoryMismatch]. See [Client.GetClusterID].
+	// [ErrHistoryMismatch]. See [Client.GetClusterID]. If it is empty and the cluster was restored,
+	// an offset beyond the restore point fails likewise, unless this Client got it from the cluster.
 	ClusterID string
 	// Credentials are required by members that run with --credentials.
 	Credentials Credentials
@@ -67,6 +68,8 @@ type Client struct {
 	servers  *serverSet
 	sessions *sessionPool
 	view     view
+
+	hasConfiguredClusterID bool
 }
 
 // New validates config and returns a Client, which connects on first use.

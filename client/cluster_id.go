@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // GetClusterID returns the ID of the cluster that the client is pinned to. Store it beside any
@@ -26,5 +30,24 @@ func (c *Client) pinCluster(clusterID string) error {
 	if err != nil {
 		return fmt.Errorf("the cluster ID is invalid: %w", err)
 	}
+	c.hasConfiguredClusterID = true
 	return c.servers.identity.AdoptClusterID(parsed)
+}
+
+// checkPosition refuses a nextOffset that may have been stored before a restore. The highest
+// offset that the client has seen is no evidence: one append would admit every stored offset.
+func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset Offset) error {
+	if c.hasConfiguredClusterID || c.view.hasObtainedOffset(nextOffset) {
+		return nil
+	}
+	guard := service.HistoryGuard{GetClusterID: c.servers.identity.ClusterID}
+	refusal, isRefused := errors.AsType[*problem.Error](guard.CheckPosition(nextOffset, event.ClusterID{}, "Config.ClusterID"))
+	if !isRefused {
+		return nil
+	}
+	var status Status
+	if err := current.fetchDocument(ctx, native.KindStatus, &status); err != nil || status.AllowsUnpinnedReads {
+		return err
+	}
+	return fmt.Errorf("%w: %s", ErrHistoryMismatch, refusal.Detail)
 }

@@ -31,12 +31,16 @@ func (c *Client) GetCursor(ctx context.Context, name string) (Cursor, error) {
 		return cursor, err
 	}
 	err := c.queryDocument(ctx, native.Request{Kind: native.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &cursor)
+	c.view.observeOffset(cursor.NextOffset)
 	return cursor, err
 }
 
 // ListCursors returns the cursors whose names start with prefix, sorted by name.
 func (c *Client) ListCursors(ctx context.Context, prefix string) (cursors []CursorStatus, err error) {
 	err = c.queryDocument(ctx, native.Request{Kind: native.KindListCursors, Cursor: &service.CursorWrite{Name: prefix}}, &cursors)
+	for _, cursor := range cursors {
+		c.view.observeOffset(cursor.NextOffset)
+	}
 	return cursors, err
 }
 
@@ -66,6 +70,9 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 	defer cancel()
 	hasUnknownAttempt := false
 	attempt := func(current *session) error {
+		if err := c.checkPosition(ctx, current, write.NextOffset); err != nil {
+			return err
+		}
 		for {
 			if write.Ticket == (event.WriteTicket{}) {
 				if err := current.requestDocument(ctx, native.Request{Kind: native.KindTicket}, &write.Ticket); err != nil {

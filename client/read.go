@@ -42,6 +42,11 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	deadline, _ := ctx.Deadline()
 	var received service.Page
 	err = c.runQuery(ctx, func(current *session) error {
+		if request.Since.IsZero() {
+			if err := c.checkPosition(ctx, current, request.From); err != nil {
+				return err
+			}
+		}
 		endOffset, _ := c.view.getPosition()
 		request.MinEndOffset = max(request.MinEndOffset, endOffset)
 		request.Wait = max(min(time.Until(waitEnd), time.Until(deadline)-2*maxReplyMargin), 0)

@@ -11,13 +11,27 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// view is how much of the log a client has seen. Neither field moves backward.
+// view is how much of the log a client has seen. No field moves backward.
 type view struct {
 	mutex sync.Mutex
 	// endOffset is the MinEndOffset of later reads.
 	endOffset Offset
 	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
 	tip event.Tip
+	// obtainedOffsets are the positions that the cluster returned in receipts, pages, cursors and statuses.
+	obtainedOffsets offsetSet
+}
+
+func (v *view) hasObtainedOffset(offset Offset) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.obtainedOffsets.containsOffset(offset)
+}
+
+func (v *view) observeOffset(offset Offset) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.obtainedOffsets.addRange(offset, offset)
 }
 
 func (v *view) getPosition() (endOffset Offset, tip event.Tip) {
@@ -30,6 +44,7 @@ func (v *view) observeReceipt(receipt Receipt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.endOffset = max(v.endOffset, receipt.Offset+Offset(receipt.Count))
+	v.obtainedOffsets.addRange(receipt.Offset, receipt.Offset+Offset(receipt.Count))
 }
 
 // observePage extends the view, or fails if page contradicts it.
@@ -54,6 +69,8 @@ func (v *view) observePage(page service.Page) error {
 	if page.IsLeaderRead {
 		v.endOffset = max(v.endOffset, page.EndOffset)
 	}
+	v.obtainedOffsets.addRange(page.From, page.NextOffset)
+	v.obtainedOffsets.addRange(page.EndOffset, page.EndOffset)
 	return nil
 }
 

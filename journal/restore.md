@@ -29,5 +29,13 @@ The last is the default. `--allow-unpinned-reads` selects the first, for when al
 Every member needs the restore point for that. In the replicated state it would make a follower's page depend on a call to the
 leader. It is in the last six bytes of the cluster ID instead, which leaves 80 bits of hash.
 
-The Go client does not refuse bare offsets, because it cannot tell an offset that it got from this cluster, through a receipt or a
-cursor, from a stored one. `Config.ClusterID` is its remedy.
+The Go client at first refused no bare offset, because it could not tell one that it got from this cluster from a stored one. That
+left it the only reader whose default skipped events silently.
+
+| Option | Result |
+|---|---|
+| Refuse every bare offset beyond the restore point | Breaks paging, cursors, and a read of the program's own receipt |
+| Admit offsets up to the highest that the client has seen | One append at startup admits every stored offset |
+| **Remember the ranges that the cluster returned** | Exact for 4,096 ranges (64 KiB); beyond that, neighbors merge, so a valid offset is never refused |
+
+An offset is a number, so a stored one that equals one from the new cluster still passes. Only `Config.ClusterID` excludes that.

@@ -2,11 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/quorlog/quorlog/client"
@@ -45,18 +45,19 @@ func (f *clusterIDFlag) String() string {
 
 func (*clusterIDFlag) Type() string { return "ID" }
 
-// checkStartOffset applies the service.HistoryGuard to --from.
-func checkStartOffset(ctx context.Context, cluster *client.Client, from event.Offset, pinned clusterIDFlag) error {
-	if from == 0 {
+// checkOffsetArgument applies the service.HistoryGuard, so that a refusal names --cluster-id. With
+// that flag, the client itself refuses any other cluster.
+func checkOffsetArgument(command *cobra.Command, cluster *client.Client, offset event.Offset) error {
+	if offset == 0 || command.Flag("cluster-id").Value.String() != "" {
 		return nil
 	}
-	text, err := cluster.GetClusterID(ctx)
+	text, err := cluster.GetClusterID(command.Context())
 	if err != nil {
 		return err
 	}
 	actual, err := event.ParseClusterID(text)
 	guard := service.HistoryGuard{GetClusterID: func() event.ClusterID { return actual }}
-	return cmp.Or(err, guard.CheckPosition(from, event.ClusterID(pinned), "--cluster-id"))
+	return cmp.Or(err, guard.CheckPosition(offset, event.ClusterID{}, "--cluster-id"))
 }
 
 // printHistory prints the cluster's identity, and the archive as the most current voter knows it.

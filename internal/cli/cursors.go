@@ -39,6 +39,7 @@ func newCursorsCommand() *cobra.Command {
 func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs, action cursorAction) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary}
 	connection := addConnectionFlags(command)
+	command.Flags().Var(&connection.clusterID, "cluster-id", "fail on any other cluster; a restored cluster needs it for an OFFSET beyond the end of its archive")
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if err := checkArguments(command, arguments); err != nil {
 			return fmt.Errorf("%w; use `%s`", err, command.UseLine())
@@ -68,6 +69,8 @@ func setCursor(command *cobra.Command, cluster *client.Client, arguments []strin
 		if nextOffset, err = findTailStart(command.Context(), cluster, since); err != nil {
 			return err
 		}
+	} else if err := checkOffsetArgument(command, cluster, nextOffset); err != nil {
+		return err
 	}
 	if _, err := cluster.SaveCursor(command.Context(), name, nextOffset); err != nil {
 		return err

@@ -62,7 +62,7 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	defer cluster.Close()
-	if err := checkStartOffset(command.Context(), cluster, start.From, o.connection.clusterID); err != nil {
+	if err := checkOffsetArgument(command, cluster, start.From); err != nil {
 		return err
 	}
 	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}

@@ -87,7 +87,7 @@ func newServeCommand() *cobra.Command {
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
-	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
+	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}

@@ -40,7 +40,10 @@ func TestRestoredClusterKeepsItsHistoryAndCanBeRestoredAgain(t *testing.T) {
 	for generation := range 2 {
 		name := fmt.Sprint("generation-", generation)
 		offsets = append(offsets, cluster.archiveEvent(name))
-		_, err := connectToMember(t, cluster.GetMember("gateway-1")).SaveCursor(t.Context(), name, offsets[generation]+1)
+		writer := connectToMember(t, cluster.GetMember("gateway-1"))
+		receipt, err := writer.FindRequest(t.Context(), name)
+		requireNoError(t, err)
+		_, err = writer.SaveCursor(t.Context(), name, receipt.Offset+1)
 		requireNoError(t, err)
 		status := cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
 		expected := cluster.requireEqualLogs()
@@ -95,7 +98,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	restartedClient, err := client.New(client.Config{Servers: []string{follower.Address}, ClusterID: oldID})
 	requireNoError(t, err)
 	defer restartedClient.Close()
-	for _, reader := range []*client.Client{oldClient, restartedClient} {
+	for _, reader := range []*client.Client{oldClient, restartedClient, connectToMember(t, follower)} {
 		_, readError := reader.Read(t.Context(), client.ReadRequest{From: 6})
 		if _, err := reader.SaveCursor(t.Context(), "billing", 6); !errors.Is(readError, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrHistoryMismatch) {
 			t.Errorf("Read returned %v and SaveCursor %v, expected ErrHistoryMismatch", readError, err)
@@ -113,6 +116,10 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	}
 	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing", "", `{"next_offset": 6}`), http.StatusConflict)
 	requireStatusCode(t, sendHTTP(t, http.MethodPut, gateway.HTTPURL+"/v1/cursors/billing?cluster_id="+newID, "", `{"next_offset": 6}`), http.StatusOK)
+	startProcess(t, []string{"quorlog", "tail", "--servers", follower.Address, "--cursor", "billing", "--limit", "1", "--format", "jsonl"}).waitForExit(0, `"offset":6`)
+	setCursor := []string{"quorlog", "cursors", "set", "billing", "6", "--servers", follower.Address}
+	startProcess(t, setCursor).waitForExit(1, "--cluster-id="+newID)
+	startProcess(t, append(setCursor, "--cluster-id", newID)).waitForExit(0, "is at offset 6")
 	for lastEventID, expected := range map[string]int{"3": http.StatusOK, "4": http.StatusConflict} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, follower.HTTPURL+"/v1/tail", nil)
 		requireNoError(t, err)

@@ -97,7 +97,9 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		}
 		c.queries.startQuery(request)
 	case native.KindStatus:
-		c.sendDocument(request.ID, backend.GetStatus())
+		status := backend.GetStatus()
+		status.AllowsUnpinnedReads = backend.HistoryGuard.AllowsUnpinnedReads
+		c.sendDocument(request.ID, status)
 	case native.KindMembers:
 		c.sendDocument(request.ID, backend.ListMembers())
 	case native.KindElectionEvents:

@@ -42,6 +42,8 @@ type Status struct {
 	IsReady bool `json:"ready"`
 	// ClusterID is empty until the member knows it.
 	ClusterID string `json:"cluster_id"`
+	// AllowsUnpinnedReads is as in HistoryGuard. Only the native API reports it, because its clients apply the guard.
+	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Voters is the voter set, on voters only.
 	Voters []Endpoint `json:"voters,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
