@@ -1,6 +1,6 @@
 # The feed tree and what a reader may see
 
-All figures here are derived, not measured.
+The figures outside "Shape" are derived, not measured.
 
 ## Problem
 
@@ -10,11 +10,21 @@ that may differ, and cost almost nothing while the log is idle.
 
 ## Shape
 
-The first followers by name take one voter each, and every follower feeds up to five more. With
-five voters, 30 followers are at most two hops from a voter, and no voter sends more than two
-copies. A follower subscribes only to followers with lower names, so no combination of views has
-a cycle. Roots are assigned over all voters, the leader included and then skipped, so an election
-moves at most two subscriptions.
+The first tree ignored hosts: the first five followers by name took one voter each, and each fed five more. Followers with adjacent names
+often share a host, which then sent ten copies.
+
+Now the first follower of a host by name is its **head**, and feeds up to five others there. Eight heads take the four voters that do not
+lead, and each head feeds two more. Twenty-four hosts are within two hops of a voter, and on one machine the tree is the same as before.
+A follower subscribes only to followers with lower names, so no combination of views has a cycle.
+
+Single 8 s runs at peak load, with 30 followers on twenty 8-core hosts, and JSON events:
+
+| Tree | Busiest host sends, MB/s | Follower lag p99, ms | Append p99 after the first second, ms |
+|---|---|---|---|
+| By name | 128 | 32 | 40 |
+| By host | 27 | 19 | 38 |
+
+We expected the appends to gain too, because the hosts that sent ten copies had been the slowest with 4 cores. With 8 they were not.
 
 History requests cannot form a cycle either: a source answers from its own memory and disk only,
 and the requester tries the next source.

@@ -27,7 +27,7 @@ func TestThirtyFollowersFormTwoLevels(t *testing.T) {
 		topology.Name = follower.Name
 		parent := topology.RankParents()[0].Name
 		depths[follower.Name] = depths[parent] + 1
-		if childCounts[parent]++; depths[follower.Name] > 2 || childCounts[parent] > fanOut || parent == topology.Leader {
+		if childCounts[parent]++; depths[follower.Name] > 2 || childCounts[parent] > localFanOut || parent == topology.Leader {
 			t.Fatalf("%s is child %d of %s, at depth %d", follower.Name, childCounts[parent], parent, depths[follower.Name])
 		}
 	}
@@ -36,6 +36,7 @@ func TestThirtyFollowersFormTwoLevels(t *testing.T) {
 func TestParentRankingIsAcyclicInEveryView(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		followers, voters := buildEndpoints("f", 50), buildEndpoints("v", rapid.IntRange(1, 5).Draw(t, "voterCount"))
+		assignHosts(followers, rapid.IntRange(1, 50).Draw(t, "hostCount"))
 		topology := Topology{
 			Name: rapid.SampledFrom(followers).Draw(t, "member").Name, Role: service.RoleFollower,
 			Leader: rapid.SampledFrom(voters).Draw(t, "leader").Name, Voters: voters,

@@ -2,20 +2,14 @@ package feedplan
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// fanOut is the number of followers that one follower feeds. Five voters then reach 30
-	// followers in two hops.
-	fanOut = 5
-	// maxFollowerParents bounds the followers that a member tries, and so the time to reach a voter.
-	maxFollowerParents = 3
-)
+// maxFollowerParents bounds the followers that a member tries, and so the time to reach a voter.
+const maxFollowerParents = 3
 
 // Topology is one member's view of the cluster.
 type Topology struct {
@@ -30,24 +24,29 @@ type Topology struct {
 // RankParents lists the members that a follower or gateway may subscribe to, best first and
 // the leader last.
 //
-// The first followers by name take one voter each, and the others form a tree below them. A
-// follower lists only followers with lower names, so there is no cycle even when views differ.
+// A follower lists only followers with lower names, so there is no cycle even when views differ.
 func (t Topology) RankParents() []service.Endpoint {
 	if t.Role == service.RoleGateway {
 		voters, leader := t.splitVoters(t.hashName())
 		return slices.Concat(takeFirst(rotateLeft(t.Followers, t.hashName()), maxFollowerParents), voters, leader)
 	}
-	rank := sort.Search(len(t.Followers), func(i int) bool { return t.Followers[i].Name >= t.Name })
-	voters, leader := t.splitVoters(rank)
-	rootCount := max(1, len(t.Voters))
-	if rank < rootCount {
-		return slices.Concat(voters, takeFirst(t.Followers[:rank], maxFollowerParents), leader)
+	tree := buildTree(t.Name, t.Followers, len(t.Voters))
+	voters, leader := t.splitVoters(t.selectVoterIndex(tree.rank))
+	if tree.parentIndex == noParent {
+		return slices.Concat(voters, takeFirst(tree.heads, maxFollowerParents), leader)
 	}
-	parentRank := (rank - rootCount) / fanOut
-	// The alternatives are no deeper than the parent. Rotation spreads its children over them.
-	alternatives := slices.Delete(slices.Clone(t.Followers[:max(rootCount, parentRank+1)]), parentRank, parentRank+1)
-	alternatives = takeFirst(rotateLeft(alternatives, rank), maxFollowerParents-1)
-	return slices.Concat(t.Followers[parentRank:parentRank+1], alternatives, voters, leader)
+	return slices.Concat(tree.rankHeads(), voters, leader)
+}
+
+// selectVoterIndex spreads consecutive ranks evenly over the voters other than the leader. The first
+// voter takes the leader's share, so an election moves the subscriptions of at most two voters.
+func (t Topology) selectVoterIndex(rank int) int {
+	if len(t.Voters) > 1 {
+		if index := 1 + rank%(len(t.Voters)-1); t.Voters[index].Name != t.Leader {
+			return index
+		}
+	}
+	return 0
 }
 
 // splitVoters rotates the other voters by shift, and separates the leader from them.

@@ -3,7 +3,6 @@ package forward
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,7 +37,7 @@ func SelectRelay(self string, gateways []service.Endpoint) service.Endpoint {
 	if slices.ContainsFunc(relays, func(relay relayCandidate) bool { return relay.Name == self }) {
 		return service.Endpoint{}
 	}
-	isRemote := func(relay relayCandidate) bool { return getHost(relay.Endpoint) != getHost(gateways[selfIndex]) }
+	isRemote := func(relay relayCandidate) bool { return relay.GetHost() != gateways[selfIndex].GetHost() }
 	if local := slices.DeleteFunc(slices.Clone(relays), isRemote); len(local) > 0 {
 		relays = local
 	}
@@ -49,24 +48,20 @@ func SelectRelay(self string, gateways []service.Endpoint) service.Endpoint {
 func listRelays(gateways []service.Endpoint) (relays []relayCandidate) {
 	gatewayCounts := map[string]int{}
 	for _, gateway := range gateways {
-		gatewayCounts[getHost(gateway)]++
+		gatewayCounts[gateway.GetHost()]++
 	}
 	candidates := make([]relayCandidate, len(gateways))
 	for i, gateway := range gateways {
-		candidates[i] = relayCandidate{gateway, xxh3.HashString(gateway.Name), gatewayCounts[getHost(gateway)]}
+		candidates[i] = relayCandidate{gateway, xxh3.HashString(gateway.Name), gatewayCounts[gateway.GetHost()]}
 	}
 	slices.SortFunc(candidates, func(a, b relayCandidate) int {
 		return cmp.Or(cmp.Compare(b.hostGatewayCount, a.hostGatewayCount), cmp.Compare(a.hash, b.hash))
 	})
 	for _, candidate := range candidates {
-		if host := getHost(candidate.Endpoint); len(relays) < maxRelayCount && gatewayCounts[host] > 0 {
+		if host := candidate.GetHost(); len(relays) < maxRelayCount && gatewayCounts[host] > 0 {
 			gatewayCounts[host] -= gatewaysPerRelay
 			relays = append(relays, candidate)
 		}
 	}
 	return relays
-}
-
-func getHost(endpoint service.Endpoint) string {
-	return endpoint.Address[:max(0, strings.LastIndexByte(endpoint.Address, ':'))]
 }

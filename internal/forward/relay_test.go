@@ -121,7 +121,7 @@ func TestSelectRelayKeepsCountSmallAndPrefersOwnHost(t *testing.T) {
 		for _, gateway := range gateways {
 			if relay := SelectRelay(gateway.Name, gateways); relay.Name == "" {
 				relayCount++
-			} else if SelectRelay(relay.Name, gateways).Name != "" || hostCount <= maxRelayCount && getHost(relay) != getHost(gateway) {
+			} else if SelectRelay(relay.Name, gateways).Name != "" || hostCount <= maxRelayCount && relay.GetHost() != gateway.GetHost() {
 				t.Fatalf("%d hosts: %v selected %v", hostCount, gateway, relay)
 			}
 		}

@@ -1,0 +1,40 @@
+package feedplan
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func assignHosts(endpoints []service.Endpoint, hostCount int) {
+	for i := range endpoints {
+		endpoints[i].Address = fmt.Sprintf("host-%d:%d", i*hostCount/len(endpoints), 7400+i)
+	}
+}
+
+func TestEachHostReceivesOneCopyAndSendsAtMostTwo(t *testing.T) {
+	topology := Topology{Role: service.RoleFollower, Voters: buildEndpoints("v", 5), Followers: buildEndpoints("f", 30)}
+	for i := range topology.Voters {
+		topology.Voters[i].Address = topology.Voters[i].Name + ":7400"
+	}
+	for hostCount := 5; hostCount <= 24; hostCount++ {
+		assignHosts(topology.Followers, hostCount)
+		topology.Leader = topology.Voters[hostCount%5].Name
+		hopCounts, sentCounts := map[string]int{}, map[string]int{}
+		for _, follower := range topology.Followers {
+			topology.Name = follower.Name
+			source, host := topology.RankParents()[0].GetHost(), follower.GetHost()
+			if source == host {
+				continue
+			}
+			if hopCounts[host] > 0 {
+				t.Fatalf("%d hosts: %s receives a second copy", hostCount, host)
+			}
+			hopCounts[host] = hopCounts[source] + 1
+			if sentCounts[source]++; hopCounts[host] > 2 || sentCounts[source] > 2 || source == topology.Leader {
+				t.Fatalf("%d hosts: %s receives copy %d of %s, after %d hops", hostCount, host, sentCounts[source], source, hopCounts[host])
+			}
+		}
+	}
+}
