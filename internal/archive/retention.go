@@ -75,7 +75,7 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 		return a.listCatalog(ctx)
 	}
 	if newest, exists := record.findSpan(feedplan.AtIndex(record.GetLast().End.Index)); exists {
-		return a.checkOrRepairObject(ctx, newest, a.reader.probeObject)
+		return a.checkOrRepairThrough(ctx, record.Catalog, newest)
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
 	if writer.checkStoreIdentity(ctx, Catalog{}) == nil {
@@ -85,6 +85,23 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 		return err
 	}
 	return writer.checkStoreIdentity(ctx, Catalog{})
+}
+
+// checkOrRepairThrough repairs found.last, and first the damaged objects directly before it that
+// catalog lists. A store that crashes can lose several of its latest writes. Each object needs the
+// preceding one, so repairing only the newest would fail, and no upload could follow it.
+func (a *Archiver) checkOrRepairThrough(ctx context.Context, catalog Catalog, found span) error {
+	err := a.reader.probeObject(ctx, found.last)
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	preceding, _ := catalog.findSpan(feedplan.AtIndex(found.previous.End.Index))
+	if found.previous.Number > 0 && preceding.countObjects() == 1 {
+		if err := a.checkOrRepairThrough(ctx, catalog, preceding); err != nil {
+			return err
+		}
+	}
+	return a.checkOrRepairObject(ctx, found, a.reader.probeObject)
 }
 
 // listCatalog breaks a cycle: a lost replicated state is rebuilt from the archive, whose catalog

@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// memoryVoter implements the part of Voter that retention uses.
+type memoryVoter struct {
+	Voter
+	log            []event.Batch
+	base           event.Tip
+	removableIndex event.Index
+	record         Record
+}
+
+func (*memoryVoter) GetClusterID() event.ClusterID          { return testClusterID }
+func (v *memoryVoter) GetBase() event.Tip                   { return v.base }
+func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
+
+func (v *memoryVoter) ListState(string) []service.StateEntry {
+	return []service.StateEntry{{Value: v.record.Encode()}}
+}
+
+func (v *memoryVoter) ReadBatches(_ context.Context, from event.Index, _ int) ([]event.Batch, error) {
+	if from <= v.base.Index {
+		return nil, context.DeadlineExceeded
+	}
+	return v.log[from-1:], nil
+}
+
+func (v *memoryVoter) RemovePrefix(through event.Index) error {
+	v.base = v.log[through-1].Tip()
+	return nil
+}
+
+// A store that loses power can lose all of its latest writes. With a large local window, nothing
+// is removable for a long time, and the repair must not wait for that.
+func TestSeveralLostNewestObjectsAreWrittenAgain(t *testing.T) {
+	log := segmenttest.ExtendLog(nil, 1, 33, 0)
+	for _, lostCount := range []int{1, 2, catalogFanOut - 1} {
+		for _, removableIndex := range []event.Index{33, 0} {
+			synctest.Test(t, func(t *testing.T) {
+				store, catalog, objects := buildArchive(t, log, 1)
+				for _, object := range objects[len(objects)-lostCount:] {
+					store.objects.Delete(object.GetKey())
+				}
+				voter := &memoryVoter{log: log, removableIndex: removableIndex, record: Record{Catalog: catalog}}
+				archiver := NewArchiver(Config{Store: store, Voter: voter, Logger: slog.New(slog.DiscardHandler)})
+				ctx, cancel := context.WithTimeout(t.Context(), 2*probeInterval)
+				defer cancel()
+				segmenttest.RequireNoError(t, archiver.runRetention(ctx))
+				err := NewReader(store, time.Minute).ScanBatches(t.Context(), catalog, func([]event.Batch) error { return nil })
+				if err != nil || voter.base.Index != removableIndex {
+					t.Errorf("after the loss of %d objects, the base is %d, expected %d, and a scan returns %v", lostCount, voter.base.Index, removableIndex, err)
+				}
+			})
+		}
+	}
+}
