@@ -102,6 +102,21 @@ func TestStarvedMembersNeitherDieNorEvict(t *testing.T) {
 	w.runUntil("views converge", 10*time.Second, w.isConverged)
 }
 
+// This is the cycle of the scenario gossip-cpu-starvation, with a time slice that is too short for
+// a loaded host to guarantee to a real process.
+func TestOneMillisecondInThreeSecondsPreventsADeathVerdict(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, maxRaceProcesses)
+	for index, p := range w.processes[50:60] {
+		w.scheduleEvent(time.Duration(index)*300*time.Millisecond, func() {
+			w.repeatPauses(p, *faultDuration, func() time.Duration { return 3*time.Second - time.Millisecond })
+		})
+	}
+	if w.runFor(*faultDuration); w.suspicionCount == 0 {
+		t.Error("suspicion count is 0, expected the pauses to cause accusations")
+	}
+}
+
 func TestPausesOf900MillisecondsCauseNoSuspicion(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, fullClusterSize)
