@@ -64,3 +64,10 @@ func TestHistoryIsBoundedAndOmitsOwnPauses(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedVotersReportNoElectionThatTheyDidNotSee(t *testing.T) {
+	rejoined := service.ElectionEvent{Voter: "b", Term: 7, Kind: string(raft.NoticeLeaderRecognized), Peer: "a"}
+	if elections := MergeEvents([]service.ElectionEvent{rejoined}); len(elections) > 0 {
+		t.Errorf("elections are %+v, expected none", elections)
+	}
+}

@@ -60,10 +60,18 @@ func MergeEvents(events []service.ElectionEvent) []service.Election {
 	elections := []service.Election{}
 	for index, term := range terms {
 		for _, episode := range splitEpisodes(eventsByTerm[index]) {
-			elections = append(elections, summarizeEpisode(term, leaders[term], episode))
+			if term > 0 || !isRejoin(episode) {
+				elections = append(elections, summarizeEpisode(term, leaders[term], episode))
+			}
 		}
 	}
 	return elections
+}
+
+// isRejoin reports whether the first events of a history only show restarted voters that found a
+// leader. Its election was earlier, and no voter remembers it.
+func isRejoin(events []service.ElectionEvent) bool {
+	return containsKind(events, raft.NoticeLeaderRecognized) && !containsKind(events, raft.NoticeCampaignStarted, raft.NoticeVoteGranted, raft.NoticeElected)
 }
 
 // splitEpisodes divides the events that follow one election. An episode ends when every voter
