@@ -15,6 +15,8 @@ const (
 	ScopeAppend Scope = "append"
 	// ScopeRead covers reads, tails and cursors.
 	ScopeRead Scope = "read"
+	// ScopeMonitor permits only what every token does, such as status and metrics.
+	ScopeMonitor Scope = "monitor"
 	// ScopeAdmin includes every other scope. A request that declares no scope needs it.
 	ScopeAdmin Scope = "admin"
 )
@@ -30,8 +32,8 @@ const (
 // ParseScopes validates and sorts the scopes of a new token.
 func ParseScopes(names []string) (scopes []Scope, err error) {
 	for _, name := range names {
-		if !slices.Contains([]Scope{ScopeAppend, ScopeRead, ScopeAdmin}, Scope(name)) {
-			return nil, fmt.Errorf("scope is %q; use append, read or admin", name)
+		if !slices.Contains([]Scope{ScopeAppend, ScopeRead, ScopeMonitor, ScopeAdmin}, Scope(name)) {
+			return nil, fmt.Errorf("scope is %q; use append, read, monitor or admin", name)
 		}
 		scopes = append(scopes, Scope(name))
 	}

@@ -94,7 +94,7 @@ func newTokenCreateCommand() *cobra.Command {
 	var options tokenCreateOptions
 	connection, flags := addConnectionFlags(command), command.Flags()
 	flags.StringVar(&options.name, "name", "", "`NAME` of the token's user")
-	flags.StringSliceVar(&options.scopeNames, "scope", nil, "`SCOPE,...` of the token: append, read or admin")
+	flags.StringSliceVar(&options.scopeNames, "scope", nil, "`SCOPE,...` of the token: append, read, monitor or admin")
 	flags.DurationVar(&options.validity, "valid-for", 0, "lifetime of the token (default until it is revoked)")
 	flags.StringVar(&options.outputPath, "output", "", "write the token to `FILE` with mode 0600 instead of printing it")
 	flags.StringVar(&options.keyPath, "token-key", "", "`FILE` with the signing key (default "+credentials.TokenKeyFileName+" beside the CA file)")
@@ -125,7 +125,7 @@ func (o tokenCreateOptions) buildClaims() (claims auth.Claims, err error) {
 	case err != nil:
 		return claims, fmt.Errorf("--scope: %w", err)
 	case len(claims.Scopes) == 0:
-		return claims, errors.New("--scope is missing; use append, read or admin, or several with commas")
+		return claims, errors.New("--scope is missing; use append, read, monitor or admin, or several with commas")
 	case o.validity < 0:
 		return claims, fmt.Errorf("--valid-for is %s; use a positive duration such as 720h", o.validity)
 	case o.validity > 0:

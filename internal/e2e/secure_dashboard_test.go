@@ -11,7 +11,7 @@ import (
 func TestDashboardAsksForATokenAndUsesItWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
-	token, err := credentials.ReadTokenFile(cluster.createToken("read"))
+	token, err := credentials.ReadTokenFile(cluster.createToken("monitor"))
 	requireNoError(t, err)
 	requireNoError(t, cluster.Kill("voter-1", "voter-2"))
 	page := openPage(t, cluster.GetMember("gateway-1").HTTPURL)

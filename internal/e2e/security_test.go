@@ -51,6 +51,7 @@ func TestScopesLimitEveryAPI(t *testing.T) {
 	cluster.runCommand("append", "--token-file", tokens["append"], "stored")
 	cluster.startCommand("append", "--token-file", tokens["read"], "refused").waitForExit(1, "needs the scope append")
 	cluster.startCommand("read", "--token-file", tokens["append"]).waitForExit(1, "needs the scope read")
+	cluster.startCommand("read", "--token-file", cluster.createToken("monitor")).waitForExit(1, "needs the scope read")
 	cluster.startCommand("tail", "--token-file", tokens["read"], "--cursor", "billing").waitForOutput("stored")
 	for _, arguments := range [][]string{{"token", "list"}, {"token", "revoke", "append"}, {"transfer-leader"}} {
 		cluster.startCommand(append(arguments, "--token-file", tokens["read"])...).waitForExit(1, "needs the scope admin")
