@@ -29,21 +29,11 @@ var encodedStaleRefusal = func() []byte {
 
 // queueDelayMeter derives from a client's send times how long its requests were queued, in the
 // buffers of either side. The unknown difference between the two clocks cancels out.
-type queueDelayMeter struct {
-	windowEnd                      clock.Instant
-	minTransit, previousMinTransit time.Duration
-}
+type queueDelayMeter struct{ minTransit clock.RecentMinimum }
 
 func (m *queueDelayMeter) measureDelay(sendTime, now clock.Instant) time.Duration {
 	transit := now.Sub(sendTime)
-	if now >= m.windowEnd {
-		if m.windowEnd == 0 {
-			m.minTransit = transit
-		}
-		m.windowEnd, m.minTransit, m.previousMinTransit = now.Add(transitWindow), transit, m.minTransit
-	}
-	m.minTransit = min(m.minTransit, transit)
-	return transit - min(m.minTransit, m.previousMinTransit)
+	return transit - m.minTransit.ObserveSample(now, transit, transitWindow)
 }
 
 // refuseIfStale refuses an append that has waited too long, without decoding its events. A member
@@ -52,6 +42,7 @@ func (m *queueDelayMeter) measureDelay(sendTime, now clock.Instant) time.Duratio
 // The last frame of a read is always served. Refusing it saves no system call, and so every
 // connection makes progress whatever its clock says.
 func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
+	isOnlyFrame := c.bufferedFrameCount == 0 && !c.hasBufferedRequest.Load()
 	if c.bufferedFrameCount++; !c.hasBufferedRequest.Load() {
 		c.bufferedFrameCount = 0
 	}
@@ -61,6 +52,11 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	}
 	now := clock.Now()
 	delay := c.delayMeter.measureDelay(header.SendTime, now)
+	if isOnlyFrame && delay > max(maxQueueDelay, header.Timeout/2) && !budget.IsCPUSaturated(now) {
+		// No queue explains this delay, so the client's clock has stopped, as it does in a suspended
+		// machine. Without the reset, the client's bursts would be refused for up to two transitWindows.
+		c.delayMeter = queueDelayMeter{}
+	}
 	isFlooded := c.bufferedFrameCount >= floodFrameCount && delay > header.Timeout/2
 	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
 		return false

@@ -59,3 +59,36 @@ func TestQueueDelayIgnoresTheClientsClockOffset(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueDelayIgnoresTheDriftOfAnIdleConnection(t *testing.T) {
+	var meter queueDelayMeter
+	meter.measureDelay(1, 1)
+	if delay := meter.measureDelay(clock.Instant(time.Hour), clock.Instant(time.Hour+time.Second)); delay != 0 {
+		t.Errorf("the delay is %v, expected 0", delay)
+	}
+}
+
+func TestBurstIsServedAfterTheClientsClockHasStopped(t *testing.T) {
+	const burstCount = 1000
+	backend := servicetest.NewLog().NewBackend()
+	backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		callback(event.Receipt{Count: 1}, nil)
+	})
+	_, address := startServer(t, backend)
+	conn := dialServer(t, address)
+	expectReceipts := func(count native.CorrelationID, clockOffset time.Duration) {
+		for id := range count {
+			request := native.Request{Kind: native.KindAppend, ID: id, Timeout: 10 * time.Second, SendTime: clock.Now().Add(clockOffset), Append: servicetest.NewAppend(t, "a", []byte("x"))}
+			if err := conn.Queue(request.Kind, request.Encode(nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		conn.Flush()
+		for id := range count {
+			conn.expectReply(id, nil)
+		}
+	}
+	expectReceipts(1, time.Hour)
+	expectReceipts(1, time.Minute)
+	expectReceipts(burstCount, time.Minute)
+}
