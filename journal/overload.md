@@ -43,6 +43,30 @@ With three gateways, `quorlog-chaos run overload-leader` needed no change: 96% o
 and the backlog was gone 349 ms after the storm. During it, the median latency was about 100 ms, the p99 up to 1.6 s, and the p99 of follower lag 9.3 s.
 A steady 210,000/s on 9,000 connections had a p99 of 178 ms and a lag of 65 ms. We have not found why the storm's lag is so much longer.
 
+### Trials with 600 gateways
+
+Each cell is one `--peak` run on the idle machine, so the storm's differences may be noise.
+
+| Trial | `overload-leader`: goodput, refusal p99, unknown attempts | `reconnect-storm` |
+|---|---|---|
+| 1. Once latency grows with the send time, a gateway's window holds 200 ms of its replies and 125 ms of its submissions | 99%, 6 ms, 0 | |
+| 2. Trial 1, and a CPU saturation outlasts waits of 4 s | | 225 appends failed; lag p99 7.3 s |
+| 3. Trial 1, only for copies that outlast six reads of replies | 30%, 2.0 s, 286,000 | Passed, with 302,000 refusals; lag p99 0.5 s |
+
+A pause makes latency fall with the send time, and `leader-pauses` refused nothing in trial 2. But a gateway that waits for its own CPU
+also sees latency grow, and there a refusal only adds a retry. Trial 3 was meant to separate the two cases, and no longer protected the leader.
+
+In trial 2 the storm used about all 32 CPUs, and the generators sent up to 5 s late, so the lag probably includes the readers' own wait for a CPU.
+We guessed that the readers missed their shared digest cache, but that run had one 32 times as large.
+
+In `overload-gateways`, the longer saturation cut unknown attempts from 80,000 to 10,000, and raised goodput from 24,000/s to 33,000/s.
+That run also gave Go's sysmon thread, which took 35% of the two CPUs, a nice value of 10. Goodput at 20,000/s and 30,000/s did not rise.
+
+### A client's clock
+
+Send times are monotonic, so an offset or a step of the wall clock has no effect. A suspension, or drift on an idle connection, looked like a queue
+for up to a minute. The minimum transit time is now forgotten after an idle window, and when a lone late frame reaches an unsaturated member.
+
 ### The gateway's cost
 
 At peak load a gateway spends 136 µs on an append. The profile is flat, because each wake-up finds the caches cold. All reads, those that return EAGAIN included,
