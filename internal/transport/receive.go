@@ -5,22 +5,18 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
 )
 
 const (
-	scratchBytes = 256 << 10
 	// frameTimeout bounds the time between the first and last byte of a frame.
 	frameTimeout = 30 * time.Second
 	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
 	// length field alone reserves no memory.
 	growthFactor = 16
 )
-
-var scratchPool = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
 
 type receiver struct {
 	// pending holds received bytes that Receive has not returned. Its spare capacity is unshared.
@@ -31,6 +27,8 @@ type receiver struct {
 	allocatedBytes int
 	// memory covers allocatedBytes while a frame is incomplete.
 	memory budget.Reservation
+
+	scratchReader scratchReader
 }
 
 // SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
@@ -98,26 +96,28 @@ func (r *receiver) reserveMemory(frameLength int) bool {
 }
 
 // extendPending calls read once. read returns a positive count or an error.
-func (r *receiver) extendPending(read func([]byte) (int, error)) error {
-	target := r.pending[len(r.pending):cap(r.pending)]
-	usesScratch := len(target) == 0
-	if usesScratch {
-		scratch := scratchPool.Get().(*[scratchBytes]byte)
-		defer scratchPool.Put(scratch)
-		target = scratch[:]
-	}
-	switch count, err := read(target); {
-	case len(r.pending) > 0 && errors.Is(err, io.EOF):
-		return io.ErrUnexpectedEOF
-	case err != nil:
-		return err
-	case usesScratch:
-		length := len(r.pending) + count
-		capacity := max(length, min(getFrameLength(r.pending), growthFactor*length))
-		r.pending = append(append(make([]byte, 0, capacity), r.pending...), target[:count]...)
-		r.allocatedBytes = capacity
-	default:
+func (r *receiver) extendPending(read func([]byte) (int, error)) (err error) {
+	var count int
+	if target := r.pending[len(r.pending):cap(r.pending)]; len(target) == 0 {
+		err = r.reallocatePending(read)
+	} else if count, err = read(target); err == nil {
 		r.pending = r.pending[:len(r.pending)+count]
 	}
+	if len(r.pending) > 0 && errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// reallocatePending is extendPending without spare capacity. It allocates only once read has succeeded.
+func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
+	data, scratch, err := r.scratchReader.readIntoScratch(read)
+	if err != nil {
+		return err
+	}
+	defer scratch.returnToPool()
+	length := len(r.pending) + len(data)
+	r.allocatedBytes = max(length, min(getFrameLength(r.pending), growthFactor*length))
+	r.pending = append(append(make([]byte, 0, r.allocatedBytes), r.pending...), data...)
 	return nil
 }

@@ -28,6 +28,7 @@ type tlsStream struct {
 	pipe    ciphertextPipe
 	// mayHavePlaintext is true after the handshake, and after a read that filled its target.
 	mayHavePlaintext bool
+	ciphertextReader scratchReader
 
 	// The flushing goroutine owns unsent, which is the end of the ciphertext of unsentPlaintextBytes.
 	unsent               []byte
@@ -42,7 +43,7 @@ type ciphertextPipe struct {
 
 	// input is the part of inputScratch that the session has not read.
 	input        []byte
-	inputScratch *[scratchBytes]byte
+	inputScratch *scratchBuffer
 
 	// outputMutex is needed because the receiving goroutine writes alerts and key updates.
 	outputMutex sync.Mutex
@@ -58,7 +59,7 @@ func (p *ciphertextPipe) Read(target []byte) (int, error) {
 	}
 	count := copy(target, p.input)
 	if p.input = p.input[count:]; len(p.input) == 0 {
-		scratchPool.Put(p.inputScratch)
+		p.inputScratch.returnToPool()
 		p.input, p.inputScratch = nil, nil
 	}
 	return count, nil
@@ -71,7 +72,7 @@ func (p *ciphertextPipe) Write(ciphertext []byte) (int, error) {
 	p.outputMutex.Lock()
 	defer p.outputMutex.Unlock()
 	// Only a peer that requests key updates without end reaches this limit.
-	if len(p.output) > scratchBytes {
+	if len(p.output) > maxScratchBytes {
 		return 0, ErrQueueFull
 	}
 	p.output = append(p.output, ciphertext...)
@@ -130,12 +131,9 @@ func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, e
 		case !errors.Is(err, errNoCiphertext):
 			return 0, err
 		}
-		scratch := scratchPool.Get().(*[scratchBytes]byte)
-		if count, err = readSocket(scratch[:]); err != nil {
-			scratchPool.Put(scratch)
+		if s.pipe.input, s.pipe.inputScratch, err = s.ciphertextReader.readIntoScratch(readSocket); err != nil {
 			return 0, err
 		}
-		s.pipe.input, s.pipe.inputScratch = scratch[:count], scratch
 	}
 }
 
@@ -148,9 +146,9 @@ func (c *Conn) writeChunks(chunks [][]byte, mayBlock bool) (count int, err error
 	}
 	usesScratch := s.unsent == nil
 	if usesScratch {
-		scratch := scratchPool.Get().(*[scratchBytes]byte)
-		defer scratchPool.Put(scratch)
-		s.pipe.moveOutput(scratch[:])
+		scratch := borrowScratch(estimateCiphertextBytes(chunks))
+		defer scratch.returnToPool()
+		s.pipe.moveOutput(scratch.bytes)
 		s.unsentPlaintextBytes, err = s.encryptPrefix(chunks)
 		if s.unsent = s.pipe.takeOutput(); err != nil {
 			return 0, err
@@ -165,6 +163,17 @@ func (c *Conn) writeChunks(chunks [][]byte, mayBlock bool) (count int, err error
 		s.unsent = slices.Clone(s.unsent)
 	}
 	return 0, err
+}
+
+// estimateCiphertextBytes sizes the output of encryptPrefix. A low estimate costs an allocation.
+func estimateCiphertextBytes(chunks [][]byte) (byteCount int) {
+	const recordPlaintextBytes, recordOverheadBytes = 16 << 10, 22
+	for _, chunk := range chunks {
+		if byteCount += len(chunk) + (1+len(chunk)/recordPlaintextBytes)*recordOverheadBytes; byteCount >= maxScratchBytes {
+			break
+		}
+	}
+	return byteCount
 }
 
 func (s *tlsStream) encryptPrefix(chunks [][]byte) (length int, err error) {
