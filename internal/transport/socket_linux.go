@@ -12,13 +12,26 @@ import (
 
 const maxWriteVectors = 64
 
-// platformState lets readSocket run without an allocation.
+// platformState lets readSocket and writeSocket run without an allocation.
 type platformState struct {
 	readCallback func(descriptor uintptr) bool
 	readError    error
+
+	writeCallback func(descriptor uintptr) bool
+	write         socketWrite
 }
 
-func (c *Conn) initializePlatform() { c.platform.readCallback = c.readDescriptor }
+// socketWrite holds the arguments and results of writeDescriptor. The flushing goroutine owns it.
+type socketWrite struct {
+	chunks                [][]byte
+	mayBlock, hasDeadline bool
+	count                 int
+	errno                 syscall.Errno
+}
+
+func (c *Conn) initializePlatform() {
+	c.platform.readCallback, c.platform.writeCallback = c.readDescriptor, c.writeDescriptor
+}
 
 // readSocket waits for data, and extends the pending bytes with one read.
 func (c *Conn) readSocket() error {
@@ -53,30 +66,33 @@ func (c *Conn) readDescriptor(descriptor uintptr) (isDone bool) {
 
 // writeSocket writes a prefix of chunks. Unless mayBlock is true, that prefix may be empty.
 func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
-	var count int
-	var errno syscall.Errno
-	hasDeadline := false
-	err := c.raw.Write(func(descriptor uintptr) bool {
-		if len(chunks) == 1 {
-			count, errno = writeChunk(descriptor, chunks[0])
-		} else {
-			count, errno = writeVectors(descriptor, chunks)
-		}
-		if errno != syscall.EAGAIN || !mayBlock {
-			return true
-		}
-		if !hasDeadline {
-			hasDeadline = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) == nil
-		}
-		return false
-	})
-	if err == nil && hasDeadline {
+	write := &c.platform.write
+	*write = socketWrite{chunks: chunks, mayBlock: mayBlock}
+	err := c.raw.Write(c.platform.writeCallback)
+	if err == nil && write.hasDeadline {
 		err = c.socket.SetWriteDeadline(time.Time{})
 	}
-	if errno != 0 && errno != syscall.EAGAIN {
-		return 0, os.NewSyscallError("writev", errno)
+	if write.errno != 0 && write.errno != syscall.EAGAIN {
+		return 0, os.NewSyscallError("writev", write.errno)
 	}
-	return count, err
+	return write.count, err
+}
+
+// writeDescriptor returns false to wait until the socket is writable.
+func (c *Conn) writeDescriptor(descriptor uintptr) (isDone bool) {
+	write := &c.platform.write
+	if len(write.chunks) == 1 {
+		write.count, write.errno = writeChunk(descriptor, write.chunks[0])
+	} else {
+		write.count, write.errno = writeVectors(descriptor, write.chunks)
+	}
+	if write.errno != syscall.EAGAIN || !write.mayBlock {
+		return true
+	}
+	if !write.hasDeadline {
+		write.hasDeadline = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) == nil
+	}
+	return false
 }
 
 // writeChunk is writeVectors without its large stack frame, which makes a new goroutine's stack grow.

@@ -33,6 +33,8 @@ type tlsStream struct {
 	// The flushing goroutine owns unsent, which is the end of the ciphertext of unsentPlaintextBytes.
 	unsent               []byte
 	unsentPlaintextBytes int
+	// writeVector passes unsent to writeSocket without an allocation.
+	writeVector [1][]byte
 }
 
 // ciphertextPipe is the net.Conn below a tlsStream's session.
@@ -154,7 +156,8 @@ func (c *Conn) writeChunks(chunks [][]byte, mayBlock bool) (count int, err error
 			return 0, err
 		}
 	}
-	count, err = c.writeSocket([][]byte{s.unsent}, mayBlock && !usesScratch)
+	count, err = c.writeSocket(append(s.writeVector[:0], s.unsent), mayBlock && !usesScratch)
+	clear(s.writeVector[:])
 	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
 		s.unsent = nil
 		return s.unsentPlaintextBytes, err
