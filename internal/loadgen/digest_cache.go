@@ -24,18 +24,20 @@ type digestKey struct {
 	from, end event.Offset
 }
 
-// digestBatch covers the events of batch in [from, end). records is reusable memory.
-func (c *digestCache) digestBatch(batch event.Batch, from, end event.Offset, records *[]event.Record) history.Digest {
+// digestBatch covers the events of batch in [from, end).
+func (c *digestCache) digestBatch(batch event.Batch, from, end event.Offset, decoder *event.RecordDecoder) history.Digest {
 	key := digestKey{xxh3.Hash128(batch), max(from, batch.FirstOffset()), min(end, batch.EndOffset())}
 	slot := &c.slots[key.batchHash.Lo%uint64(len(c.slots))]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.key != key {
-		// An undecodable batch yields no records, which the checker reports as a wrong digest.
-		*records, _ = batch.AppendRecords((*records)[:0], from, end)
 		slot.key, slot.digest = key, 0
-		for i := range *records {
-			slot.digest += history.DigestRecord(&(*records)[i])
+		for record, err := range decoder.IterateRecords(batch, from, end) {
+			if err != nil {
+				slot.digest = 0 // The checker reports an undecodable batch as a wrong digest.
+				break
+			}
+			slot.digest += history.DigestRecord(&record)
 		}
 	}
 	return slot.digest

@@ -43,7 +43,7 @@ type reader struct {
 	source     session
 	view       history.View
 	nextOffset atomic.Uint64
-	records    []event.Record
+	decoder    event.RecordDecoder
 	digests    *digestCache
 }
 
@@ -147,7 +147,7 @@ func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead
 		read.EndOffset = page.EndOffset
 	}
 	for _, batch := range page.Batches {
-		read.Digest += r.digests.digestBatch(batch, page.From, page.NextOffset, &r.records)
+		read.Digest += r.digests.digestBatch(batch, page.From, page.NextOffset, &r.decoder)
 	}
 	r.view.Reads.Add(read)
 	r.nextOffset.Store(uint64(max(read.NextOffset, read.EndOffset)))

@@ -1,0 +1,26 @@
+package event
+
+import (
+	"iter"
+	"slices"
+)
+
+// RecordDecoder decompresses one batch after another into the same memory.
+type RecordDecoder struct{ payloads []byte }
+
+// IterateRecords is Batch.Records, but the records are valid only until the next iteration starts.
+func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[Record, error] {
+	if batch.Codec() == CodecNone {
+		return batch.Records(from, end)
+	}
+	return func(yield func(Record, error) bool) {
+		length := batch.getPayloadBytes()
+		d.payloads = slices.Grow(d.payloads[:0], length+decodeSlackBytes)
+		decoded := decodedBatch{Batch: batch, payloads: d.payloads[: length : length+decodeSlackBytes]}
+		if err := decodeBlocks([]decodedBatch{decoded}, 1); err != nil {
+			yield(Record{}, err)
+			return
+		}
+		decoded.yieldRecords(from, end, yield)
+	}
+}
