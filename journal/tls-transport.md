@@ -38,7 +38,7 @@ The median rate falls by 6%. **The p99 at peak load misses the target: its media
 Profiles at peak load show no single cause. `crypto/tls` is 7% of the gateways' samples, 10% of the voters' and 23% of the followers', and
 all processes together rise from 19.7 to 21.3 cores (one run). The gateways then use 72% of their 13 cores, so a probable explanation
 is queueing for the CPU; the generator's own send delay also doubles. In the profiled run the first two seconds were several times worse than the
-rest, for a reason that was not found.
+rest; [tls-latency.md](tls-latency.md) has a cause.
 
 With few processes (`5 12 --rate 70000 --duration 6s`, on another machine of the same size), p99 was 13.3, 11.7 and 10.0 ms without
 security and 14.0, 14.9 and 22.5 ms with it. The median rises by 27%, so the number of processes is not the whole explanation.
