@@ -64,6 +64,7 @@ type Forwarder[Token any] struct {
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
 	endOffset             event.Offset
 	isClosed, isCongested bool
+	submissionCount       int
 
 	// relayName is the argument of SetRelay.
 	relayName       string
@@ -104,6 +105,7 @@ func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation,
 }
 
 func (f *Forwarder[Token]) admit(now clock.Instant, a *attempt[Token]) {
+	f.submissionCount++
 	if refusal := f.checkAdmission(now, a); refusal != nil {
 		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: refusal}})
 		return
@@ -131,7 +133,7 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 	return nil
 }
 
-var errCongested = &problem.Error{Code: problem.Overloaded, Detail: "this member's connection to the leader is full; retry later or through another member"}
+var errCongested = &problem.Error{Code: problem.Overloaded, Detail: "the leader, or this member's connection to it, is overloaded; retry later or through another member"}
 
 // SetCongested makes new appends fail with problem.Overloaded while isCongested is true.
 func (f *Forwarder[Token]) SetCongested(isCongested bool) { f.isCongested = isCongested }

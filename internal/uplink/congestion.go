@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
 )
 
 const (
@@ -24,6 +25,23 @@ type congestionWindow struct {
 	limit                    int
 	intervalReplyCount       int
 	intervalStart, lastReply clock.Instant
+	fairShare                fairWindow
+}
+
+// updateWindow takes the replies of one read, before the forwarder receives them.
+func (c *Client) updateWindow(now clock.Instant, voter string, replies []forward.Reply) {
+	if len(replies) == 0 {
+		return
+	}
+	window := &c.links[voter].window
+	window.observeReplies(now, len(replies))
+	window.fairShare.observeCounts(now, len(replies), c.forwarder.TakeSubmissionCount())
+	for i := range replies {
+		if latency, exists := c.forwarder.GetCommitLatency(now, &replies[i]); exists {
+			window.fairShare.observeLatency(now, latency)
+			return
+		}
+	}
 }
 
 func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
@@ -38,5 +56,6 @@ func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
 }
 
 func (w *congestionWindow) isFull(now clock.Instant) bool {
-	return w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
+	return w.fairShare.isFull(now, w.unansweredCount) ||
+		w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
 }

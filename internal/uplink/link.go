@@ -169,11 +169,9 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
 	deliverReplies := func(now clock.Instant) {
+		c.updateWindow(now, voter, replies)
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
-		}
-		if len(replies) > 0 {
-			c.links[voter].window.observeReplies(now, len(replies))
 		}
 		replies = replies[:0]
 	}
