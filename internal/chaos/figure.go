@@ -101,7 +101,7 @@ func (r *run) measureFigures(startTime, endTime time.Time) error {
 	}
 	result.Figures[figureElections] = endTerm - startTerm
 	result.Figures[figureGap] = convertToMilliseconds(timeline.FindLongestGap(start, end).Length)
-	result.Figures[figureFailed] = Figure(result.Load.FailedCount)
+	result.Figures[figureFailed] += Figure(result.Load.FailedCount)
 
 	changes, err := r.readViewChanges(startTime, endTime)
 	if err != nil {

@@ -84,6 +84,7 @@ func applyStorm(r *run) error {
 	}
 	err, figures := benches.Wait(), r.result.Figures
 	for _, result := range results {
+		figures[figureFailed] += Figure(result.FailedCount)
 		figures[figureBacklog] = max(figures[figureBacklog], Figure(result.DrainTime))
 		figures[figureStormConnect] = max(figures[figureStormConnect], Figure(result.ConnectTime))
 		figures[figureStormP99] = max(figures[figureStormP99], Figure(result.P99))

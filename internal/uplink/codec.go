@@ -23,6 +23,7 @@ import (
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool
 //	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip, problem or document bytes
+//	                saturated reply (the same, from a leader that is itself the cause of a delay)
 //
 // The argument is an append and an optional chain.Link for forward.KindAppend, request ID bytes for
 // forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
@@ -32,6 +33,7 @@ const (
 	kindAnnouncement
 	kindReply
 	kindUrgentPing
+	kindSaturatedReply
 )
 
 // The values of a reply's outcome field.

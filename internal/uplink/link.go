@@ -168,7 +168,11 @@ func (c *Client) getKernelSilence(voter string, sincePing time.Duration) time.Du
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
+	isLeaderSaturated := false
 	deliverReplies := func(now clock.Instant) {
+		if isLeaderSaturated {
+			c.links[voter].window.leaderSaturatedUntil, isLeaderSaturated = now.Add(overloadDuration), false
+		}
 		c.updateWindow(now, voter, replies)
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
@@ -181,7 +185,8 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			return err
 		}
 		switch frame.Kind {
-		case kindReply:
+		case kindReply, kindSaturatedReply:
+			isLeaderSaturated = isLeaderSaturated || frame.Kind == kindSaturatedReply
 			reply, err := decodeReply(frame.Payload)
 			if err != nil {
 				return err

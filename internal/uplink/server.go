@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -129,8 +130,10 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	case request.IsIndirect:
 		s.forwardRequest(conn, request)
 	case request.Kind == forward.KindAppend:
-		s.config.Leader.AppendLinked(request.Append, request.Link, time.Now().Add(request.Timeout), func(receipt event.Receipt, err error) {
-			sendReply(conn, id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+		arrivalTime := time.Now()
+		arrivedAt := clock.FromTime(arrivalTime)
+		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
+			sendReplyAs(conn, selectReplyKind(arrivedAt), id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 		})
 	default:
 		s.startQuery(conn, request, queries)
@@ -171,10 +174,23 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 	}
 }
 
-// sendReply leaves the write to another goroutine, so that it does not delay the other
-// acknowledgements of a batch, and those for one connection share it.
+// selectReplyKind tells the member whether appends wait in this leader: in its queue, or in its
+// sockets for lack of CPU time.
+func selectReplyKind(arrivedAt clock.Instant) transport.Kind {
+	if now := clock.Now(); now.Sub(arrivedAt) >= slowReplyDelay || budget.IsCPUSaturated(now) {
+		return kindSaturatedReply
+	}
+	return kindReply
+}
+
 func sendReply(conn *transport.Conn, id forward.CopyID, outcome forward.Outcome) {
-	queueMessage(conn, kindReply, encodeReply, forward.Reply{ID: id, Outcome: outcome})
+	sendReplyAs(conn, kindReply, id, outcome)
+}
+
+// sendReplyAs leaves the write to another goroutine, so that it does not delay the other
+// acknowledgements of a batch, and those for one connection share it.
+func sendReplyAs(conn *transport.Conn, kind transport.Kind, id forward.CopyID, outcome forward.Outcome) {
+	queueMessage(conn, kind, encodeReply, forward.Reply{ID: id, Outcome: outcome})
 	conn.FlushAsync()
 }
 
