@@ -52,6 +52,8 @@ type Monitor struct {
 	detector *phi.Detector
 	// silenceStart is the last heartbeat's arrival, plus the observer's pauses since then.
 	silenceStart clock.Instant
+	// unansweredDuration is how long the heartbeats before silenceStart had no majority's answer.
+	unansweredDuration time.Duration
 	// checkAt is when the next probe or verdict is due.
 	checkAt   clock.Instant
 	kernel    kernelView
@@ -67,8 +69,8 @@ func NewMonitor() *Monitor {
 
 // ObserveHeartbeat records a heartbeat from the leader of term. If it returns true, the monitor
 // has begun to watch that leader: the driver replaces its witness connections, and reports
-// nothing more of the old ones.
-func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader string) (isNewLeader bool) {
+// nothing more of the old ones. isUnanswered is the heartbeat's raft.FlagUnanswered.
+func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader string, isUnanswered bool) (isNewLeader bool) {
 	if term < m.term {
 		return false
 	}
@@ -78,6 +80,10 @@ func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader st
 	}
 	m.detector.ObserveHeartbeat(now)
 	m.allowance.recordHeartbeat(term)
+	m.unansweredDuration += now.Sub(m.silenceStart)
+	if !isUnanswered || isNewLeader {
+		m.unansweredDuration = 0
+	}
 	m.silenceStart, m.suspicion = now, Evidence{}
 	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
 	m.kernel.probeCount, m.kernel.unacknowledgedCount = 0, 0
@@ -152,10 +158,13 @@ func (m *Monitor) getVerdict(now clock.Instant) (Reason, clock.Instant) {
 	case KernelRefusing, KernelOtherProcess:
 		return ReasonProcessExited, now
 	case KernelSilent:
+		silentEnd := max(m.silenceStart, m.kernel.acknowledgedAt).Add(SilentAllowance)
 		if m.allowance.isRaised(now) {
-			return ReasonHostSilent, pauseEnd
+			// A leader that cannot receive sends heartbeats until TCP's first retransmission timeout.
+			// It resigns PauseAllowance after the last answer, when no connection can deliver that.
+			silentEnd = max(silentEnd, pauseEnd.Add(-m.unansweredDuration))
 		}
-		return ReasonHostSilent, min(pauseEnd, max(m.silenceStart, m.kernel.acknowledgedAt).Add(SilentAllowance))
+		return ReasonHostSilent, min(pauseEnd, silentEnd)
 	}
 	return ReasonPauseExceeded, pauseEnd
 }

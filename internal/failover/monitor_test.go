@@ -41,7 +41,7 @@ func (h *harness) followLeader(term event.Term, leader string) {
 			h.advanceTime(phiConfig.Interval)
 		}
 		h.ObserveVoter(h.now, leader, firstNonce)
-		if h.ObserveHeartbeat(h.now, term, leader) {
+		if h.ObserveHeartbeat(h.now, term, leader, false) {
 			for range ConnectionCount {
 				h.ObserveConnection(h.now, leaderProcessID)
 			}
@@ -119,7 +119,7 @@ func TestRefusedRedialSuspectsAtOnceAndAgainAfterALateHeartbeat(t *testing.T) {
 	h.ObserveRefusal(h.now)
 	h.advanceTime(0)
 	h.requireSuspicion(ReasonProcessExited, KernelRefusing, 0)
-	h.ObserveHeartbeat(h.now, 1, "a")
+	h.ObserveHeartbeat(h.now, 1, "a", false)
 	h.advanceTime(time.Minute)
 	h.requireSuspicion(ReasonProcessExited, KernelRefusing, 80*time.Millisecond)
 }
@@ -138,7 +138,7 @@ func TestRedialSuspectsOnlyAnotherProcess(t *testing.T) {
 func TestUnreachablePortIsNoEvidenceWhileHeartbeatsArrive(t *testing.T) {
 	h := newHarness(t)
 	for range 100 {
-		h.ObserveHeartbeat(h.now, 2, "b")
+		h.ObserveHeartbeat(h.now, 2, "b", false)
 		h.ObserveRefusal(h.now)
 		h.ObserveAccusation(h.now, "b")
 		h.advanceTime(phiConfig.Interval)
@@ -192,7 +192,7 @@ func TestClearedAndFormerLeadersAreNotWatched(t *testing.T) {
 	h := newHarness(t)
 	h.followLeader(2, "b")
 	h.ClearLeader()
-	h.ObserveHeartbeat(h.now, 1, "a")
+	h.ObserveHeartbeat(h.now, 1, "a", false)
 	h.cutLink(time.Minute)
 	h.requireNoSuspicion()
 }
@@ -233,4 +233,18 @@ func TestAllowanceStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
 	h.ObserveVoter(h.now, "a", firstNonce+1)
 	h.cutLink(toleratedPause)
 	h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+}
+
+func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
+	h := newHarness(t)
+	h.ObserveOwnDeposition(h.now)
+	for _, heartbeatCount := range []time.Duration{5, 40, 0} {
+		h.followLeader(1, "a")
+		for range heartbeatCount {
+			h.advanceTime(phiConfig.Interval)
+			h.ObserveHeartbeat(h.now, 1, "a", true)
+		}
+		h.cutLink(2 * PauseAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(SilentAllowance, PauseAllowance-heartbeatCount*phiConfig.Interval))
+	}
 }

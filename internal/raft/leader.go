@@ -123,9 +123,10 @@ func (r *Replica) isResponsive(id VoterID) bool {
 func (r *Replica) broadcastHeartbeat() {
 	r.heartbeatRound++
 	isQuorumWaiting := !r.isMajorityWithSelf(r.isReplicating)
+	isUnanswered := !r.isMajorityWithSelf(r.hasRecentReply)
 	for rank, id := range r.rankSuccessors() {
 		isLagging := r.leading.progress[id].isLagging
-		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent)
+		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent) | flagIf(isUnanswered, FlagUnanswered)
 		r.send(id, Message{Kind: KindHeartbeat, Round: uint64(r.heartbeatRound), Rank: uint8(rank), Flags: flags})
 	}
 	r.confirmRounds()

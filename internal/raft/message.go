@@ -60,6 +60,8 @@ const (
 	FlagLagging
 	// FlagUrgent, on KindHeartbeat, means that commits wait for the lagging receiver.
 	FlagUrgent
+	// FlagUnanswered, on KindHeartbeat, means that no majority has replied within recentReplyAge.
+	FlagUnanswered
 )
 
 // Has reports whether flag is set.

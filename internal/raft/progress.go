@@ -35,9 +35,12 @@ func (r *Replica) resetProgress(id VoterID) {
 	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, rejoinDeadline: clock.Never}
 }
 
+func (r *Replica) hasRecentReply(id VoterID) bool {
+	return r.now.Sub(r.leading.progress[id].repliedAt) < recentReplyAge
+}
+
 func (r *Replica) isReplicating(id VoterID) bool {
-	p := &r.leading.progress[id]
-	return !p.isLagging && r.now.Sub(p.repliedAt) < recentReplyAge
+	return !r.leading.progress[id].isLagging && r.hasRecentReply(id)
 }
 
 // canServe reports whether the leader sends the batches after index itself.

@@ -217,7 +217,8 @@ func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
 		}
 		if isFromLeader && message.Kind == raft.KindHeartbeat {
 			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])
-			c.watcher.ObserveHeartbeat(message.Term, service.Endpoint{Name: c.names[message.From], Address: c.replica.GetAddress(message.From)})
+			leader := service.Endpoint{Name: c.names[message.From], Address: c.replica.GetAddress(message.From)}
+			c.watcher.ObserveHeartbeat(message.Term, leader, message.Flags.Has(raft.FlagUnanswered))
 		}
 	})
 	if message.Kind == raft.KindPresence {

@@ -43,10 +43,10 @@ func New(config Config) *Watcher {
 	return &Watcher{config: config, monitor: failover.NewMonitor(), timer: time.NewTimer(0)}
 }
 
-// ObserveHeartbeat records a Raft heartbeat from the leader of term.
-func (w *Watcher) ObserveHeartbeat(term event.Term, leader service.Endpoint) {
+// ObserveHeartbeat records a Raft heartbeat from the leader of term. isUnanswered is its raft.FlagUnanswered.
+func (w *Watcher) ObserveHeartbeat(term event.Term, leader service.Endpoint, isUnanswered bool) {
 	w.applyInput(func(now clock.Instant) {
-		if w.monitor.ObserveHeartbeat(now, term, leader.Name) {
+		if w.monitor.ObserveHeartbeat(now, term, leader.Name, isUnanswered) {
 			w.target = &target{address: leader.Address}
 		}
 	})

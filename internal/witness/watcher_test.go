@@ -52,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 	goroutines.Go(func() { f.watcher.Run(t.Context()) })
 	heartbeats.Go(func() {
 		for ; heartbeatContext.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			f.watcher.ObserveHeartbeat(3, service.Endpoint{Name: "a", Address: listener.Addr().String()})
+			f.watcher.ObserveHeartbeat(3, service.Endpoint{Name: "a", Address: listener.Addr().String()}, false)
 		}
 	})
 	for f.countConnections() < failover.ConnectionCount {
