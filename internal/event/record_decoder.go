@@ -17,7 +17,7 @@ func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[
 		length := batch.getPayloadBytes()
 		d.payloads = slices.Grow(d.payloads[:0], length+decodeSlackBytes)
 		decoded := decodedBatch{Batch: batch, payloads: d.payloads[: length : length+decodeSlackBytes]}
-		if err := decodeBlocks([]decodedBatch{decoded}, 1); err != nil {
+		if err := batch.decompressPayloads(decoded.payloads); err != nil {
 			yield(Record{}, err)
 			return
 		}

@@ -1,21 +1,10 @@
 package event
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
-	"runtime"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/wire"
-)
-
-const (
-	// bytesPerDecoder is the uncompressed size that justifies one more goroutine.
-	bytesPerDecoder = 128 << 10
-	maxDecoderCount = 4
 )
 
 // Records iterates over the events with offsets in [from, end). Their byte slices alias the
@@ -35,16 +24,18 @@ func (b Batch) AppendRecords(records []Record, from, end Offset) ([]Record, erro
 	return records, nil
 }
 
-// IterateRecords is Batch.Records for consecutive batches. It first decompresses all of them, in
-// parallel; LimitUncompressedBytes bounds the memory for that.
+// IterateRecords is Batch.Records for consecutive batches. Other goroutines decompress the later
+// ones while it yields the earlier ones; LimitUncompressedBytes bounds the memory for that.
 func IterateRecords(batches []Batch, from, end Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		selected, decodedBytes := selectBatches(batches, from, end)
-		if err := decodeBlocks(selected, min(1+decodedBytes/bytesPerDecoder, maxDecoderCount)); err != nil {
-			yield(Record{}, err)
-			return
-		}
-		for _, current := range selected {
+		pipeline := startDecodePipeline(batches, from, end)
+		defer pipeline.stopDecoders()
+		for i := range pipeline.tasks {
+			current, err := pipeline.awaitBatch(i)
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
 			if !current.yieldRecords(from, end, yield) {
 				return
 			}
@@ -68,50 +59,6 @@ func LimitUncompressedBytes(batches []Batch, maxBytes int) []Batch {
 type decodedBatch struct {
 	Batch
 	payloads []byte
-}
-
-// selectBatches returns the batches with events in [from, end). The compressed ones get
-// decodedBytes of memory in all, for decodeBlocks to fill.
-func selectBatches(batches []Batch, from, end Offset) (selected []decodedBatch, decodedBytes int) {
-	selected = make([]decodedBatch, 0, len(batches))
-	for _, batch := range batches {
-		if max(from, batch.FirstOffset()) < min(end, batch.EndOffset()) {
-			selected = append(selected, decodedBatch{Batch: batch, payloads: batch.getPayloadBlock()})
-			if batch.Codec() != CodecNone {
-				decodedBytes += batch.getPayloadBytes() + decodeSlackBytes
-			}
-		}
-	}
-	memory := make([]byte, decodedBytes)
-	for i, current := range selected {
-		if length := current.getPayloadBytes(); current.Codec() != CodecNone {
-			selected[i].payloads, memory = memory[:length:length+decodeSlackBytes], memory[length+decodeSlackBytes:]
-		}
-	}
-	return selected, decodedBytes
-}
-
-// decodeBlocks uses up to decoderCount goroutines, including the caller.
-func decodeBlocks(batches []decodedBatch, decoderCount int) error {
-	var takenCount atomic.Int64
-	decodeRemaining := func() error {
-		for i := takenCount.Add(1) - 1; i < int64(len(batches)); i = takenCount.Add(1) - 1 {
-			if current := batches[i]; current.Codec() != CodecNone {
-				if err := current.Codec().decodeBlock(current.payloads, current.getPayloadBlock()); err != nil {
-					return fmt.Errorf("%w: the %s block of batch %d: %w", ErrCorruptBatch, current.Codec(), current.Index(), err)
-				}
-			}
-		}
-		return nil
-	}
-	if decoderCount == 1 {
-		return decodeRemaining()
-	}
-	var others errgroup.Group
-	for range min(decoderCount, len(batches), runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(decodeRemaining)
-	}
-	return cmp.Or(decodeRemaining(), others.Wait())
 }
 
 // yieldRecords returns false if the iteration has ended.
