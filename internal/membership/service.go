@@ -80,7 +80,7 @@ func New(config Config) *Service {
 // RenewSignature must follow each reload of the credentials.
 func (s *Service) RenewSignature() { s.updateNode(func(clock.Instant) { s.node.RenewSignature() }) }
 
-// Subscribe registers a callback for each change of another member's state or address. Call it
+// Subscribe registers a callback for each change of another member's state or process. Call it
 // before Run. Callbacks run in order on one goroutine; they may call the Service and must not block.
 func (s *Service) Subscribe(callback func(service.Member)) {
 	s.subscribers = append(s.subscribers, callback)

@@ -2,15 +2,24 @@ package swim
 
 import (
 	"container/list"
+	"slices"
+	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Each member forwards a new record to 12 peers, which misses a fraction of e^-12 at any
-// cluster size. State exchanges reach the rest.
+// Each member forwards a new record to 6 peers, which misses a fraction of e^-6 at any cluster
+// size. Its next heartbeat carries the record too, which reaches the rest with no further packet.
 const (
 	gossipFanout = 3
-	gossipRounds = 4
+	gossipRounds = 2
+	// gossipRepeatDelay lets the first round's packets end before the second round's begin.
+	// Together they would saturate a host that runs hundreds of members.
+	gossipRepeatDelay = 150 * time.Millisecond
+	// leaveFanout is larger than gossipFanout, because a member that leaves sends only once.
+	leaveFanout         = 12
+	maxHeartbeatRecords = 8
 	// minBacklogLength is the queue length above which records may be dropped.
 	minBacklogLength = 48
 )
@@ -19,14 +28,26 @@ const (
 // first, so that a death does not wait behind the backlog of a mass join.
 type gossipQueue struct {
 	members list.List
+	// hasUnsent is true if members has a record that the last gossip packet did not carry.
+	hasUnsent bool
+	// recent has the last members that were pushed since the previous heartbeat, oldest first.
+	recent []*member
 }
 
 func (q *gossipQueue) push(m *member) {
 	q.remove(m)
 	m.queueElement, m.remainingGossipRounds = q.members.PushFront(m), gossipRounds
+	q.hasUnsent = true
+	q.recent = append(q.recent[max(0, len(q.recent)+1-maxHeartbeatRecords):], m)
 }
 
 func (q *gossipQueue) remove(m *member) {
+	q.endRounds(m)
+	q.recent = slices.DeleteFunc(q.recent, func(other *member) bool { return other == m })
+}
+
+// endRounds leaves the record of m to the next heartbeat.
+func (q *gossipQueue) endRounds(m *member) {
 	if m.queueElement != nil {
 		q.members.Remove(m.queueElement)
 		m.queueElement = nil
@@ -41,25 +62,62 @@ func (q *gossipQueue) halveBacklog() {
 	}
 }
 
+// packetBuilder adds records to a packet of at most MaxPacketBytes.
+type packetBuilder struct {
+	packet  packet
+	encoder wire.Encoder
+}
+
+func (n *Node) newPacketBuilder(p packet) packetBuilder {
+	return packetBuilder{packet: p, encoder: wire.Encoder{Buffer: n.encodePacket(p)}}
+}
+
+// addRecord returns false from the first record that does not fit.
+func (b *packetBuilder) addRecord(r record) bool {
+	if r.encode(&b.encoder); len(b.encoder.Buffer) > MaxPacketBytes {
+		return false
+	}
+	b.packet.records = append(b.packet.records, r)
+	return true
+}
+
 // sendGossip sends one packet to gossipFanout peers, whatever the length of the queue.
 func (n *Node) sendGossip() {
+	builder := n.newPacketBuilder(packet{kind: kindGossip})
 	element := n.queue.members.Front()
-	if element == nil {
-		return
-	}
-	gossip := packet{kind: kindGossip}
-	encoder := wire.Encoder{Buffer: n.encodePacket(gossip)}
 	for element != nil {
 		m := element.Value.(*member)
-		element = element.Next()
-		exported := m.exportRecord(n.now)
-		if exported.encode(&encoder); len(encoder.Buffer) > MaxPacketBytes {
+		if !builder.addRecord(m.exportRecord(n.now)) {
 			break
 		}
-		gossip.records = append(gossip.records, exported)
+		element = element.Next()
 		if m.remainingGossipRounds--; m.remainingGossipRounds == 0 {
-			n.queue.remove(m)
+			n.queue.endRounds(m)
 		}
 	}
-	n.multicastPacket(n.livePeers.sample(n.random, gossipFanout, nil), gossip)
+	n.queue.hasUnsent, n.lastGossip = element != nil, n.now
+	if len(builder.packet.records) > 0 {
+		n.multicastPacket(n.livePeers.sample(n.random, gossipFanout, nil), builder.packet)
+	}
+}
+
+// getRepeatDeadline returns when the queued records are sent again, unless a round sends them.
+func (n *Node) getRepeatDeadline() clock.Instant {
+	if n.queue.hasUnsent || n.queue.members.Len() == 0 {
+		return clock.Never
+	}
+	return n.lastGossip.Add(gossipRepeatDelay)
+}
+
+// attachRecentRecords returns heartbeat with the records that were queued since the previous one.
+func (n *Node) attachRecentRecords(heartbeat packet) packet {
+	if len(n.queue.recent) == 0 {
+		return heartbeat
+	}
+	builder := n.newPacketBuilder(heartbeat)
+	for _, m := range slices.Backward(n.queue.recent) {
+		builder.addRecord(m.exportRecord(n.now))
+	}
+	n.queue.recent = nil
+	return builder.packet
 }

@@ -72,7 +72,7 @@ func (n *Node) updateRings() {
 }
 
 func (n *Node) sendHeartbeats() {
-	n.multicastPacket(n.observers, packet{kind: kindHeartbeat, sequence: uint64(n.now)})
+	n.multicastPacket(n.observers, n.attachRecentRecords(packet{kind: kindHeartbeat, sequence: uint64(n.now)}))
 }
 
 func (n *Node) handleHeartbeat(heartbeat *packet) {

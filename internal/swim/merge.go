@@ -98,15 +98,16 @@ func (n *Node) replaceRecord(m *member, r record, isProven bool) {
 	if r.compare(&m.record) > 0 {
 		m.changedAt = n.now.Add(-r.age)
 	}
-	hasNewProfile := r.Profile != m.Profile
-	if hasNewProfile || r.processID != m.processID {
+	isNewProcess := r.Profile != m.Profile || r.processID != m.processID
+	if isNewProcess {
+		delete(n.endpointCache, m.Role)
 		n.areRingsStale = true
 	}
 	n.setRecord(m, r)
 	if r.state == stateAlive {
 		n.confirmLiveness(m)
 	}
-	if hasNewProfile || listed != m.listedState {
+	if isNewProcess || listed != m.listedState {
 		n.listState(m, listed)
 	}
 }
@@ -121,6 +122,6 @@ func (n *Node) listState(m *member, listed state) {
 }
 
 func (n *Node) publishChange(m *member) {
-	clear(n.endpointCache)
+	delete(n.endpointCache, m.Role)
 	n.effects.Changes = append(n.effects.Changes, n.describeMember(m, n.now))
 }

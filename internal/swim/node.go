@@ -27,7 +27,7 @@ import (
 const (
 	// tickInterval is the heartbeat period, and the only timer of an idle node.
 	tickInterval = time.Second
-	// roundInterval is the period of the timer that runs while there is gossip or a pending
+	// roundInterval is the period of the timer that runs while there is new gossip or a pending
 	// timeout. Timeouts count rounds, so a pause of the node itself cannot expire them.
 	roundInterval = 50 * time.Millisecond
 	// pauseThreshold is the timer delay from which the node considers itself to have been paused.
@@ -63,7 +63,7 @@ type Effects struct {
 	// Exchanges are requests for AnswerExchange, sent over TCP. Each must end in one call of
 	// FinishExchange or FailExchange.
 	Exchanges []Message
-	// Changes has the members whose state or profile changed, in order.
+	// Changes has the members whose state, profile or process changed, in order.
 	Changes []service.Member
 	// StartedWatches and StoppedWatches change the set of members to which the driver holds an
 	// idle connection, for ReportRefusal. Apply StoppedWatches first.
@@ -84,6 +84,7 @@ type Node struct {
 	now clock.Instant
 	// nextRound is clock.Never while no round is needed.
 	nextTick, nextRound, nextExchange clock.Instant
+	lastGossip                        clock.Instant
 	tickCount, lastSequence           uint64
 
 	seeds     []seed
@@ -120,7 +121,7 @@ func (n *Node) SetClusterID(id event.ClusterID) { n.clusterID = id }
 
 // Deadline returns when Advance is due if no input arrives.
 func (n *Node) Deadline() clock.Instant {
-	return min(n.nextTick, n.nextRound, n.getSeedDeadline(), n.getPhiDeadline())
+	return min(n.nextTick, n.nextRound, n.getRepeatDeadline(), n.getSeedDeadline(), n.getPhiDeadline())
 }
 
 // Advance runs the timers that are due, and returns all effects since the previous call.
@@ -135,6 +136,9 @@ func (n *Node) Advance(now clock.Instant) Effects {
 	}
 	if now >= n.nextRound {
 		n.runRound()
+	}
+	if now >= n.getRepeatDeadline() {
+		n.sendGossip()
 	}
 	n.contactSeeds()
 	n.probeSilentSubjects()
@@ -177,8 +181,8 @@ func (n *Node) runTick() {
 }
 
 func (n *Node) needsRound() bool {
-	return n.areRingsStale || n.conflict.holder != nil ||
-		n.queue.members.Len()+len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
+	return n.areRingsStale || n.conflict.holder != nil || n.queue.hasUnsent ||
+		len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
 }
 
 func (n *Node) runRound() {
@@ -188,7 +192,9 @@ func (n *Node) runRound() {
 	n.advanceSuspicions()
 	n.advanceVerifications()
 	n.advanceConflict()
-	n.sendGossip()
+	if n.queue.hasUnsent {
+		n.sendGossip()
+	}
 	if n.areRingsStale {
 		n.updateRings()
 	}
@@ -226,6 +232,6 @@ func (n *Node) Leave() []Message {
 	n.setRecord(n.self, left)
 	// The observers come first, because they are about to find the port closed.
 	n.multicastPacket(n.observers, packet{kind: kindGossip})
-	n.multicastPacket(n.livePeers.sample(n.random, gossipFanout*gossipRounds, nil), packet{kind: kindGossip})
+	n.multicastPacket(n.livePeers.sample(n.random, leaveFanout, nil), packet{kind: kindGossip})
 	return n.effects.Packets
 }
