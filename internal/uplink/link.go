@@ -28,6 +28,9 @@ const (
 	// a dead leader during the election. It stays there for a voter that this member needs.
 	minRedialDelay = 250 * time.Millisecond
 	maxRedialDelay = 4 * time.Second
+	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
+	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
+	replicaRedialDelay = 2 * time.Second
 	// sendQueueBytes leaves room for copies whose attempts have already ended.
 	sendQueueBytes = 2 * forward.DefaultMaxPendingBytes
 )
@@ -81,16 +84,17 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		if ctx.Err() != nil {
 			return
 		}
+		leadership := c.GetLeadership()
+		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
+		hasReplicaClosed := wasConnected && !isNeeded && !errors.Is(err, errStalled)
 		isMismatched := errors.Is(err, transport.ErrClusterMismatch)
 		if isMismatched && !wasMismatched {
 			c.config.Logger.Error("a voter belongs to another cluster; check its data directory, or restart this member if the cluster was recreated",
 				"voter", link.name, "error", err)
-		} else if wasConnected {
+		} else if wasConnected && !hasReplicaClosed {
 			c.config.Logger.Info("uplink connection ended", "voter", link.name, "error", err)
 		}
 		wasMismatched = isMismatched
-		leadership := c.GetLeadership()
-		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
 		switch {
 		case isNeeded && errors.Is(err, errStalled):
 			connectTimeout = minConnectTimeout + rand.N(minConnectTimeout/4)
@@ -98,6 +102,8 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		case isNeeded && !wasConnected && os.IsTimeout(err):
 			connectTimeout = min(connectTimeout+connectTimeout/connectTimeoutGrowth, dialTimeout)
 			continue
+		case hasReplicaClosed:
+			delay = replicaRedialDelay
 		case isNeeded || wasConnected:
 			delay = minRedialDelay
 		}
