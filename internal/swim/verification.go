@@ -8,8 +8,8 @@ import (
 const (
 	// unrefutedSuspicionAge is the age from which a suspicion makes a death verdict expected.
 	unrefutedSuspicionAge = 500 * time.Millisecond
-	// An expected verdict gets 3 pings in 300 ms.
-	expectedVerdictRounds, expectedVerdictPingRounds = 7, 2
+	// An expected verdict gets 4 pings in 200 ms.
+	expectedVerdictRounds, expectedVerdictPingRounds = 5, 1
 	// Any other gets 6 pings in 3.5 s, so a slow member has as long as its observers would give it.
 	unexpectedVerdictRounds, unexpectedVerdictPingRounds = 70, 10
 )
