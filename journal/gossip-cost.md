@@ -12,7 +12,7 @@ seconds and must find each other.
   shorten detection by only 0.5 s (derived, not run). A random probe runs every 3 s.
 - **One goroutine and one timer.** The timer is the UDP socket's read deadline, and I/O uses
   `RawSyscall`. A second period of 50 ms runs only while there is gossip or a pending timeout.
-- **Push for single changes, pull for bulk.** A new record goes to 12 peers, newest first. Every
+- **Push for single changes, pull for bulk.** A new record goes to 12 peers (now fewer: verdict-cost.md), newest first. Every
   packet carries a digest of the view; two consecutive mismatches start a TCP pull of the
   buckets that differ. Exchanges end with a reset, which leaves no `TIME_WAIT` socket.
 

@@ -13,12 +13,12 @@ refutation kills the accused everywhere, and a healed partition delivers hundred
 | Phi reaches 8, from the last heartbeat | 1.96 s |
 | Direct and indirect probe | 1.05 s |
 | Suspicion with three accusers (8 s with one) | 1.2 s |
-| Gossip, and each member's own three pings | about 0.5 s |
+| Gossip, and each member's own four pings | about 0.5 s |
 
 - Only accusers run a timer, and they keep pinging the accused meanwhile.
 - Timeouts count 50 ms rounds rather than time, so a pause of the accuser cannot expire them.
 - Records merge by a fixed order, but a member *lists* another's verdict only after its own pings
-  fail: for 0.35 s if it already suspected the accused, otherwise for 3.5 s. The pings carry the
+  fail: for 0.25 s if it already suspected the accused, otherwise for 3.5 s. The pings carry the
   verdict, so a live member refutes it. Gossip of two refused redials needs no verification.
 - Not built: turning a received verdict into a suspicion. After a partition it would mark half of
   the cluster suspect, and it needs timers on every member.

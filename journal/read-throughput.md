@@ -46,3 +46,18 @@ random events. One run of the other cases, on another 32-core machine and before
 | One event at a random offset, ms: follower read; leader read | 0.48; 0.86 | 0.48; 1.03 |
 | Request ID lookup, ms | 0.76 | 0.85 |
 | `quorlog read --limit 1`, ms | 15 | 14 |
+
+## Decompressing while encoding
+
+A reader of pages has one request in flight, so the server's steps add up. By the table above, a page of JSON took about 0.6 ms longer
+than one of random events, which are not compressed: the whole page was decompressed before its first event was encoded. Now up to three
+goroutines decompress ahead of the encoder, and each allocates its own output.
+
+Medians of three replays of JSON on an idle 32-core machine, `go test ./internal/e2e -run '^$' -bench 'Read$/json/replay' -benchtime 1x -count 3 -fill 10s`:
+
+| MB/s | Before | After |
+|---|---|---|
+| HTTP pages of 1,000 | 316 | 412 |
+| HTTP tail | 406 | 549 |
+| Client pages of 1,000 | 373 | 461 |
+| `Client.Tail` | 1,693 | 1,823 |
