@@ -31,3 +31,9 @@ for about 200 ms the median rises from 7 to 11 ms, and p99 from about 15 ms to b
 
 The voter's return costs more, and the scenario does not count it: for a second the median is 12 to 30 ms. In that second 630 members
 connect, the voter catches up, and the scenario checks that every member is ready.
+
+| Other scenarios at peak load | Each run | Limit |
+|---|---|---|
+| `voter-paused`: p99 ratio; listed dead | 1.26; 4.45 s | 1.5; 5 s |
+| `leader-killed`: gap | 40 ms | 150 ms |
+| `rolling-restart`: gap | **55**, 16, 14 ms; before these changes 21, 46 ms | 50 ms |
