@@ -29,6 +29,9 @@ One run of `quorlog-chaos run --peak voter-killed` gave a ratio of 0.77, and 99%
 measured separately. The first control window was slow, which lowers that ratio (control p99: 38 ms). The timeline still shows each kill:
 for about 200 ms the median rises from 7 to 11 ms, and p99 from about 15 ms to between 26 and 43 ms.
 
+A second run **missed, with 5.36**. Its first kill was followed by 0.8 s with a p99 of up to 246 ms. Latency had begun to rise in the
+100 ms before that kill, and the cause is not established. In the other four kills, no interval of 100 ms had a p99 above 23 ms (control: 22 ms).
+
 The voter's return costs more, and the scenario does not count it: for a second the median is 12 to 30 ms. In that second 630 members
 connect, the voter catches up, and the scenario checks that every member is ready.
 
