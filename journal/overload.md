@@ -94,3 +94,9 @@ Single 5 s runs on the idle machine. The first row stays the default: more CPUs 
 | 7, 4, 9; 12 | 9.5 | | |
 
 The idle cluster takes 0.74 cores there, and 0.82 beside other jobs (`scripts/measure-cpu 30 600 10`).
+
+## The leader's own report
+
+Trial 1 is on main, but its window applies only while the leader marks its replies as saturated: an append waited there for 200 ms, or its goroutines wait for a CPU.
+A gateway's own delay then causes no such refusal. One `--peak` run each: `overload-leader` had 94% of 77,000/s, refusals in 1.6 s at p99 and 180 unknown attempts;
+`reconnect-storm` failed no append, and its backlog was gone after 769 ms.
