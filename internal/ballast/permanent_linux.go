@@ -19,7 +19,10 @@ const (
 // PrepareHeap makes garbage collections rare, and puts the heap on huge pages. The caller keeps
 // ballast reachable; it is never written, so it occupies no memory. Setting GOGC or GOMEMLIMIT
 // leaves the heap to the runtime. journal/commit-path.md has the measurements.
-func PrepareHeap() (ballast []byte) {
+//
+// With coversPeak, peakHeapBytes become resident at once, because page faults under load delay
+// commits even from another thread. See journal/failover-on-separate-machines.md.
+func PrepareHeap(coversPeak bool) (ballast []byte) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
@@ -27,7 +30,7 @@ func PrepareHeap() (ballast []byte) {
 	heapAddress := adviseHugePages()
 	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
 	debug.FreeOSMemory()
-	go prefaultHeap(heapAddress)
+	go prefaultHeap(heapAddress, coversPeak)
 	return ballast
 }
 

@@ -108,7 +108,8 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	}
 	runtime.GOMAXPROCS(int(o.threadCount))
 	if config.Role == service.RoleVoter {
-		defer runtime.KeepAlive(ballast.PrepareHeap())
+		// Voters on loopback share one machine's memory.
+		defer runtime.KeepAlive(ballast.PrepareHeap(!config.ListensOnLoopback()))
 	}
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)

@@ -104,3 +104,9 @@ func (s *sockets) closeAll() {
 		s.kafka.Close()
 	}
 }
+
+// ListensOnLoopback reports whether only this machine can reach the member.
+func (c *Config) ListensOnLoopback() bool {
+	resolved, err := net.ResolveTCPAddr("tcp", c.ListenAddress)
+	return err == nil && resolved.IP.IsLoopback()
+}
