@@ -72,6 +72,11 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	case request.MaxBytes == 0:
 	case request.priority == feedplan.PriorityUrgent || isSmall:
 		batches = l.readForPeer(conn, request.Query, memory)
+	case request.priority >= feedplan.PriorityCatchUp:
+		// The window is often one reply, and the link would be idle while that reply is read from disk.
+		if memory.batches = l.readForPeer(conn, request.Query, memory); memory.batches != nil {
+			return l.sendPacedReply(conn, request, memory)
+		}
 	default:
 		return l.sendPacedReply(conn, request, memory)
 	}
