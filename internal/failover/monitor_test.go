@@ -238,13 +238,13 @@ func TestAllowanceStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
 func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
 	h := newHarness(t)
 	h.ObserveOwnDeposition(h.now)
-	for _, heartbeatCount := range []time.Duration{5, 40, 0} {
+	for _, heartbeatCount := range []int{5, 40, 0} {
 		h.followLeader(1, "a")
 		for range heartbeatCount {
 			h.advanceTime(phiConfig.Interval)
 			h.ObserveHeartbeat(h.now, 1, "a", true)
 		}
 		h.cutLink(2 * PauseAllowance)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(SilentAllowance, PauseAllowance-heartbeatCount*phiConfig.Interval))
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(SilentAllowance, PauseAllowance-time.Duration(heartbeatCount)*phiConfig.Interval))
 	}
 }

@@ -22,7 +22,7 @@ const (
 	codecZstd
 )
 
-// maxZstdWindowBytes is the window of level 19, which a stream declares whatever its size. It also bounds the output.
+// maxZstdWindowBytes is the window of level 19, which a stream declares whatever its size.
 const maxZstdWindowBytes = 8 << 20
 
 var errOutputTooLarge = fmt.Errorf("the batch decompresses to over %d bytes; lower the producer's batch size: %w", MaxBatchBytes, kerr.MessageTooLarge)
@@ -70,7 +70,11 @@ func (d *decompressor) fillOutput(codec int16, input []byte) ([]byte, error) {
 		d.lz4.Reset(bytes.NewReader(input))
 		return d.readStream(d.lz4)
 	case codecZstd:
-		return d.zstd.DecodeAll(input, d.output)
+		// DecodeAll would grow the output by itself, in steps that allocate several times the limit.
+		if err := d.zstd.Reset(bytes.NewReader(input)); err != nil {
+			return nil, err
+		}
+		return d.readStream(d.zstd)
 	}
 	return nil, kerr.UnsupportedCompressionType
 }
