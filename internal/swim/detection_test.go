@@ -117,6 +117,25 @@ func TestOneMillisecondInThreeSecondsPreventsADeathVerdict(t *testing.T) {
 	}
 }
 
+func TestAckThatCrossesAnAccusationPostponesTheVerdict(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, 20)
+	target := w.processes[10]
+	for _, p := range w.processes {
+		if s := p.findSubject(target.self.Name); s != nil {
+			w.deliverInput(p, func() { p.startProbe(s.member, reasonHeartbeatsStopped) })
+			w.scheduleInput(p, 500*time.Millisecond, func() { p.accuseMember(s.member, reasonHeartbeatsStopped) })
+		}
+	}
+	// The target answers the pings at the instant of the accusations, and never receives those.
+	w.pauseProcess(target, 500*time.Millisecond)
+	w.runFor(500 * time.Millisecond)
+	w.pauseProcess(target, time.Hour)
+	w.runFor(3 * time.Second)
+	w.mayListDead = func(_, listed *process) bool { return listed == target }
+	w.runUntilListed(2*time.Second, 1, stateDead, target)
+}
+
 func TestPausesOf900MillisecondsCauseNoSuspicion(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, fullClusterSize)

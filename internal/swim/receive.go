@@ -49,6 +49,7 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	case kindAck:
 		n.finishProbe(&p)
 		n.finishRelay(&p)
+		n.postponeVerdict(sender)
 	case kindNack:
 		n.handleNack(&p)
 	case kindAccusation:

@@ -15,6 +15,8 @@ const (
 	suspicionPingRounds = 4
 	// missedHeartbeatRounds is the least silence that a missed heartbeat proves.
 	missedHeartbeatRounds = 20
+	// minSilenceRounds is the least time from a member's last ack to its death verdict, 3.25 s.
+	minSilenceRounds = probeAttempts*probeAttemptRounds + missedHeartbeatRounds + minSuspicionRounds
 )
 
 // suspicion is the timer of this node's own accusation. Members that only heard of a suspicion
@@ -25,6 +27,8 @@ type suspicion struct {
 	accused       record
 	cause         reason
 	elapsedRounds int
+	// minTimeoutRounds is 0 until an ack of the accused arrives.
+	minTimeoutRounds int
 }
 
 func (s *suspicion) isCurrent() bool { return s.target.compare(&s.accused) == 0 }
@@ -41,7 +45,18 @@ func (s *suspicion) getTimeoutRounds(possibleAccuserCount int) int {
 	if s.cause != reasonHeartbeatsStopped || s.target.countAccusations(reasonHeartbeatsStopped) < min(2, possibleAccuserCount) {
 		rounds += missedHeartbeatRounds
 	}
-	return rounds
+	return max(rounds, s.minTimeoutRounds)
+}
+
+// postponeVerdict follows an ack from sender. A starved member can answer a probe just as it fails,
+// and stop again before the accusation arrives, so it would be dead after 1.2 s of silence. Only the
+// first ack counts, because a slow queue of a dead member's acks must not keep it alive.
+func (n *Node) postponeVerdict(sender *member) {
+	for _, s := range n.suspicions {
+		if s.target == sender && s.minTimeoutRounds == 0 {
+			s.minTimeoutRounds = s.elapsedRounds + minSilenceRounds
+		}
+	}
 }
 
 // ReportRefusal states that an established connection to a watched member ended and that a
