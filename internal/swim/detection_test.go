@@ -136,6 +136,22 @@ func TestAckThatCrossesAnAccusationPostponesTheVerdict(t *testing.T) {
 	w.runUntilListed(2*time.Second, 1, stateDead, target)
 }
 
+func TestHeartbeatThatCrossesAProbePostponesTheVerdict(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, 20)
+	target := w.processes[10]
+	w.runFor(target.nextTick.Sub(w.now))
+	w.pauseProcess(target, time.Hour)
+	for _, p := range w.processes {
+		if s := p.findSubject(target.self.Name); s != nil {
+			w.deliverInput(p, func() { p.startProbe(s.member, reasonHeartbeatsStopped) })
+		}
+	}
+	w.runFor(3 * time.Second)
+	w.mayListDead = func(_, listed *process) bool { return listed == target }
+	w.runUntilListed(2*time.Second, 1, stateDead, target)
+}
+
 func TestPausesOf900MillisecondsCauseNoSuspicion(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, fullClusterSize)

@@ -84,6 +84,8 @@ func (n *Node) handleHeartbeat(heartbeat *packet) {
 	s.minClockOffset = min(s.minClockOffset, offset)
 	if offset-s.minClockOffset <= maxHeartbeatDelay {
 		s.detector.ObserveHeartbeat(n.now)
+		// Such a probe leads to the shortest suspicion, which assumes 2 s of silence before the probe.
+		n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool { return p.target == s.member && p.cause == reasonHeartbeatsStopped })
 	}
 }
 
