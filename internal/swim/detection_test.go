@@ -102,18 +102,24 @@ func TestStarvedMembersNeitherDieNorEvict(t *testing.T) {
 	w.runUntil("views converge", 10*time.Second, w.isConverged)
 }
 
-// This is the cycle of the scenario gossip-cpu-starvation, with a time slice that is too short for
-// a loaded host to guarantee to a real process.
-func TestOneMillisecondInThreeSecondsPreventsADeathVerdict(t *testing.T) {
+// This is the cycle of the scenario gossip-cpu-starvation, with time slices that are shorter than a
+// round trip. The jitter of 90 ms stands for a loaded host's scheduling delay.
+func TestShortTimeSliceInEachThreeSecondsPreventsADeathVerdict(t *testing.T) {
 	t.Parallel()
-	w := newCluster(t, maxRaceProcesses)
-	for index, p := range w.processes[50:60] {
-		w.scheduleEvent(time.Duration(index)*300*time.Millisecond, func() {
-			w.repeatPauses(p, *faultDuration, func() time.Duration { return 3*time.Second - time.Millisecond })
-		})
-	}
-	if w.runFor(*faultDuration); w.suspicionCount == 0 {
-		t.Error("suspicion count is 0, expected the pauses to cause accusations")
+	const cycleDuration = 3 * time.Second
+	for _, test := range []struct{ sliceDuration, maxJitter time.Duration }{
+		{time.Millisecond, 2 * time.Millisecond}, {50 * time.Millisecond, 90 * time.Millisecond},
+	} {
+		w := newCluster(t, maxRaceProcesses)
+		w.maxJitter = test.maxJitter
+		for index, p := range w.processes[50:60] {
+			for start := time.Duration(index) * cycleDuration / 10; start < *faultDuration; start += cycleDuration {
+				w.scheduleEvent(start, func() { w.pauseProcess(p, cycleDuration-test.sliceDuration) })
+			}
+		}
+		if w.runFor(*faultDuration); w.suspicionCount == 0 {
+			t.Errorf("%+v: suspicion count is 0, expected the pauses to cause accusations", test)
+		}
 	}
 }
 

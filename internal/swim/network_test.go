@@ -63,6 +63,7 @@ type network struct {
 	processes []*process
 	byAddress map[string]*process
 	lossRate  float64
+	maxJitter time.Duration
 	isCut     func(from, to *process) bool
 	// mayListDead says which death verdicts are correct. Any other fails the test.
 	mayListDead func(observer, listed *process) bool
@@ -74,6 +75,7 @@ type network struct {
 func newNetwork(t *testing.T) *network {
 	return &network{
 		t:           t,
+		maxJitter:   2 * time.Millisecond,
 		random:      rand.New(rand.NewPCG(*randomSeed, 0)),
 		byAddress:   map[string]*process{},
 		isCut:       func(_, _ *process) bool { return false },
@@ -163,7 +165,7 @@ func (w *network) pauseProcess(p *process, duration time.Duration) {
 }
 
 func (w *network) drawLatency() time.Duration {
-	return 500*time.Microsecond + time.Duration(w.random.Int64N(int64(2*time.Millisecond)))
+	return 500*time.Microsecond + time.Duration(w.random.Int64N(int64(w.maxJitter)))
 }
 
 func (w *network) scheduleEvent(delay time.Duration, run func()) {
