@@ -5,6 +5,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -57,7 +58,7 @@ func uploadBacklog(ctx context.Context, config client.Config, backlog io.Reader)
 }
 
 func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader, callback func(client.Receipt, error)) error {
-	for decoder, scanNumber := json.NewDecoder(backlog), 1; ; scanNumber++ {
+	for decoder, scanNumber := json.NewDecoder(skipByteOrderMark(backlog)), 1; ; scanNumber++ {
 		var data json.RawMessage
 		var parsed scan
 		err := decoder.Decode(&data)
@@ -74,4 +75,12 @@ func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader
 			return err
 		}
 	}
+}
+
+func skipByteOrderMark(input io.Reader) io.Reader {
+	reader := bufio.NewReader(input)
+	if character, _, err := reader.ReadRune(); err == nil && character != '\uFEFF' {
+		_ = reader.UnreadRune() // It cannot fail after ReadRune.
+	}
+	return reader
 }

@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/credentials"
 )
 
 const (
@@ -64,7 +66,7 @@ func Create(directory string, ca *CA, validity time.Duration) (*Authority, error
 // Open reads a directory that Create has written. The error for another directory matches fs.ErrNotExist.
 func Open(directory string) (*Authority, error) {
 	path := filepath.Join(directory, stateFileName)
-	content, err := os.ReadFile(path)
+	content, err := credentials.ReadTextFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; name the directory that `quorlog init` created", err)
 	} else if err != nil {

@@ -39,11 +39,12 @@ func TestFilesArePrivateAndSurviveAWindowsEditor(t *testing.T) {
 		if path != cluster.Directory && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %s", path, info.Mode())
 		}
-		if !info.IsDir() && filepath.Dir(path) != cluster.Directory {
+		if !info.IsDir() {
 			writeFile(path, "\uFEFF"+strings.ReplaceAll(string(requireValue(os.ReadFile(path))), "\n", " \r\n\r\n"))
 		}
 		return err
 	}))
+	requireValue(authority.Open(cluster.Directory))
 	requireValue(0, member.Reload())
 	_, token := requireValue(credentials.LoadClient(cluster.GetAdminSource())).PrepareDial()
 	requireValue(authenticator.Authenticate(token))
