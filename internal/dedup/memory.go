@@ -34,8 +34,8 @@ func allocateWords(wordCount int) wordArray {
 	return wordArray{words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapping[0])), wordCount), mapping: mapping}
 }
 
-// populate allocates all pages now. Otherwise searches would wait for each huge page in turn.
-func (a wordArray) populate() wordArray {
+// prefaultPages allocates all pages now. Otherwise searches would wait for each huge page in turn.
+func (a wordArray) prefaultPages() wordArray {
 	for i := 0; i < len(a.mapping); i += os.Getpagesize() {
 		a.mapping[i] = 0
 	}

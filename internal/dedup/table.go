@@ -29,7 +29,7 @@ func getTableCapacity(tableBytes int64) int { return int(tableBytes/entryBytes-1
 
 func newTable(capacity int) *table {
 	slotCount := getSlotCount(capacity)
-	return &table{memory: allocateWords(2 * slotCount).populate(), slotCount: slotCount, capacity: capacity, bounds: boundSet{}}
+	return &table{memory: allocateWords(2 * slotCount).prefaultPages(), slotCount: slotCount, capacity: capacity, bounds: boundSet{}}
 }
 
 func (t *table) readSlot(slot int) (stored entry, isOccupied bool) {

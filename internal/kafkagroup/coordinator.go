@@ -118,7 +118,7 @@ func (c *Coordinator) ListGroupNames() []string {
 func (c *Coordinator) Close() {
 	for _, name := range c.ListGroupNames() {
 		if current := c.lockGroup(name); current != nil {
-			current.dissolve()
+			current.unloadGroup()
 			current.mutex.Unlock()
 		}
 	}

@@ -96,8 +96,8 @@ func (g *group) removeConsumers(isSelected func(*consumer) bool) (hasRemoved boo
 	return hasRemoved
 }
 
-// dissolve makes the consumers find the coordinator and join again, after which they resume from the cursor.
-func (g *group) dissolve() {
+// unloadGroup makes the consumers find the coordinator and join again, after which they resume from the cursor.
+func (g *group) unloadGroup() {
 	g.discardConsumers(func(*consumer) bool { return true }, kerr.NotCoordinator)
 	g.setState(stateDead)
 	g.coordinator.mutex.Lock()
@@ -130,7 +130,7 @@ func (g *group) advanceRebalance() {
 	defer cancel()
 	if len(g.consumers) == 0 {
 		_ = g.coordinator.config.Store.DeleteClaim(ctx, g.claim) // A claim that remains is replaced or evicted.
-		g.dissolve()
+		g.unloadGroup()
 		return
 	}
 	g.beginRebalance()
@@ -154,7 +154,7 @@ func (g *group) startGeneration(ctx context.Context) {
 	config := &g.coordinator.config
 	claim, err := config.Store.ReplaceClaim(ctx, g.claim, config.Name)
 	if err != nil {
-		g.dissolve()
+		g.unloadGroup()
 		return
 	}
 	leader := g.consumers[0]

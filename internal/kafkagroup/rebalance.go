@@ -35,7 +35,7 @@ func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kms
 	}
 	waiter := make(chan outcome, 1)
 	if err = current.joinConsumer(client, request, waiter); current.state == stateEmpty {
-		current.dissolve()
+		current.unloadGroup()
 	}
 	if current.mutex.Unlock(); err != nil {
 		return nil, err
@@ -110,7 +110,7 @@ func (g *group) applyAssignments(assignments []kmsg.SyncGroupRequestGroupAssignm
 	for _, assignment := range assignments {
 		if assignee, err := g.findConsumer(assignment.MemberID, nil); err == nil {
 			if assignee.assignment = bytes.Clone(assignment.MemberAssignment); !assignee.reserveMemory() {
-				g.dissolve()
+				g.unloadGroup()
 				return
 			}
 		}

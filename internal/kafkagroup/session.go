@@ -55,7 +55,7 @@ func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error 
 	defer current.mutex.Unlock()
 	// The sender learned its generation before the check, so claim is not older than the group's.
 	if checkError == nil && (claim != current.claim || coordinatorName != c.config.Name) {
-		current.dissolve()
+		current.unloadGroup()
 		return kerr.NotCoordinator
 	}
 	if current.state == statePreparing {
