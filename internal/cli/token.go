@@ -85,7 +85,7 @@ type tokenCreateOptions struct {
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "create --name NAME --scope append|read|admin",
+		Use:     "create --name NAME --scope append|read|monitor|admin",
 		Short:   "Create a token and print it",
 		Long:    "Create a token and print it. The cluster stores only its ID, name and scopes, so it cannot be shown again.",
 		Example: "  quorlog token create --credentials quorlog-credentials/admin --name depot-7 --scope append --output depot-7.token",
