@@ -15,8 +15,9 @@ import (
 const (
 	// receiveBufferBytes holds a ping from each of a thousand members. The kernel may grant less.
 	receiveBufferBytes = 1 << 20
-	// maxPacketsPerRead keeps a flood of packets from delaying heartbeats.
-	maxPacketsPerRead = 1024
+	// maxPacketsPerRead keeps a backlog from delaying heartbeats and acks. A starved member would
+	// otherwise spend each of its time slices on reading, and send nothing.
+	maxPacketsPerRead = 8
 )
 
 // packetSocket does non-blocking UDP I/O with RawSyscall, which avoids waking the runtime's
