@@ -90,3 +90,34 @@ The old assertion also hid 25 responses with status 401 in each run: the HTTP lo
 | Readers share a cache of digests | As strict: its key is a 128-bit hash of the bytes that each reader received, with the range |
 | `TestIdleMemberDetectsAPartition` waits 1.6 s after the detection instead of 1 s | As strict: detection takes 1.5 s instead of 2.45 s, so the refusal is due sooner after the partition |
 | The simulator's `verifyStorage` starts at the voter's own base | It would have accepted a lost prefix. It now requires that the archive covers that base. |
+
+## The same features on nine machines
+
+Another model recorded native, HTTP and Kafka clients of five voters, two followers and eight gateways, with TLS, `--relay always`, an S3 archive and
+a 4 MiB local window. They used `after` chains, resends and conflicts of archived IDs, old and new reads, filters, cursors and a revoked token.
+
+| Run | Acknowledged appends and Kafka records | Faults |
+|---|---|---|
+| Random, 4 minutes | 1.00 million | 11 power losses, 4 of them on all voters; 14 wipes, 9 of them interrupted in the checkpoint copy; 4 partitions; 5 archive outages; paused and killed leaders and relays; wiped followers |
+| Scripted, 6 minutes | 1.52 million | Commits on three voters, of which two were then wiped with the archive down; 2 power losses in a copy; 2 rollbacks; a takeover; 10 s without a majority; a killed archive |
+| Restore | 6.26 million events | All members killed under load, 3 s into an archive outage |
+
+No promise was violated, and the checker caught eleven doctored records. Each gap of over 2.2 s between acknowledgements coincided with faults on at least three voters.
+The restored log had the source's events, cursors and revocation. Of 2,316 resent appends, the archived ones were duplicates at their offsets, and the others were stored anew.
+These machines keep direct writes through a power loss, so only the memory file system's tests can show a missing `fdatasync` of a segment.
+Kafka groups, reads by time, and full or corrupt disks were not covered.
+
+| Finding | Fix |
+|---|---|
+| When a store lost its two newest objects, uploads stopped until the local window had passed them (found by reading) | Voters write up to 15 again at once. With more, the record lacks their boundaries, and uploads still stop. |
+| The starvation scenario had been eased after a failure that three defects in gossip can cause | See `gossip-verdicts.md` |
+| A voter that had just been wiped showed its status to the revoked token, in 1 of 49,000 attempts | None; this is the open limit above |
+| franz-go failed 401 records when a gateway was killed just after it accepted a connection | None; `kgo.AlwaysRetryEOF` is meant for that |
+
+| Changed test | Judgment |
+|---|---|
+| The page cache test counts direct reads | As strict, and it checks all ten segments |
+| `isReadOnly` includes enabling direct I/O | As strict: that changes no byte, and direct writes stay unsynced in the model |
+| The write budget | Stricter: it checks both capacities, one of them to two bytes |
+| Absent request IDs lie below the runs' bounds | Necessary, because the bounds would reject the old ones before any filter |
+| Revocation, rotation, and the cursor in the test of two restores | As strict or stricter. `Result.Err` and the count of refusals imply the rotation test's former assertion. |

@@ -74,10 +74,35 @@ shortest suspicion together (2.25 s). Real processes, 10 of 200 gateways starved
 | Only Lifeguard's three extensions | 62 | 0 |
 
 So starvation does not show a gain from Lifeguard here. Its subject is a slow *accuser*, whose timeouts expire while answers
-wait in its socket. Our timeouts count rounds and the socket is drained first, so a stopped accuser has no such timeouts.
+wait in its socket. Our timeouts count rounds and a pause resets them, so a stopped accuser has no such timeouts.
 
 The first attempt let a member run for 50 ms in 2.8 s, and gave 53 to 61 false deaths with 635 members, whatever was removed.
 A resumed gateway needs 4 to 14 ms of CPU, but waited up to 90 ms for it on the busy machine. One that misses its turn is
 silent for 5.6 s, and the 5 s limit requires that verdict.
+
+### That explanation was incomplete
+
+We replayed 50 ms in each 3 s in virtual time, with 10 of 100 members starved for 60 s, and up to 90 ms of delay for each packet. No member
+missed a time slice, and false deaths still occurred (`go test ./internal/swim -run ShortTimeSlice -fault-duration 60s -seed N`).
+
+| Change | Seeds with a false death |
+|---|---|
+| None. An ack that crossed the accusation was ignored, so its sender died 1.2 s later. | 60 of 60 |
+| The first such ack postpones the verdict by 3.25 s | 12 of 60 |
+| **A heartbeat also ends the probe that its absence started** | 0 of 260 |
+
+Those changes gained nothing with real processes, so we logged the gaps between each member's packets. The loop read up to 1,024 packets before it
+sent any, and a starved member could spend all its time slices on that, for up to 27 s. These are totals of five runs of 30 s with 50 ms slices,
+each with 8 of 160 gateways starved on four cores:
+
+| Build | Silences of about 6 s or more | False deaths |
+|---|---|---|
+| Before | Not logged | 21 |
+| Both changes | 29, in the second set | 22, and 12 in a second set |
+| **The loop also sends after every 8 packets** | 1 | 11 |
+| Every ack and heartbeat also postpones the verdict, up to 8 s (not kept) | 3 | 13 |
+
+The long silences are gone, but the deaths differ by no more than their noise. We did not find the cause of the rest. A member that cannot read as
+fast as packets arrive may never reach the accusation in its socket. The scenario therefore keeps 300 ms, with which five such runs had none.
 
 Thirty members that are accused and refute all the time keep every member gossiping at its maximum rate, which costs 1% of a core each.
