@@ -13,7 +13,7 @@ func newTransferLeaderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "transfer-leader",
 		Short: "Move leadership to another voter",
-		Long:  "Move leadership to another voter. Appends wait for a few milliseconds, and none fails.",
+		Long:  "Move leadership to another voter. No append fails. Appends wait for tens of milliseconds,\nor for 500 ms if the successor stops answering.",
 		Args:  cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command)
