@@ -1,53 +1,130 @@
-# Failover and catch-up on separate machines
+# Latency, failover and catch-up on separate machines
 
-Commit `7eef53c`. Three clusters of 635 members ran on separate AMD EPYC virtual machines, and each cell lists one run on each.
-A cluster had five 8-core machines with one voter each, twenty 4-core machines for 600 gateways and 30 followers, and four 8-core
-machines for `quorlog bench`, patched to give each follower one reader. Settings were the defaults, except for 8 GiB follower caches.
+At peak load every fault of the leader meets its target. Catch-up meets its rate, and its p99 in two runs of three. The steady p99 misses
+1.7 times the bare commit path, and followers lag far too much when events do not compress. Bold figures miss their targets.
 
-Round trips took at least 3 ms, through tunnels that use the machines' CPUs, and processor speeds can differ by a factor of two.
-Gaps and latencies are the worst of the four generators. Every run's log was verified.
+## Method
 
-## Peak load was not held
+Commit `d868519`, with TLS and default settings except for 8 GiB follower caches. Five 8-core AMD EPYC virtual machines had one voter each.
+Twenty more had 30 gateways and one or two followers each, and ran
 
-No faults, 10 s. At 70,000/s the busiest gateway machines were 89 to 93% busy, and the busiest voters 53 to 62%.
+    quorlog bench --credentials ADMIN_DIR --servers VOTERS --member-host HOST --rate 3500 --producers 450 --duration 30s
 
-| Offered | Acknowledged/s | p50, ms | p99, ms | Failed |
+A patch that is not in the repository started the generators together and exported their samples, with clocks corrected to about 2 ms.
+Percentiles cover all appends, and a gap is a time in which no host got an acknowledgement. Each generator verified the whole run: one
+from the voters, the others from their own followers, and all twenty digests were equal. In the three tables of results no append failed.
+
+Each run had new processes on the same machines. Round trips took 2 to 3 ms, through tunnels that use the machines' CPUs. The
+hypervisors took up to 2.5 cores from a machine, and the latency follows what they take from the leader: p99 was 22 ms at 0.03 cores and 36 ms at 1.1.
+
+## Steady peak load
+
+| | p50, ms | p99, ms | p99 without the first second | Follower lag p99 (target 20), ms |
 |---|---|---|---|---|
-| 20,000 | 19,930, 19,897, 19,939 | 24, 23, 29 | 47, 45, 55 | 0 |
-| 30,000 | 29,771, 29,875, 29,911 | 35, 35, 27 | 130, 78, 54 | 0 |
-| 40,000 | 39,898, 39,810, 38,994 | 113, 66, 72 | 483, 252, 603 | 0 |
-| 55,000 | 44,130, 51,232, 52,064 | 1,102, 445, 132 | 4,875, 2,466, 1,233 | 0 |
-| 70,000 | 30,652, 45,449, 42,438 | 9,417, 2,014, 2,530 | timed out, 8,550, 8,501 | 48,693, 0, 0 |
+| Bare commit path, 4 connections, no TLS | 7, 6, 8 | | 13, 12, 17 | |
+| JSON (target 1.7 times that, about 22) | 12, 11, 14, 13 | **25, 25, 31, 33** | 24, 22, 28, 30 | **25**, 15, 20, 16 |
+| JSON, voters at 1 Gbit/s (target 25) | 13, 11, 12 | **25.5, 30.5**, 25.0 | 23, 26, 24 | 15, 15, 16 |
+| Random bytes | 15, 12, 19 | **35, 34, 47** | 31, 26, 38 | **1,477, 387, 364** |
 
-Throughput falls under overload. Resends after the 2 s attempt timeout are the suspected cause. Another run at 40,000/s
-overlapped the backlog of 70,000/s, and is omitted. The faults ran at 30,000/s, which leaves capacity to clear a backlog.
+The bare runs came just before the fourth JSON run. Six others alternated with the first runs, and had a p99 of 28 ms once and of 144 to 466 ms,
+with TCP retransmissions, five times. Those five began right after the previous run's data was deleted, and we do not use them.
 
-## Faults of the leader
+An instrumented run with links at 864 Mbit/s shows where the time goes. Each row but the first contains those below it, except that the flush precedes the leader.
 
-No append failed. Bold figures miss their targets. With no fault the gaps were 25, 34 and 26 ms.
+| Span | p50, ms | p99, ms |
+|---|---|---|
+| The generator's lateness | 0.1 | 1.2 |
+| From a gateway to its reply | 11.7 | 20.4 |
+| From a relay to its reply | 11.0 | 19.2 |
+| Waiting for the paced flush | 1.5 | 3.8 |
+| In the leader, with replication | 5.8 | 10.8 |
+| A voter's write and sync | 0.5 | 1.6 |
+
+Two round trips through the leader's tunnel are most of it. The step from no load to 70,000/s also delays about 150 ms of appends, until relays are in use.
+
+With random bytes a feed is 40 MB/s, and a few connections fell behind for seconds, different ones from run to run. We suspect the tunnel's limit for
+one stream, and have not shown it. See [feed-tree.md](feed-tree.md).
+
+### Page faults, again
+
+Latency spiked on all hosts in the first 2 s and near 5 and 9 s, run after run. The first two match a log of slow page faults, and the third the heap's last growth.
+Each new huge page took 9 ms, and the Raft step stalled for up to 26 ms although another thread took the faults. A voter that does not listen on loopback now makes
+768 MiB resident at start-up. In one pair of 12 s runs, the leader's p99 fell from 14.3 to 10.8 ms, and the whole p99 from 25.5 to 21.7 ms. The cost is that memory on an idle voter.
+
+### No clear gain
+
+Single runs of 4 to 20 s. Each p99 omits the first second, and is beside that of the nearest unchanged run.
+
+| Change | p99, ms | Unchanged |
+|---|---|---|
+| Fewer threads for gateways, followers and generators, and a twentieth of the generators' status requests | 41 | 38 |
+| Flushes at half of the latency, and 3 batches in flight | 32 | 28 |
+| 8 batches in flight | 23 | 22 |
+| Reno instead of BBR | 30 | 28 |
+| `GOGC=400` on gateways | 26 | 24 |
+
+Connecting to the relay before the leader is busy left 11,000 appends of the first second above 25 ms in two runs, against 5,500 to 22,000 in four without it.
+
+## Faults of the leader at peak load
+
+Each of three runs had all faults, in this order.
 
 | Fault | Rise of the term | Gap, ms | Target, ms |
 |---|---|---|---|
-| fsync stalls for 900 ms, three times | 0 | **53, 63, 95** | 50 |
-| Disk hangs | 1 | 30, 24, 74 | 100 |
-| Paused for 900 ms, three times | 0 | 921, 918, 910 | 950 |
-| Killed | 1 | 110, 130, 89 | 150 |
-| Host vanishes (packets dropped, then SIGKILL) | 1 | 323, 321, 323 | 450 |
-| All links drop | 1 | 310, 337, 322 | 450 |
-| Paused permanently | 1 | 1,132, 1,124, 1,117 | 1,300 |
-| Links drop for 900 ms, ten times (nine in the third run) | **2**, 1, **2** | 994, 931, 2,205 | |
-| Can only send | 1 | 549, 701, 534 | 1,300 |
-| Can only receive | 1 | 327, 316, 318 | 1,300 |
-| Loses its link to one voter | 0 | 21, 24, 18 | |
-| Loses its links to 30 gateways | 0 | 21, 29, 20 | |
-| SIGTERM | 1 | 44, 42, 31 | 50 |
-| Rolling restart | 2, 4, 4 | **370**, 45, **80** | 50 |
+| fsync stalls for 900 ms, three times | 0 | 10, 16, 9 | 50 |
+| Paused for 900 ms, three times | 0 | 916, 918, 924 | 950 |
+| Loses its link to one voter | 0 | 11, 15, 11 | |
+| Loses its links to 30 gateways | 0 | 8, 15, 10 | |
+| Disk hangs | 1 | 19, 17, 17 | 100 |
+| Killed | 1 | 58, 84, 82 | 150 |
+| SIGTERM | 1 | 18, 21, 20 | 50 |
+| Paused permanently | 1 | 1,125, 1,106, 1,122 | 1,300 |
+| Host vanishes (packets dropped, then SIGKILL) | 1 | 322, 308, 303 | 450 |
+| All links drop | 1 | 325, 296, 302 | 450 |
+| Rolling restart | 1, 3, 1 | 13, 20, 22 | 50 |
+| Links drop for 900 ms, ten times | 1 | 307, 301, 307 | |
+| Can only send | 1 | 1,198, 1,196, 1,203 | 1,300 |
+| Can only receive | 1 | 1,129, 1,145, 1,131 | 1,300 |
 
-With 30 gateways cut off, the slowest appends took 1,442, 1,440 and 1,465 ms. With pauses they took 1,284, 2,121 and 1,483 ms, so
-the second cluster did not clear its backlog within 1 s. The causes of the misses in fsync stalls and rolling restarts are not established.
+A pause's backlog was gone within 0.5 s. The slowest append of the 30 gateways took 499 ms.
+
+The rolling restart's earlier miss, 59 and 61 ms, was the worst of twenty 4-core hosts. Over all hosts its gap was 25 ms before any change here.
+
+A leader that could only send first gave 1,340 ms. The earlier link failures had raised the allowance to 1.1 s, and heartbeats kept arriving
+for about 225 ms, TCP's first retransmission timeout. A heartbeat now says whether the leader hears a majority, and a raised allowance counts from the last that did.
+
+## Catch-up and replay at peak load
+
+The history had 93 million JSON events: 48.8 GB of events, 17.0 GB of batches, and 19.0 GB on disk with the index. With the live load that nearly fills
+the 25.5 GB that were free. Each voter's link was capped at 108 MB/s, twice the leader's traffic, and the live load takes 12.7 MB/s of it.
+The lagging voter started with an empty disk. There was no election and no suspicion.
+
+| | Runs | Target |
+|---|---|---|
+| Catch-up: seconds | 226, 208, 227 | |
+| Copy rate, MB/s | 89, 95, 88 | |
+| Share of the spare link | 80%, 87%, 79% | 70% |
+| From the leader | 0 | under 1% |
+| p99 in the 4 s before, ms | 27, 28, 21 | |
+| p99 during and after it, ms | 42 and 58, 28 and 25, 27 and 20 | |
+| During over before | **1.56**, 0.98, 1.27 | 1.5 |
+| Replay by 30 readers for 20 s: MB/s of batches | 50, 158, 68 | |
+| p99 over that of the 10 s before | 1.30, 0.91, 1.17 | 1.5 |
+
+In the first catch-up the p99 doubled after two minutes, and stayed there after the copy had ended; we do not know why. The baseline is short because the other two runs
+began with 10 s of retransmissions, again after a deletion. Against all 13 s the ratios are 1.52, 0.20 and 0.17.
+
+A source used to read each reply from disk while it held its window. Reading first raised the rate from 78 to 86 MB/s, in single runs of about 25 s.
+
+## The first attempt
+
+Commit `7eef53c` had no relays, and the gateways' hosts had 4 cores. It held 30,000/s with a p99 of 54 to 130 ms, and 40,000/s with 252 to 603 ms.
+Offered 70,000/s, it acknowledged 30,652 to 45,449/s, which led to [relays](relays.md). A catch-up used 4% to 37% of the spare link, because
+[the pacer](history-pacing.md) took jitter for a queue.
 
 ## A second election when links flap
 
+These runs were at 30,000/s, before relays.
 Voters replace a stalled connection through `TCP_USER_TIMEOUT`, which was 500 ms. It counts from the first retransmission, and the
 leader's connections ended 0.71 to 1.37 s after the cut. Above 1.1 s the other voters suspect it.
 
@@ -59,30 +136,20 @@ Twelve scenarios passed three times each on one machine with the new value; thei
 The gap of 2,205 ms has a second cause, since fixed by repeating the resignation. The leader resigned while it had no connection, and delayed messages
 made the others recognize it again. They then declined its own pre-vote for another 1.1 s.
 
-## Catch-up and replay
+## Transfers at peak load
 
-The history was 15.0 GB of batches: 13.7 GB of events and 15.6 GB on disk, built at 157 to 226 MB/s. Each voter's link was capped at
-144 MB/s, twice the leader's 72 MB/s. The live load takes 17 MB/s of it. There was no election, suspicion or failed append.
+On the 4-core hosts of [relays.md](relays.md) we tried three explanations for long gaps, with a SIGTERM of the leader every 2 s:
 
-| Voter catch-up, stopped unfinished after 201 s | Runs | Target |
-|---|---|---|
-| Copied, GB | 4.5, 12.7, 7.9 | |
-| Copy rate, MB/s | 22, 64, 39 | |
-| Spare rate used | **4%, 37%, 17%** | 70% |
-| From the leader | 0 | under 1% |
-| p99, ms | 105, 171, 82 | |
-| p99 over that of the first 15 s after startup | 1.02, 1.36, 0.78 | 1.5 |
-| p99 over that of 15 s afterwards | **2.2**, 0.6, **1.6** | 1.5 |
-
-The first cluster's voter fell further behind during its first minute. The suspected cause is the pacer, whose queueing target of 1.5 ms
-may be below this network's jitter.
-
-Thirty readers then replayed from offset 0 for 20 s, with the lagging voter stopped. They read 101, 109 and 106 MB/s in all.
-p99 was 55, 259 and 46 ms, which is 1.2, 0.9 and 0.9 times its value before.
+- **Gossip and redials after the exit.** They raise the hosts from 50% to 72% busy for half a second, which is too little.
+- **Announcing to 635 members in random order.** Members that send to a busy leader now ping every voter each second, and a new leader
+  tells them 30 ms before the rest. The median host's gaps were 88, 37, 51 and 54 ms without that, and 63, 33, 22 and 46 ms with it.
+  A first version pinged only once the route was lost. It gained nothing, because relays that learned of the loss late waited the 30 ms too.
+- **First touches of memory.** `perf` showed a new leader spending 0.9 CPU-seconds clearing huge pages, with its sequencer blocked for up to
+  99 ms. A voter now faults in 96 MiB ahead of its heap. The median gap fell from 79 ms (6 transfers) to 50 ms (9, the worst 114 ms).
 
 ## Long gossip scenarios
 
-Two runs each, with all 635 members on one 8-core machine at 2,000 appends/s, which kept it 60 to 80% busy.
+Two runs each at `7eef53c`, with all 635 members on one 8-core machine at 2,000 appends/s, which kept it 60 to 80% busy.
 All passed, with no election and no false death.
 
 | Scenario | False suspicions | Gap, ms | Failed | Views complete, ms |
@@ -94,22 +161,3 @@ All passed, with no election and no false death.
 
 Throughput fell to almost nothing for several seconds when the partition began and when it healed. The generator's own send delay
 had a p99 of 3.6 and 2.0 s, which indicates that the machine had no idle CPU.
-
-## Stalls and restarts at peak load, with relays
-
-The setup of [relays.md](relays.md), at 70,000/s. A gap is the worst of twenty hosts, which is up to 60 ms even with no fault.
-
-| Fault | Gap, ms | Target, ms |
-|---|---|---|
-| fsync stalls, during the stalls | 35, 43, 28 | 50 |
-| Rolling restart | **59, 61** | 50 |
-| Killed | 55 | 150 |
-
-The stalls needed no change of their own. For transfers we tried three explanations, with a SIGTERM of the leader every 2 s:
-
-- **Gossip and redials after the exit.** They raise the hosts from 50% to 72% busy for half a second, which is too little.
-- **Announcing to 635 members in random order.** Members that send to a busy leader now ping every voter each second, and a new leader
-  tells them 30 ms before the rest. The median host's gaps were 88, 37, 51 and 54 ms without that, and 63, 33, 22 and 46 ms with it.
-  A first version pinged only once the route was lost. It gained nothing, because relays that learned of the loss late waited the 30 ms too.
-- **First touches of memory.** `perf` showed a new leader spending 0.9 CPU-seconds clearing huge pages, with its sequencer blocked for up to
-  99 ms. A voter now faults in 96 MiB ahead of its heap. The median gap fell from 79 ms (6 transfers) to 50 ms (9, the worst 114 ms).

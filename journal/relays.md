@@ -44,6 +44,7 @@ So the leader counts only reads from other hosts, and asks for relays from 12,00
 
 ## Result
 
+[Later runs](failover-on-separate-machines.md), with a feed tree that knows hosts, supersede these figures.
 30 s runs with default settings and no failed append. The first three, and the last with a cap, read the whole log back.
 
 | | p50, ms | p99, ms | Target |
