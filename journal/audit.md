@@ -121,3 +121,23 @@ Kafka groups, reads by time, and full or corrupt disks were not covered.
 | The write budget | Stricter: it checks both capacities, one of them to two bytes |
 | Absent request IDs lie below the runs' bounds | Necessary, because the bounds would reject the old ones before any filter |
 | Revocation, rotation, and the cursor in the test of two restores | As strict or stricter. `Result.Err` and the count of refusals imply the rotation test's former assertion. |
+
+## Repeat at `c9f2576`
+
+A further model repeated that audit after the fixes, with the same setup and checker and new schedules. It added reads by time through all three APIs, and four Kafka groups
+whose consumers kept leaving and stalling. A group's offset must never decrease, and must be one that a consumer sent.
+
+| Run | Acknowledged appends and Kafka records | Faults |
+|---|---|---|
+| Random, 4 minutes of faults | 1.52 million | 8 power losses, 9 wipes, 6 partitions, 3 archive outages, 18 `transfer-leader` commands, paused leaders and gateways; all five disks full, 6 times; flipped bits in a voter's files, 4 times, and in a follower's, 3 times |
+| Scripted, 3 minutes | 0.62 million | Commits on three voters, of which two were then wiped and the third rebooted on a full disk; a power loss with all disks full; 3 deleted objects; 9 s without a majority; a rollback; a takeover; 46 `transfer-leader` commands |
+| Transfers, 85 s | 0.29 million | 145 `transfer-leader --to` commands from two concurrent loops, with a partition, a power loss on all voters, and a destroyed and replaced machine |
+| Restore | 6.43 million events | All members killed under load, 3 s into an archive outage; 2,326 appends resent afterwards |
+
+No promise was violated, nor were those rules in 49,000 reads by time, 12,100 group commits and 765 resumptions. The checker caught 13 doctored records.
+Voters wrote the deleted objects again within 2 s. Credential rotation was not covered.
+
+| Finding | Fix |
+|---|---|
+| A voter that had just been wiped again showed its status to the revoked token, in 2 of 42,000 attempts | None; this is the open limit above |
+| A pause restarts suspicions, but not the verification of another member's verdict. With 8 packets a read, a resumed member can list a false verdict until it reads the refutation in its backlog (derived). | None, since only that member's listing is affected. The comment on `Advance` claimed more, and is corrected. |

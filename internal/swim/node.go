@@ -125,7 +125,7 @@ func (n *Node) Deadline() clock.Instant {
 }
 
 // Advance runs the timers that are due, and returns all effects since the previous call.
-// After a pause, it discards the evidence that packets still in the socket might contradict.
+// After a pause, it ends probes and restarts suspicions, which packets still in the socket might contradict.
 func (n *Node) Advance(now clock.Instant) Effects {
 	n.now = now
 	if now.Sub(min(n.nextTick, n.nextRound)) > pauseThreshold {
