@@ -35,3 +35,9 @@ commit confirmation, so the leader sends no lists.
 - The first test demanded that a restarted gateway never show its status to a revoked token. Under the race detector on two busy cores, a
   gateway did. Refusing status until a voter is reached would hide the very warning that says why none is. So status stayed open in that
   state, until an audit moved the warning to the log and closed it; see `audit.md`.
+
+## A wiped voter
+
+Two audits saw a just-wiped voter show its status to a revoked token, 3 times in 91,000 attempts. Its own empty list counted as a list after
+100 to 500 ms, sometimes before another voter's arrived. A voter without the file now vouches for no list for 2.5 s. It cannot wait for ever,
+because the first voter of a new cluster must show for whom it waits.

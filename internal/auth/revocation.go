@@ -123,5 +123,8 @@ func (a *Authenticator) ObservePeerCount(count int) {
 // OutdatedSignal is notified when another member knows more revocations.
 func (a *Authenticator) OutdatedSignal() notify.Signal { return a.revocations.outdated }
 
+// HasRevocationList reports whether AddRevocations has been called.
+func (a *Authenticator) HasRevocationList() bool { return a.revocations.received.isSet() }
+
 // HasConfirmedRevocations reports whether appends and reads can be authorized.
 func (a *Authenticator) HasConfirmedRevocations() bool { return a.revocations.confirmed.isSet() }

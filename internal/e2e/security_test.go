@@ -132,6 +132,19 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 	}
 	cluster.waitUntilReady()
 	cluster.runCommand("append", "second")
+
+	// The only voter with the list answers after a wiped voter could have used its own empty one.
+	requireNoError(t, errors.Join(cluster.Kill("voter-3"), cluster.Pause("voter-1"), cluster.Wipe("voter-2")))
+	resumed := make(chan error, 1)
+	time.AfterFunc(time.Second, func() { resumed <- cluster.Resume("voter-1") })
+	waitUntil(t, func() error {
+		err := checkRejection("voter-2")
+		if err != nil && !errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrNoQuorum) {
+			t.Fatal(err)
+		}
+		return err
+	})
+	requireNoError(t, <-resumed)
 }
 
 func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {

@@ -22,11 +22,15 @@ const (
 	revocationFileName    = "revoked-tokens"
 	revocationFileVersion = 1
 	replicaPollInterval   = 500 * time.Millisecond
+	// peerListTimeout is how long a voter without that file waits for another voter's list. It may
+	// have lost its disk, and its own empty list would accept every revoked token.
+	peerListTimeout = auth.StartupTimeout - replicaPollInterval
 )
 
 // LoadRevocations must precede Run and ServeConn, which would otherwise send an empty list.
 func (s *Server) LoadRevocations() {
 	path := filepath.Join(s.DataDirectory, revocationFileName)
+	s.peerListDeadline = time.Now().Add(peerListTimeout)
 	saved, err := readRevocationFile(path)
 	if err == nil {
 		s.savedCount = len(saved)
@@ -40,6 +44,9 @@ func (s *Server) LoadRevocations() {
 func (s *Server) Run(ctx context.Context) {
 	path := filepath.Join(s.DataDirectory, revocationFileName)
 	for hasFailed := false; notify.Sleep(ctx, replicaPollInterval); {
+		if s.isWaitingForPeerList() {
+			continue
+		}
 		if s.applyReplica(); s.Authenticator.CountRevocations() == s.savedCount {
 			continue
 		}
@@ -52,6 +59,10 @@ func (s *Server) Run(ctx context.Context) {
 		}
 		hasFailed = err != nil
 	}
+}
+
+func (s *Server) isWaitingForPeerList() bool {
+	return !s.Authenticator.HasRevocationList() && time.Now().Before(s.peerListDeadline)
 }
 
 func readRevocationFile(path string) ([]auth.TokenID, error) {

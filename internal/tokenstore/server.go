@@ -28,7 +28,8 @@ type Server struct {
 	Logger        *slog.Logger
 
 	// savedCount is the number of IDs in the revocation file.
-	savedCount int
+	savedCount       int
+	peerListDeadline time.Time
 }
 
 // ServeConn is the handler of transport.ChannelTokens.
@@ -79,7 +80,11 @@ func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) erro
 		s.applyReplica()
 		return conn.Send(kind, encodeIDs(s.Authenticator.ListRevocations()))
 	}
-	defer time.AfterFunc(confirmationDelay, func() { _ = sendIDs(kindUnconfirmedIDs) }).Stop()
+	defer time.AfterFunc(confirmationDelay, func() {
+		if !s.isWaitingForPeerList() {
+			_ = sendIDs(kindUnconfirmedIDs)
+		}
+	}).Stop()
 	for s.waitForCurrentReplica(ctx) != nil {
 		if !notify.Sleep(ctx, confirmationDelay) {
 			return ctx.Err()
