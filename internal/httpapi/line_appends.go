@@ -47,7 +47,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		submission.Go(func() { h.submitLines(pipeline, group) })
 	}
 	submission.Wait()
-	lines.line = nil
+	lines.line, lines.reader = nil, nil // The reservation below covers neither.
 	pipeline.collectResults(0)
 	body.memory.Resize(pipeline.getHeldBytes()) // The results are sent even if they do not fit.
 	if isComplete := errors.Is(lines.err, io.EOF); pipeline.results.isEmpty() && isComplete {

@@ -41,6 +41,10 @@ func (r *lineReader) readLine() []byte {
 	for r.line = r.line[:0]; r.err == nil; {
 		fragment, err := r.reader.ReadSlice('\n')
 		if len(r.line) <= maxLineBytes {
+			if length := len(r.line) + len(fragment); length > cap(r.line) {
+				// append grows a large slice by a quarter, which leaves four times its size as garbage.
+				r.line = append(make([]byte, 0, max(length, min(2*length, maxLineBytes))), r.line...)
+			}
 			r.line = append(r.line, fragment...)
 		}
 		if errors.Is(err, bufio.ErrBufferFull) {
