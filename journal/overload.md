@@ -100,3 +100,11 @@ The idle cluster takes 0.74 cores there, and 0.82 beside other jobs (`scripts/me
 Trial 1 is on main, but its window applies only while the leader marks its replies as saturated: an append waited there for 200 ms, or its goroutines wait for a CPU.
 A gateway's own delay then causes no such refusal. One `--peak` run each: `overload-leader` had 94% of 77,000/s, refusals in 1.6 s at p99 and 180 unknown attempts;
 `reconnect-storm` failed no append, and its backlog was gone after 769 ms.
+
+Two more runs of `overload-leader` had 38% and 44%, the second on a quiet host, so that first run was not typical and the collapse remains. Trial 1 alone had
+one run, at half the capacity. We have not established whether the leader's report is missing too often, or whether the window's base latency drifts upward.
+
+## Stalled uploads
+
+On a loaded machine, 500 stalled uploads once took 396 MiB of heap against a budget of 256. A refused upload kept its 128 KiB read buffer while its body was
+discarded, and a long line grew by a quarter at a time, so each upload in progress left four times its size as garbage. The buffer is now released, and lines double.
