@@ -41,7 +41,7 @@ func TestSequenceWrapsAroundOnAnyGateway(t *testing.T) {
 		_, _, err := config.Store.LocateBatch(t.Context(), 0, 0, sequence)
 		requireNoError(t, err)
 	}
-	predecessor, err := event.NewReservedAppend(fmt.Sprint(event.KafkaIDPrefix, "0/0/", math.MaxInt32-1), "", event.Event{Data: []byte("earlier")})
+	predecessor, err := event.NewReservedAppend(fmt.Sprint("~kafka/v1/0/0/", math.MaxInt32-1), "", event.Event{Data: []byte("earlier")})
 	requireNoError(t, err)
 	log.CommitBatch(predecessor)
 	for range 2 {

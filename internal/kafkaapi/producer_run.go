@@ -15,7 +15,11 @@ import (
 	"github.com/quorlog/quorlog/internal/kafkastate"
 )
 
-// maxBatchGap is the pause between two batches after which the producer's entry is read again.
+// requestIDPrefix ends with the version of the request IDs' format. A running producer's next batch
+// names an ID that an earlier release may have stored, so a new version must still find those.
+const requestIDPrefix = event.KafkaIDPrefix + "v1/"
+
+// maxBatchGap is the interval between two batches after which the producer's entry is read again.
 // Otherwise a gateway that was paused would store what waited in its sockets, although the
 // producer has since given those batches up and taken a new epoch.
 const maxBatchGap = 2 * time.Second
@@ -27,8 +31,8 @@ var (
 
 // producerRun is a series of consecutive batches of one producer on one connection. The request IDs are
 //
-//	~kafka/PRODUCER_ID/EPOCH/LAST_SEQUENCE  with idempotence
-//	~kafka/RANDOM/LAST_SEQUENCE             without
+//	~kafka/v1/PRODUCER_ID/EPOCH/LAST_SEQUENCE  with idempotence
+//	~kafka/v1/RANDOM/LAST_SEQUENCE             without
 //
 // With the last sequence in the ID, any gateway can name a batch's predecessor from the batch alone.
 // The run is also a chain, because `after` would accept this:
@@ -56,9 +60,9 @@ type producerRun struct {
 func newProducerRun(header *kmsg.RecordBatch) *producerRun {
 	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, link: chain.Link{ChainID: chain.NewID()}}
 	if run.isIdempotent() {
-		run.idPrefix, run.nextSequence = fmt.Sprintf("%s%d/%d/", event.KafkaIDPrefix, run.producerID, run.epoch), kafkastate.Sequence(header.FirstSequence)
+		run.idPrefix, run.nextSequence = fmt.Sprintf("%s%d/%d/", requestIDPrefix, run.producerID, run.epoch), kafkastate.Sequence(header.FirstSequence)
 	} else {
-		run.idPrefix = event.KafkaIDPrefix + rand.Text() + "/"
+		run.idPrefix = requestIDPrefix + rand.Text() + "/"
 	}
 	return run
 }

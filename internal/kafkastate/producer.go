@@ -16,8 +16,6 @@ const (
 	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
 	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
 	floorStep = sequenceModulus / 4
-
-	producerVersion = 1
 )
 
 // Wrap returns the sequence as Kafka sends it.
@@ -26,7 +24,7 @@ func (s Sequence) Wrap() int32 { return int32(s % sequenceModulus) }
 // GetFloor rounds the sequence down to what a Producer stores.
 func (s Sequence) GetFloor() Sequence { return s - s%floorStep }
 
-// Producer is how far an idempotent producer has come. Most never leave the zero value, which takes no entry.
+// Producer is the stored state of an idempotent producer. Most keep the zero value, which has no entry.
 type Producer struct {
 	Epoch int16
 	// Floor is stored before any batch that starts at or above it is appended.
@@ -60,7 +58,7 @@ func (s Store) LocateBatch(ctx context.Context, producerID int64, epoch int16, w
 }
 
 func (p Producer) encode() []byte {
-	encoder := wire.Encoder{Buffer: []byte{producerVersion}}
+	encoder := wire.Encoder{Buffer: []byte{formatVersion}}
 	encoder.PutUvarint(uint64(p.Epoch))
 	encoder.PutUvarint(uint64(p.Floor))
 	return encoder.Buffer
@@ -72,8 +70,8 @@ func decodeProducer(value []byte) (Producer, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	version, epoch, floor := decoder.ReadUint8(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	if version != producerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
-		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d", version, epoch, floor)
+	if version != formatVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
+		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads version %d", version, epoch, floor, formatVersion)
 	}
 	return Producer{Epoch: int16(epoch), Floor: Sequence(floor)}, decoder.Finish()
 }

@@ -1,14 +1,14 @@
 // Package kafkastate keeps what Kafka clients need across members in the replicated state.
 //
-//	kafka/group/NAME   the name of the member that coordinates the group, while it has consumers
+//	kafka/group/NAME   version u8 = 1 | coordinator name bytes
 //	kafka/producer/ID  version u8 = 1 | epoch uvarint | sequence floor uvarint
+//
+// A group has an entry while it has consumers. ID is decimal.
 package kafkastate
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -17,10 +17,10 @@ import (
 )
 
 const (
+	formatVersion = 1
+
 	groupPrefix    = logstate.KafkaPrefix + "group/"
 	producerPrefix = logstate.KafkaPrefix + "producer/"
-	// retainedProducerCount is how many of the newest producer entries are never evicted.
-	retainedProducerCount = logstate.MaxNamespaceKeys / 2
 )
 
 // State is the part of *logstate.Client that a Store uses.
@@ -53,21 +53,6 @@ func (s Store) replaceEntry(ctx context.Context, expected event.StateCondition, 
 			return 0, err
 		}
 	}
-}
-
-// evictEntry makes room in the namespace, because nothing deletes the entry of a producer, or of a
-// group that ended together with its coordinator. A live group without its entry only rebalances.
-func (s Store) evictEntry(ctx context.Context) error {
-	entries, err := s.State.ListState(ctx, producerPrefix)
-	if err == nil && len(entries) <= retainedProducerCount {
-		entries, err = s.State.ListState(ctx, groupPrefix)
-	}
-	if len(entries) == 0 {
-		return cmp.Or(err, ctx.Err())
-	}
-	oldest := slices.MinFunc(entries, func(a, b service.StateEntry) int { return cmp.Compare(a.Version, b.Version) })
-	_, err = s.State.WriteState(ctx, service.StateWrite{Key: oldest.Key, Condition: newCondition(oldest)})
-	return err
 }
 
 func newCondition(entry service.StateEntry) event.StateCondition {

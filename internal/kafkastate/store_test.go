@@ -41,6 +41,43 @@ func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
 	}
 }
 
+func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
+	store := Store{servicetest.NewState(retainedProducerCount + 1)}
+	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
+		if actual, _, err := store.LocateBatch(t.Context(), producerID, epoch, expected.Wrap()); actual != expected || err != nil {
+			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual, err, expected)
+		}
+	}
+	for sequence := Sequence(0); sequence <= sequenceModulus; sequence += floorStep {
+		requireSequence(0, 0, sequence)
+	}
+	for producerID := range int64(retainedProducerCount + 2) {
+		requireSequence(1+producerID, 1, 0)
+	}
+	requireSequence(0, 0, sequenceModulus+1)
+}
+
+func TestEntriesHaveTheReleasedFormat(t *testing.T) {
+	claim, producer := encodeClaim("g"), Producer{Epoch: 3, Floor: floorStep}.encode()
+	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
+		t.Errorf("the claim is %x and the producer %x", claim, producer)
+	}
+	claim[0], producer[0] = formatVersion+1, formatVersion+1
+	_, claimError := decodeClaim(claim)
+	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
+		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
+	}
+}
+
+func FuzzDecodeClaim(f *testing.F) {
+	f.Add(encodeClaim("gateway-1"))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if name, err := decodeClaim(value); err == nil && value != nil && string(encodeClaim(name)) != string(value) {
+			t.Errorf("%x decodes to %q, which has another encoding", value, name)
+		}
+	})
+}
+
 func FuzzDecodeProducer(f *testing.F) {
 	f.Add(Producer{Epoch: 3, Floor: 9 * floorStep}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
