@@ -58,11 +58,7 @@ func NewReservedAppend(requestID, after string, events ...Event) (Append, error)
 	if err != nil {
 		return Append{}, err
 	}
-	encoder := wire.Encoder{Buffer: make([]byte, 0, totalBytes+4*len(events))}
-	for i := range events {
-		events[i].encode(&encoder)
-	}
-	request.Payload = encoder.Buffer
+	request.Payload = AppendPayload(make([]byte, 0, totalBytes+4*len(events)), events)
 	if err := request.checkPayloadSize(); err != nil {
 		return Append{}, err
 	}
@@ -179,4 +175,13 @@ func (r Receipt) Encode(encoder *wire.Encoder) {
 // DecodeReceipt reads what Receipt.Encode wrote.
 func DecodeReceipt(decoder *wire.Decoder) Receipt {
 	return Receipt{Offset: Offset(decoder.ReadUvarint()), Count: int(decoder.ReadUvarint()), Duplicate: decoder.ReadBool()}
+}
+
+// AppendPayload appends to buffer what NewAppend would put in Append.Payload. It validates nothing.
+func AppendPayload(buffer []byte, events []Event) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	for i := range events {
+		events[i].encode(&encoder)
+	}
+	return encoder.Buffer
 }

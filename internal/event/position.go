@@ -3,7 +3,6 @@
 package event
 
 import (
-	"encoding/hex"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/wire"
@@ -27,23 +26,6 @@ type Timestamp int64
 // Time converts the timestamp to UTC.
 func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// ClusterID identifies one history. The zero value means that it is not known yet.
-type ClusterID [16]byte
-
-// IsZero reports whether the ID is unknown.
-func (id ClusterID) IsZero() bool { return id == ClusterID{} }
-
-func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
-
-// Encode writes the ID's 16 bytes.
-func (id ClusterID) Encode(encoder *wire.Encoder) { encoder.PutRaw(id[:]) }
-
-// DecodeClusterID reads what ClusterID.Encode wrote.
-func DecodeClusterID(decoder *wire.Decoder) (id ClusterID) {
-	copy(id[:], decoder.ReadRaw(len(id)))
-	return id
-}
-
 // Tip describes the last batch of a log prefix. The zero value describes the empty log.
 type Tip struct {
 	Index    Index
@@ -59,7 +41,9 @@ func (t Tip) IsBehind(other Tip) bool {
 	return t.Term < other.Term || t.Term == other.Term && t.Index < other.Index
 }
 
-// Encode writes the fields in declaration order.
+// Encode writes:
+//
+//	index uvarint | term uvarint | checksum u64 | end offset uvarint | timestamp uvarint
 func (t Tip) Encode(encoder *wire.Encoder) {
 	encoder.PutUvarint(uint64(t.Index))
 	encoder.PutUvarint(uint64(t.Term))

@@ -10,12 +10,12 @@ import (
 // AuthorizeCall limits the writes of followers and gateways to the keys that they write for
 // clients. role is from the caller's certificate, and empty without credentials.
 func AuthorizeCall(role service.Role, request []byte) error {
-	key, isWrite := FindCallKey(request)
-	if role == "" || role == service.RoleVoter || !isWrite {
+	operation, record, _ := decodeCall(request) // CallState refuses a malformed call.
+	if role == "" || role == service.RoleVoter || operation != operationWrite {
 		return nil
 	}
-	if !strings.HasPrefix(key, "cursor/") && !strings.HasPrefix(key, "kafka/") {
-		return problem.Errorf(problem.Forbidden, "only a voter may write the key %.100q, and the caller is a %s", key, role)
+	if !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) {
+		return problem.Errorf(problem.Forbidden, "only a voter may write the key %.100q, and the caller is a %s", record.Key, role)
 	}
 	return nil
 }

@@ -49,12 +49,6 @@ func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
 	return s.serveRead(ctx, operation, record.Key)
 }
 
-// FindCallKey returns the key or prefix that an encoded call names.
-func FindCallKey(request []byte) (key string, isWrite bool) {
-	operation, record, _ := decodeCall(request) // CallState refuses a malformed call.
-	return record.Key, operation == operationWrite
-}
-
 // decodeCall sets only record.Key for a read.
 func decodeCall(request []byte) (operation uint8, record event.ControlRecord, err error) {
 	decoder := wire.NewDecoder(request)

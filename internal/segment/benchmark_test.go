@@ -32,7 +32,7 @@ func BenchmarkReadHistory(b *testing.B) {
 	for range 600 {
 		RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.Tip(), 1, 0, data)}))
 	}
-	_, err := Verify(vfs.OS, log.path, 0) // Empties the page cache.
+	_, err := Verify(vfs.OS, log.path, event.Tip{}, 0) // Empties the page cache.
 	RequireNoError(b, err)
 	var batchCount event.Index
 	for b.Loop() {

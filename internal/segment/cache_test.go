@@ -72,7 +72,7 @@ func TestCacheStaysCorrectAndBounded(t *testing.T) {
 				}
 			}
 			requireCorrectOrAbsent(t, cache, model)
-			if report, err := Verify(memory, testDirectory, 0); err != nil || report.TotalBytes > maxBytes {
+			if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || report.TotalBytes > maxBytes {
 				t.Fatalf("the cache takes %d of %d bytes, and Verify returned %v", report.TotalBytes, maxBytes, err)
 			}
 		}
@@ -95,7 +95,7 @@ func TestCacheKeepsTheNewestBatchesAcrossHolesAndRestarts(t *testing.T) {
 			t.Errorf("Read(%d) returned %v", index, err)
 		}
 	}
-	if report, err := Verify(memory, testDirectory, 0); err != nil || !report.IsCache || len(report.Damage) > 0 {
+	if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || !report.IsCache || len(report.Damage) > 0 {
 		t.Errorf("Verify returned %+v and %v", report, err)
 	}
 	if _, err := OpenCache(memory, testDirectory, event.ClusterID{2}, 32_000); err == nil || !strings.Contains(err.Error(), testClusterID.String()) {

@@ -55,7 +55,7 @@ func requireIntactDisk(t T, memory *vfs.Memory, batches []event.Batch) {
 	t.Helper()
 	image := memory.Clone()
 	image.Crash(NewRandom(uint64(len(batches))))
-	report, err := Verify(image, testDirectory, 0)
+	report, err := Verify(image, testDirectory, event.Tip{}, 0)
 	if err != nil || len(report.Damage) > 0 || report.HasTornTail || report.Tip != GetTip(batches) {
 		t.Fatalf("Verify returned %+v and %v, expected tip %d", report, err, len(batches))
 	}
@@ -93,7 +93,7 @@ func TestBitFlipInEveryByte(t *testing.T) {
 			memory := original.Clone()
 			RequireNoError(t, memory.FlipBit(path, int64(position*8+position%8)))
 			isInLastWrite := lastBatchPosition >= 0 && position >= lastBatchPosition-recordHeaderBytes
-			report, err := Verify(memory, testDirectory, 0)
+			report, err := Verify(memory, testDirectory, event.Tip{}, 0)
 			isNamed := len(report.Damage) == 1 && report.Damage[0].File == path
 			if err != nil || !isNamed && (!isInLastWrite || !report.HasTornTail) {
 				t.Fatalf("byte %d of %s: Verify returned %+v and %v", position, path, report, err)
@@ -148,7 +148,7 @@ func TestMissingSegmentsAreRecreatedDespiteCrashes(t *testing.T) {
 		for _, path := range paths[firstRemoved : firstRemoved+3] {
 			RequireNoError(t, memory.Remove(path))
 		}
-		if report, err := Verify(memory, testDirectory, 0); err != nil || len(report.Damage) != 1 || report.Damage[0].File != paths[firstRemoved] {
+		if report, err := Verify(memory, testDirectory, event.Tip{}, 0); err != nil || len(report.Damage) != 1 || report.Damage[0].File != paths[firstRemoved] {
 			t.Fatalf("Verify returned %+v and %v", report, err)
 		}
 		log, recovery := openTestLog(t, memory, 2000)

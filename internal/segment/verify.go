@@ -31,13 +31,8 @@ type Report struct {
 }
 
 // Verify checks every checksum and the chain of the log or cache in path, and writes nothing.
-// truncateFrom is as in LogConfig.
-func Verify(fileSystem vfs.FS, path string, truncateFrom event.Index) (Report, error) {
-	return VerifyAfter(fileSystem, path, event.Tip{}, truncateFrom)
-}
-
-// VerifyAfter is Verify for a log with a LogConfig.Base.
-func VerifyAfter(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
+// base and truncateFrom are as in LogConfig, and zero for a cache.
+func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
 	names, err := fileSystem.List(path)
 	if err != nil {
 		return Report{}, err

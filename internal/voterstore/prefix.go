@@ -1,8 +1,6 @@
 package voterstore
 
 import (
-	"path/filepath"
-
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 )
@@ -42,11 +40,4 @@ func (s *Store) RemovePrefix(limit event.Index) error {
 		return err
 	}
 	return removeFiles()
-}
-
-// GetSegmentBytes returns the size of new segments.
-func (s *Store) GetSegmentBytes() int64 { return s.config.SegmentBytes }
-
-func (s *Store) getPath(names ...string) string {
-	return filepath.Join(s.config.DataDirectory, filepath.Join(names...))
 }

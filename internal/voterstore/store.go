@@ -15,10 +15,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -39,24 +37,6 @@ const reservedSegmentCount = 4
 // DefaultReservedBytes is that space with segments of the default size.
 const DefaultReservedBytes = reservedSegmentCount * segment.DefaultSegmentBytes
 
-// Config holds the arguments of Open.
-type Config struct {
-	// FS holds DataDirectory, and RuntimeFS holds RuntimeDirectory.
-	FS, RuntimeFS vfs.FS
-	DataDirectory string
-	// RuntimeDirectory holds the freshness marker. It must never be restored with DataDirectory.
-	RuntimeDirectory string
-	// BootID identifies the current boot of the kernel; see ReadBootID.
-	BootID string
-	// Name is one of VoterNames, whose order does not matter.
-	Name       string
-	VoterNames []string
-	// SegmentBytes is the size of a segment file, or 0 for segment.DefaultSegmentBytes.
-	SegmentBytes int64
-	// MinReservedBytes is a lower bound on the reserve of HasFreeSpace.
-	MinReservedBytes int64
-}
-
 // Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
 // must not overlap. Reads of Log, ListDamage and HasFreeSpace never wait for a write.
 type Store struct {
@@ -75,15 +55,6 @@ type Store struct {
 	retrySequence raft.WriteSequence
 	// hasLostBatches is true while the damage that ended the log at Open is still on the disk.
 	hasLostBatches bool
-}
-
-// ReadBootID returns the ID that the kernel draws at each boot.
-func ReadBootID() (string, error) {
-	contents, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
-		return "", fmt.Errorf("read the kernel's boot ID: %w", err)
-	}
-	return strings.TrimSpace(string(contents)), nil
 }
 
 // Open locks a data directory, creating it if needed, and reports what it holds.
@@ -112,22 +83,6 @@ func Open(config Config) (*Store, raft.DiskImage, error) {
 		return nil, raft.DiskImage{}, errors.Join(err, store.Close())
 	}
 	return store, image, nil
-}
-
-func (c *Config) validate() error {
-	switch {
-	case len(c.VoterNames) > raft.MaxVoters:
-		return fmt.Errorf("the voter set has %d names and the limit is %d; check --voters", len(c.VoterNames), raft.MaxVoters)
-	case !slices.Contains(c.VoterNames, c.Name):
-		return fmt.Errorf("name %q is not in the voter set %q; check --name and --voters", c.Name, c.VoterNames)
-	case c.BootID == "":
-		return errors.New("BootID is empty; use ReadBootID")
-	}
-	if relativePath, err := filepath.Rel(c.DataDirectory, c.RuntimeDirectory); err == nil && c.FS == c.RuntimeFS && filepath.IsLocal(relativePath) {
-		return fmt.Errorf("runtime directory %s is inside data directory %s, so a restored backup would look current; move --runtime-dir",
-			c.RuntimeDirectory, c.DataDirectory)
-	}
-	return nil
 }
 
 func lockDataDirectory(fileSystem vfs.FS, path string) (io.Closer, error) {
@@ -196,6 +151,13 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 
 // Log returns the stored batches. Callers only read from it.
 func (s *Store) Log() *segment.Log { return s.log }
+
+// GetSegmentBytes returns the size of new segments.
+func (s *Store) GetSegmentBytes() int64 { return s.config.SegmentBytes }
+
+func (s *Store) getPath(names ...string) string {
+	return filepath.Join(s.config.DataDirectory, filepath.Join(names...))
+}
 
 // ListDamage returns, without I/O, the batches that Repair still needs.
 func (s *Store) ListDamage() []segment.Range { return s.log.ListDamage() }

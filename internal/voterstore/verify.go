@@ -50,10 +50,10 @@ func Verify(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	case slices.ContainsFunc(names, func(name string) bool { return name == LogDirectoryName || slices.Contains(stateFileNames[:], name) }):
 		return verifyVoter(fileSystem, dataDirectory)
 	case slices.Contains(names, segment.CacheDirectoryName):
-		segments, err := segment.Verify(fileSystem, filepath.Join(dataDirectory, segment.CacheDirectoryName), 0)
+		segments, err := segment.Verify(fileSystem, filepath.Join(dataDirectory, segment.CacheDirectoryName), event.Tip{}, 0)
 		return newReport(service.RoleFollower, &segments), err
 	}
-	segments, err := segment.Verify(fileSystem, dataDirectory, 0)
+	segments, err := segment.Verify(fileSystem, dataDirectory, event.Tip{}, 0)
 	if err == nil && !segments.IsCache {
 		err = fmt.Errorf("%s holds neither a voter's log nor a follower's cache; name the directory that was given to --data-dir", dataDirectory)
 	}
@@ -86,7 +86,7 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if _, err := loadOrigin(fileSystem, dataDirectory, &state); err != nil {
 		return Report{}, err
 	}
-	segments, err := segment.VerifyAfter(fileSystem, logDirectory, state.logBase, state.truncateFrom)
+	segments, err := segment.Verify(fileSystem, logDirectory, state.logBase, state.truncateFrom)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Report{}, err
 	}

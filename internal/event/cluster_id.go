@@ -4,7 +4,26 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/quorlog/quorlog/internal/wire"
 )
+
+// ClusterID identifies one history. The zero value means that it is not known yet.
+type ClusterID [16]byte
+
+// IsZero reports whether the ID is unknown.
+func (id ClusterID) IsZero() bool { return id == ClusterID{} }
+
+func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
+
+// Encode writes the ID's 16 bytes.
+func (id ClusterID) Encode(encoder *wire.Encoder) { encoder.PutRaw(id[:]) }
+
+// DecodeClusterID reads what ClusterID.Encode wrote.
+func DecodeClusterID(decoder *wire.Decoder) (id ClusterID) {
+	copy(id[:], decoder.ReadRaw(len(id)))
+	return id
+}
 
 // A ClusterID holds the point at which its cluster was restored, so that every member and client
 // knows it without a request:
