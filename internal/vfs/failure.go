@@ -11,6 +11,21 @@ import (
 // fsync succeeds without writing them.
 var ErrWriteFailed = errors.New("write failed and cannot be retried")
 
+// normalizeError makes the other codes for a full disk match syscall.ENOSPC, and those for an
+// unreadable sector syscall.EIO. Only the page cache reduces the block layer's codes to EIO: a
+// direct read gets ENODATA for a medium error, and EILSEQ for a failed integrity check.
+func normalizeError(err error) error {
+	switch {
+	case errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w (%w)", err, syscall.ENOSPC)
+	case errors.Is(err, syscall.ENODATA), errors.Is(err, syscall.EILSEQ):
+		return fmt.Errorf("%w (%w)", err, syscall.EIO)
+	case errors.Is(err, syscall.EOPNOTSUPP):
+		return fmt.Errorf("%w; use a directory on ext4 or XFS", err)
+	}
+	return err
+}
+
 // WrapWriteFailure marks a non-nil err as ErrWriteFailed. The result never matches
 // syscall.ENOSPC, which callers take as permission to retry.
 func WrapWriteFailure(err error) error {

@@ -24,7 +24,7 @@ type osFS struct{}
 func openOSFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, flags, fileMode)
 	if err != nil {
-		return nil, err
+		return nil, normalizeError(err)
 	}
 	return osFile{file}, nil
 }
@@ -50,7 +50,7 @@ func (o osFS) MkdirAll(path string) error {
 		}
 	}
 	if err := os.MkdirAll(path, directoryMode); err != nil {
-		return err
+		return normalizeError(err)
 	}
 	return o.SyncDirectory(parent)
 }
@@ -96,7 +96,8 @@ func (osFS) GetFreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	// Block counts are in units of Frsize. Bsize is the preferred transfer size, which may be larger.
+	return int64(status.Bavail * uint64(status.Frsize)), nil
 }
 
 type osFile struct{ *os.File }
@@ -113,7 +114,7 @@ func (f osFile) runSystemCall(name string, systemCall func(descriptor int) error
 		}
 	})
 	if err = errors.Join(controlErr, err); err != nil {
-		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+		return &fs.PathError{Op: name, Path: f.Name(), Err: normalizeError(err)}
 	}
 	return nil
 }
@@ -167,7 +168,12 @@ func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if length%BlockBytes != 0 && errors.Is(err, unix.EINVAL) {
 		err = io.EOF
 	}
-	return length, err
+	return length, normalizeError(err)
+}
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	length, err := f.File.WriteAt(data, offset)
+	return length, normalizeError(err)
 }
 
 func (f osFile) adviseKernel(offset, length int64, advice int) error {

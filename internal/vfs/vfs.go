@@ -9,8 +9,8 @@ import (
 // ErrLocked is wrapped by the error of FS.Lock when the lock is held.
 var ErrLocked = errors.New("directory is locked by another process")
 
-// FS is a file system. Missing paths give errors that match fs.ErrNotExist, and a full disk
-// gives errors that match syscall.ENOSPC. It is safe for concurrent use.
+// FS is a file system. Missing paths give errors that match fs.ErrNotExist, a full disk or quota
+// syscall.ENOSPC, and an unreadable sector syscall.EIO. It is safe for concurrent use.
 //
 // Creating, renaming or removing a file is durable only after SyncDirectory.
 type FS interface {

@@ -26,6 +26,13 @@ type stateCopy struct {
 
 type stateCopies [len(stateFileNames)]stateCopy
 
+// encodeStateFile pads the record with zeros. For a write of part of a page the kernel first reads
+// that page, so such a write could never replace an unreadable sector.
+func encodeStateFile(record *stateRecord) []byte {
+	contents := vfs.EncodeChecksummed(record.encode())
+	return append(contents, make([]byte, max(stateFileBytes-len(contents), 0))...)
+}
+
 func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopies, err error) {
 	for i, name := range stateFileNames {
 		current := &copies[i]
@@ -94,7 +101,7 @@ func (s *stateFiles) open(config *Config) (isUnreadable bool, err error) {
 func (s *stateFiles) restoreCopies(copies *stateCopies) error {
 	for i := range copies {
 		if copies[i].record.stateCounter != s.current.stateCounter {
-			if err := vfs.WriteAndSync(s.files[i], vfs.EncodeChecksummed(s.current.encode()), 0); err != nil {
+			if err := vfs.WriteAndSync(s.files[i], encodeStateFile(&s.current), 0); err != nil {
 				return vfs.WrapWriteFailure(err)
 			}
 		}
@@ -148,7 +155,7 @@ func openOrCreateFile(fileSystem vfs.FS, path string, size int64) (vfs.File, err
 // write durably replaces the record and raises its stateCounter.
 func (s *stateFiles) write(record stateRecord) error {
 	record.stateCounter = s.current.stateCounter + 1
-	contents := vfs.EncodeChecksummed(record.encode())
+	contents := encodeStateFile(&record)
 	for _, file := range s.files {
 		if err := vfs.WriteAndSync(file, contents, 0); err != nil {
 			return vfs.WrapWriteFailure(err)
