@@ -83,9 +83,7 @@ func decodeObjectIndex(encoded []byte) (*objectIndex, error) {
 		return nil, err
 	}
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != objectVersion {
-		decoder.Failf("object version is %d, expected %d", version, objectVersion)
-	}
+	decoder.ReadVersion("object", objectVersion)
 	decoded := &objectIndex{earlier: decodeCatalog(decoder)}
 	for count := max(decoder.ReadCount(), 1); len(decoded.blocks) < count && decoder.Err() == nil; {
 		length := decoder.ReadUvarint()

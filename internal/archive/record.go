@@ -37,9 +37,7 @@ func DecodeRecord(entries []service.StateEntry) (Record, error) {
 		return Record{}, nil
 	}
 	decoder := wire.NewDecoder(entries[0].Value)
-	if version := decoder.ReadUint8(); version != recordVersion {
-		decoder.Failf("archive record version is %d, expected %d", version, recordVersion)
-	}
+	decoder.ReadVersion("archive record", recordVersion)
 	decoded := Record{Uploader: decoder.ReadString(), Catalog: decodeCatalog(decoder), version: entries[0].Version}
 	if err := decoder.Finish(); err != nil {
 		return Record{}, err

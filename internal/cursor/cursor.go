@@ -1,14 +1,9 @@
-// Package cursor keeps named cursors in the replicated state:
-//
-//	key    logstate.CursorPrefix | name
-//	value  next offset uvarint
+// Package cursor keeps named cursors in the replicated state.
 package cursor
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -36,9 +31,11 @@ func (s Store) GetCursor(ctx context.Context, name string) (service.Cursor, erro
 	}
 	entry, err := s.State.GetEntry(ctx, logstate.CursorPrefix+name)
 	if errors.Is(err, problem.NotFound) {
-		err = problem.Errorf(problem.NotFound, "cursor %q does not exist; `quorlog cursors` and GET /v1/cursors list those that do", name)
+		return service.Cursor{}, problem.Errorf(problem.NotFound, "cursor %q does not exist; `quorlog cursors` and GET /v1/cursors list those that do", name)
+	} else if err != nil {
+		return service.Cursor{}, err
 	}
-	return decodeCursor(entry), err
+	return decodeCursor(entry)
 }
 
 // ListCursors implements service.CursorStore.
@@ -46,6 +43,11 @@ func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.Cursor
 	entries, err := s.State.ListState(ctx, logstate.CursorPrefix+prefix)
 	if err != nil {
 		return nil, err
+	}
+	for _, entry := range entries {
+		if _, err := decodeCursor(entry); err != nil {
+			return nil, err
+		}
 	}
 	commit, err := s.Log.ConfirmCommit(ctx)
 	return DescribeEntries(entries, commit), err
@@ -69,7 +71,7 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		if err := s.checkOffset(ctx, write.NextOffset); err != nil {
 			return written, err
 		}
-		change.Value = binary.AppendUvarint(nil, uint64(write.NextOffset))
+		change.Value = encodeValue(write.NextOffset)
 	}
 	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
 	if write.Ticket == (event.WriteTicket{}) {
@@ -96,17 +98,13 @@ func (s Store) checkOffset(ctx context.Context, nextOffset event.Offset) error {
 }
 
 // DescribeEntries converts the entries under logstate.CursorPrefix, for a log that ends at tip.
-// The result is never nil.
+// It omits those that it cannot decode. The result is never nil.
 func DescribeEntries(entries []service.StateEntry, tip event.Tip) []service.CursorStatus {
-	statuses := make([]service.CursorStatus, len(entries))
-	for i, entry := range entries {
-		decoded := decodeCursor(entry)
-		statuses[i] = service.CursorStatus{Cursor: decoded, Lag: uint64(tip.EndOffset - min(decoded.NextOffset, tip.EndOffset))}
+	statuses := make([]service.CursorStatus, 0, len(entries))
+	for _, entry := range entries {
+		if decoded, err := decodeCursor(entry); err == nil {
+			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: uint64(tip.EndOffset - min(decoded.NextOffset, tip.EndOffset))})
+		}
 	}
 	return statuses
-}
-
-func decodeCursor(entry service.StateEntry) service.Cursor {
-	nextOffset, _ := binary.Uvarint(entry.Value) // Only WriteCursor writes these values.
-	return service.Cursor{Name: strings.TrimPrefix(entry.Key, logstate.CursorPrefix), NextOffset: event.Offset(nextOffset), Version: entry.Version}
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Batch is one Raft entry in its only encoding, used on disk and on every connection.
 // It is immutable, and valid if it came from UnchainedBatch.ChainTo or ParseBatch.
 //
-//	 0 version u8 | Codec u8 | flags u8 (see appendControlRecords) | zero u8 | total length u32
+//	 0 version u8 | Codec u8 | flags u16 (see appendControlRecords) | total length u32
 //	 8 index u64
 //	16 term u64
 //	24 first offset u64
@@ -27,6 +29,9 @@ import (
 //
 // The directory lets voters index request IDs without decoding events. A batch with no
 // appends starts each term and takes no offset.
+//
+// Later versions must keep the version and the checksum in these positions. They are what
+// distinguishes a newer batch from a damaged one.
 type Batch []byte
 
 const (
@@ -52,7 +57,7 @@ const (
 	checksumField         = 72
 )
 
-// ErrCorruptBatch is wrapped by every error about a batch's bytes.
+// ErrCorruptBatch is wrapped by every error about a batch's bytes, other than wire.ErrUnsupportedFormat.
 var ErrCorruptBatch = errors.New("corrupt batch")
 
 // ParseBatchLength verifies the batch header at the start of buffer and returns the length of
@@ -66,10 +71,10 @@ func ParseBatchLength(buffer []byte) (int, error) {
 		return 0, fmt.Errorf("%w: header checksum mismatch", ErrCorruptBatch)
 	}
 	if version := header[versionField]; version != batchVersion {
-		return 0, fmt.Errorf("%w: format version is %d, expected %d", ErrCorruptBatch, version, batchVersion)
+		return 0, wire.NewFormatError("batch version is %d, expected %d", version, batchVersion)
 	}
-	if header.Codec() > CodecZstd {
-		return 0, fmt.Errorf("%w: batch %d has unknown codec %d", ErrCorruptBatch, header.Index(), header[codecField])
+	if flags := binary.LittleEndian.Uint16(header[flagsField:]); header.Codec() > CodecZstd || flags > flagControlBatch {
+		return 0, wire.NewFormatError("batch %d has codec %d and flags %#x", header.Index(), header[codecField], flags)
 	}
 	length := header.readUint32(lengthField)
 	if length > MaxBatchBytes || length < BatchHeaderBytes+header.readUint32(directoryLengthField) {

@@ -34,11 +34,22 @@ func readCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 		return nil, err
 	}
 	decoder := wire.NewDecoder(payload)
+	storedID := event.DecodeClusterID(decoder)
+	machine, err := Decode(decoder.ReadRaw(decoder.Len()))
 	// The checkpoint of a restored directory precedes its cluster.
-	if storedID := event.DecodeClusterID(decoder); storedID != clusterID && !storedID.IsZero() {
+	if err == nil && storedID != clusterID && !storedID.IsZero() {
 		return nil, fmt.Errorf("the checkpoint belongs to cluster %v and the voter to cluster %v", storedID, clusterID)
 	}
-	return Decode(decoder.ReadRaw(decoder.Len()))
+	return machine, err
+}
+
+// CheckFormat returns wire.ErrUnsupportedFormat for a checkpoint of another version, which
+// OpenReplica would discard. It ignores damage.
+func CheckFormat(fileSystem vfs.FS, dataDirectory string) error {
+	if _, err := readCheckpoint(fileSystem, dataDirectory, event.ClusterID{}); errors.Is(err, wire.ErrUnsupportedFormat) {
+		return fmt.Errorf("read %s: %w", filepath.Join(dataDirectory, CheckpointFileName), err)
+	}
+	return nil
 }
 
 // Verify calls addDamage if a voter of clusterID would discard the checkpoint in dataDirectory.

@@ -34,9 +34,7 @@ func (m *Machine) Encode() []byte {
 // Decode reads what Machine.Encode wrote.
 func Decode(snapshot []byte) (*Machine, error) {
 	decoder := wire.NewDecoder(snapshot)
-	if version := decoder.ReadUint8(); version != snapshotVersion {
-		decoder.Failf("snapshot version is %d, expected %d", version, snapshotVersion)
-	}
+	decoder.ReadVersion("replicated state", snapshotVersion)
 	m := NewMachine(event.DecodeTip(decoder))
 	for bucket := range m.deletionIndexes {
 		m.deletionIndexes[bucket] = event.Index(decoder.ReadUvarint())

@@ -2,11 +2,11 @@ package segment
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
@@ -33,9 +33,12 @@ import (
 //
 // The salt is the same throughout a file and unknown to producers. After bad bytes a scanner
 // searches for the next record, and without the salt it could accept one forged inside an event.
+//
+// Later versions must keep the header's magic, version and checksum in these positions.
 const (
 	headerBytes       = 40
 	recordHeaderBytes = 40
+	recordSaltField   = 8
 	checksumField     = 32
 	minRecordBytes    = recordHeaderBytes + event.BatchHeaderBytes
 
@@ -71,7 +74,7 @@ func decodeHeader(buffer []byte) (header, error) {
 		return header{}, nil
 	}
 	if version != formatVersion {
-		return header{}, fmt.Errorf("segment format version is %d, expected %d; use the quorlog release that wrote it", version, formatVersion)
+		return header{}, wire.NewFormatError("segment version is %d, expected %d", version, formatVersion)
 	}
 	return decoded, nil
 }
@@ -103,18 +106,18 @@ func (r *record) appendTo(buffer []byte) []byte {
 }
 
 // parseRecordLength verifies the record and batch headers at the start of buffer.
-func parseRecordLength(buffer []byte, position int64) (length int, isValid bool) {
+func parseRecordLength(buffer []byte, position int64) (length int, err error) {
 	if len(buffer) < minRecordBytes ||
 		binary.LittleEndian.Uint64(buffer[checksumField:]) != hashRecordHeader(buffer, buffer[recordHeaderBytes:], position) {
-		return 0, false
+		return 0, vfs.ErrCorrupt
 	}
 	batchLength, err := event.ParseBatchLength(buffer[recordHeaderBytes:])
-	return recordHeaderBytes + batchLength, err == nil
+	return recordHeaderBytes + batchLength, err
 }
 
 // parseRecord verifies the whole record at the start of buffer. Its batch aliases buffer.
 func parseRecord(buffer []byte, position int64) (parsed record, isValid bool) {
-	if _, isValid := parseRecordLength(buffer, position); !isValid {
+	if _, err := parseRecordLength(buffer, position); err != nil {
 		return record{}, false
 	}
 	batch, err := event.ParseBatch(buffer[recordHeaderBytes:])

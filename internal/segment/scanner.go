@@ -2,7 +2,11 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"io"
+
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // scanChunkBytes is the size of sequential reads.
@@ -36,10 +40,12 @@ func (s *scanner) skipBytes(count int) {
 	s.window, s.position = s.window[count:], s.position+int64(count)
 }
 
+func (s *scanner) acceptsSalt(salt uint64) bool { return !s.hasSalt || salt == s.salt }
+
 // takeBufferedRecord returns the record at position if it is intact and entirely in the window.
 func (s *scanner) takeBufferedRecord() (record, bool) {
 	current, isValid := parseRecord(s.window, s.position)
-	if !isValid || s.hasSalt && current.salt != s.salt {
+	if !isValid || !s.acceptsSalt(current.salt) {
 		return record{}, false
 	}
 	s.salt, s.hasSalt = current.salt, true
@@ -56,7 +62,12 @@ func (s *scanner) readRecord() (record, error) {
 		if len(s.window) < minRecordBytes {
 			return record{}, io.EOF
 		}
-		if length, isValid := parseRecordLength(s.window, s.position); isValid {
+		length, err := parseRecordLength(s.window, s.position)
+		// Skipped as bad bytes, a later release's acknowledged batches would be truncated as a torn write.
+		if errors.Is(err, wire.ErrUnsupportedFormat) && s.acceptsSalt(binary.LittleEndian.Uint64(s.window[recordSaltField:])) {
+			return record{}, err
+		}
+		if err == nil {
 			if err := s.fillWindow(length, scanChunkBytes); err != nil {
 				return record{}, err
 			}

@@ -91,9 +91,7 @@ func (x *sparseIndex) encode() []byte {
 
 func decodeSparseIndex(payload []byte) (sparseIndex, error) {
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != indexVersion {
-		decoder.Failf("sparse index version is %d, expected %d", version, indexVersion)
-	}
+	decoder.ReadVersion("sparse index", indexVersion)
 	entryCount := decoder.ReadCount()
 	if entryCount == 0 {
 		decoder.Failf("sparse index has no entries")
@@ -110,7 +108,8 @@ func decodeSparseIndex(payload []byte) (sparseIndex, error) {
 	return sparseIndex{entries: boundaries[:entryCount], end: boundaries[entryCount]}, decoder.Finish()
 }
 
-// saveIndex neither syncs nor reports failure: a missing or torn index file is rebuilt.
+// saveIndex neither syncs nor reports failure: an index file that is missing, torn or of another
+// version is rebuilt from its segment.
 func (d directory) saveIndex(segment descriptor, index sparseIndex) {
 	_ = vfs.WriteFile(d.fileSystem, d.getIndexPath(segment), vfs.EncodeChecksummed(index.encode()))
 }

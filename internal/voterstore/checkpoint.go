@@ -54,9 +54,7 @@ func (c *Checkpoint) Encode() []byte {
 // DecodeCheckpoint reads what Checkpoint.Encode wrote.
 func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != checkpointVersion {
-		decoder.Failf("checkpoint version is %d, expected %d", version, checkpointVersion)
-	}
+	decoder.ReadVersion("checkpoint", checkpointVersion)
 	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), Base: event.DecodeTip(decoder)}
 	for count := decoder.ReadCount(); len(decoded.Files) < count && decoder.Err() == nil; {
 		file := CheckpointFile{Path: decoder.ReadString(), ContentID: decoder.ReadUint64(), Size: int64(decoder.ReadUvarint())}

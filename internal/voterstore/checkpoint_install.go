@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // installCheckpoint applies a complete CheckpointCopy to the disk that image describes, which is
@@ -16,6 +17,8 @@ func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err 
 	checkpoint, err := s.readStagedCheckpoint(completeName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	} else if errors.Is(err, wire.ErrUnsupportedFormat) {
+		return false, err
 	}
 	// An installation raises the counters and removes damage. That would hide a rollback from the
 	// freshness marker, or a loss that the state does not record yet.

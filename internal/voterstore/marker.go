@@ -44,9 +44,7 @@ func (m *marker) encode() []byte {
 
 func decodeMarker(payload []byte) (marker, error) {
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != markerVersion {
-		decoder.Failf("marker version is %d, expected %d", version, markerVersion)
-	}
+	decoder.ReadVersion("marker", markerVersion)
 	decoded := marker{
 		bootHash:     decoder.ReadUint64(),
 		identity:     decoder.ReadUint64(),

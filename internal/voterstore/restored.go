@@ -36,9 +36,7 @@ func (o origin) encode() []byte {
 
 func decodeOrigin(payload []byte) (origin, error) {
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != originVersion {
-		decoder.Failf("restore record version is %d, expected %d", version, originVersion)
-	}
+	decoder.ReadVersion("restore record", originVersion)
 	return origin{source: event.DecodeClusterID(decoder), base: event.DecodeTip(decoder), tip: event.DecodeTip(decoder)}, decoder.Finish()
 }
 

@@ -1,8 +1,6 @@
 package voterstore
 
 import (
-	"fmt"
-
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -49,9 +47,7 @@ func (r *stateRecord) encode() []byte {
 
 func decodeStateRecord(payload []byte) (stateRecord, error) {
 	decoder := wire.NewDecoder(payload)
-	if version := decoder.ReadUint8(); version != stateVersion {
-		return stateRecord{}, fmt.Errorf("state format version is %d, expected %d; use the quorlog release that wrote it", version, stateVersion)
-	}
+	decoder.ReadVersion("state file", stateVersion)
 	record := stateRecord{name: decoder.ReadString()}
 	for range decoder.ReadCount() {
 		record.voterNames = append(record.voterNames, decoder.ReadString())

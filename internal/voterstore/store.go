@@ -22,6 +22,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -94,6 +95,9 @@ func lockDataDirectory(fileSystem vfs.FS, path string) (io.Closer, error) {
 }
 
 func (s *Store) loadImage() (raft.DiskImage, error) {
+	if err := logstate.CheckFormat(s.config.FS, s.config.DataDirectory); err != nil {
+		return raft.DiskImage{}, err
+	}
 	isStateUnreadable, err := s.state.open(&s.config)
 	if err != nil {
 		return raft.DiskImage{}, err

@@ -78,7 +78,7 @@ func newReport(role service.Role, segments *segment.Report) Report {
 
 func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	copies, err := readStateCopies(fileSystem, dataDirectory)
-	if err != nil {
+	if err = cmp.Or(err, logstate.CheckFormat(fileSystem, dataDirectory)); err != nil {
 		return Report{}, err
 	}
 	state := copies.getNewestRecord()

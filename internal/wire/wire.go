@@ -10,7 +10,7 @@ import (
 	"fmt"
 )
 
-// ErrMalformed is wrapped by every decoding error.
+// ErrMalformed is wrapped by every decoding error other than ErrUnsupportedFormat.
 var ErrMalformed = errors.New("malformed encoding")
 
 // Encoder appends values to Buffer. The zero value is ready to use.
