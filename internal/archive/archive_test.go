@@ -37,8 +37,8 @@ type memoryStore struct {
 
 func (*memoryStore) String() string { return "memory" }
 
-func (m *memoryStore) PutObject(_ context.Context, key string, contents io.Reader, _ int64) error {
-	stored, err := io.ReadAll(contents)
+func (m *memoryStore) PutObject(_ context.Context, key string, contents objectstore.Contents) error {
+	stored, err := io.ReadAll(contents.NewReader())
 	if m.objects.Store(key, stored); m.afterPut != nil {
 		m.afterPut(key)
 	}
@@ -73,7 +73,7 @@ func buildArchive(t testing.TB, log []event.Batch, batchCount int) (store *memor
 		index, contents := buildObject(catalog, batches)
 		catalog = index.extendCatalog(testClusterID)
 		objects = append(objects, catalog.GetLast())
-		segmenttest.RequireNoError(t, store.PutObject(t.Context(), catalog.GetLast().GetKey(), contents, 0))
+		segmenttest.RequireNoError(t, store.PutObject(t.Context(), catalog.GetLast().GetKey(), contents))
 	}
 	return store, catalog, objects
 }

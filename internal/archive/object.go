@@ -3,13 +3,12 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -104,9 +103,9 @@ func (x *objectIndex) extendCatalog(clusterID event.ClusterID) Catalog {
 }
 
 // buildObject is deterministic, so any voter can write a lost object again.
-func buildObject(earlier Catalog, batches []event.Batch) (index *objectIndex, contents io.Reader) {
+func buildObject(earlier Catalog, batches []event.Batch) (index *objectIndex, contents objectstore.Contents) {
 	index = &objectIndex{earlier: earlier}
-	parts, length := make(net.Buffers, 1, 1+len(batches)), 0
+	parts, length := make([][]byte, 1, 1+len(batches)), 0
 	for i, batch := range batches {
 		if parts, length = append(parts, batch), length+len(batch); length >= blockBytes || i == len(batches)-1 {
 			index.addBlock(int64(length), batch.Tip())
@@ -114,5 +113,5 @@ func buildObject(earlier Catalog, batches []event.Batch) (index *objectIndex, co
 		}
 	}
 	parts[0] = index.encode()
-	return index, &parts
+	return index, objectstore.Contents{Parts: parts}
 }

@@ -36,10 +36,10 @@ func (r *Reader) scanObject(ctx context.Context, object Reference, isPaced bool,
 		return classifyReadError(r.store, object.GetKey(), err)
 	}
 	defer body.Close()
-	download.source = body
+	source := download.wrapReader(body)
 	for _, current := range index.blocks {
 		contents := make([]byte, current.length)
-		if _, err := io.ReadFull(download, contents); err != nil {
+		if _, err := io.ReadFull(source, contents); err != nil {
 			return classifyReadError(r.store, object.GetKey(), err)
 		}
 		batches, err := current.parseBatches(contents)
@@ -114,7 +114,7 @@ func (r *Reader) downloadObject(ctx context.Context, object Reference, result ch
 	return err
 }
 
-// retryRead also repeats a read that found damage, once, because an interrupted reply looks the same.
+// retryRead also repeats a read that found damage, once, because damage in transit looks the same.
 func retryRead[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := read()

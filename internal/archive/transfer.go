@@ -47,6 +47,11 @@ func startTransfer(ctx context.Context) *transfer {
 	return t
 }
 
+func (t *transfer) wrapReader(source io.Reader) io.Reader {
+	t.source = source
+	return t
+}
+
 func (t *transfer) finish() {
 	t.stallTimer.Stop()
 	t.cancel(nil)

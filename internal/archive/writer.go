@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/segment"
 )
 
@@ -31,8 +32,8 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	extended := index.extendCatalog(w.ClusterID)
 	upload := startTransfer(ctx)
 	defer upload.finish()
-	upload.source, upload.bytesPerSecond = contents, index.chooseTransferRate()
-	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), upload, extended.TotalBytes-catalog.TotalBytes); err != nil {
+	contents.LimitRate, upload.bytesPerSecond = upload.wrapReader, index.chooseTransferRate()
+	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {
 		return Catalog{}, newOutageError(w.store, err)
 	}
 	if err := w.verifyObject(ctx, extended.GetLast()); err != nil {
@@ -72,7 +73,7 @@ func (w Writer) getRegistrationKey(name string) string {
 func (w Writer) RegisterVoter(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	if err := w.store.PutObject(ctx, w.getRegistrationKey(name), strings.NewReader(name), int64(len(name))); err != nil {
+	if err := w.store.PutObject(ctx, w.getRegistrationKey(name), objectstore.NewTextContents(name)); err != nil {
 		return newOutageError(w.store, err)
 	}
 	return nil

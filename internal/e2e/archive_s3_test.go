@@ -87,7 +87,9 @@ func TestS3WithSlowAndPagedRepliesServesReadsAndARestore(t *testing.T) {
 	var writes errgroup.Group
 	writes.SetLimit(8)
 	for number := range 1100 {
-		writes.Go(func() error { return store.PutObject(t.Context(), fmt.Sprint("0/", number), strings.NewReader("x"), 1) })
+		writes.Go(func() error {
+			return store.PutObject(t.Context(), fmt.Sprint("0/", number), objectstore.NewTextContents("x"))
+		})
 	}
 	requireNoError(t, writes.Wait())
 	var hasContinued atomic.Bool
@@ -157,7 +159,7 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	corruptFirstObject := func() {
 		requireNoError(t, store.ListKeys(t.Context(), refused.ClusterID, func(key string) {
 			if strings.Contains(key, "/000000001-") {
-				requireNoError(t, store.PutObject(t.Context(), key, strings.NewReader("garbage"), 7))
+				requireNoError(t, store.PutObject(t.Context(), key, objectstore.NewTextContents("garbage")))
 			}
 		}))
 	}

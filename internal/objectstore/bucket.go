@@ -1,25 +1,14 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
-)
-
-const (
-	locationSyntax = "a directory, or 's3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION'"
-	defaultRegion  = "us-east-1"
-	// maxAttempts covers one throttled reply. Callers retry after longer outages.
-	maxAttempts = 2
 )
 
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
@@ -30,50 +19,18 @@ type bucketStore struct {
 	prefix string
 }
 
-// openBucket never quotes the location in an error, because it may hold a misplaced secret.
-func openBucket(config Config) (Store, error) {
-	location, err := url.Parse(config.Location)
-	switch {
-	case strings.Contains(config.Location, "@"):
-		return nil, errors.New("--archive has credentials, which a process listing would show; remove them, and use --archive-credentials FILE")
-	case err != nil || location.Scheme != "s3":
-		return nil, errors.New("--archive is not valid; use " + locationSyntax)
-	}
-	if err := s3utils.CheckValidBucketName(location.Host); err != nil {
-		return nil, fmt.Errorf("--archive: %w", err)
-	}
-	query, err := url.ParseQuery(location.RawQuery)
-	for name := range query {
-		if name != "endpoint" && name != "region" {
-			return nil, fmt.Errorf("--archive has the unknown parameter %.20q; use endpoint and region", name)
-		}
-	}
-	endpoint, endpointError := url.Parse(query.Get("endpoint"))
-	if err != nil || endpointError != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("--archive needs an endpoint of the form https://HOST[:PORT]; use " + locationSyntax)
-	}
-	keys := keyProvider{path: config.CredentialsFile}
-	if _, err := keys.Retrieve(); err != nil {
-		return nil, err
-	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), defaultRegion), MaxRetries: maxAttempts,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the endpoint in --archive: %w", err)
-	}
-	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path)}, nil
-}
-
 func formatPrefix(directory string) string {
 	return strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
 }
 
 func (b bucketStore) String() string { return "s3://" + b.bucket + "/" + b.prefix }
 
-func (b bucketStore) PutObject(ctx context.Context, key string, contents io.Reader, size int64) error {
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+key, contents, size, minio.PutObjectOptions{DisableMultipart: true})
-	return err
+// PutObject sends Content-MD5, which a bucket with Object Lock requires. The signature covers that
+// header, so the body needs no SHA-256.
+func (b bucketStore) PutObject(ctx context.Context, key string, contents Contents) error {
+	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, contents.NewReader(), contents.countBytes(), contents.computeMD5(), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	return explainError(err)
 }
 
 func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
@@ -81,17 +38,47 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
-	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey || response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey, response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, ErrMissing
+	case response.Code == "InvalidObjectState":
+		return nil, fmt.Errorf("%w: its storage class is offline", ErrMissing)
+	case err != nil:
+		return nil, fmt.Errorf("get %s: %w", key, explainError(err))
+	case offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)):
+		body.Close()
+		return nil, fmt.Errorf("get %s: the reply does not start at byte %d; the endpoint and any proxy must support the Range header", key, offset)
 	}
-	return body, err
+	return responseBody{body}, nil
+}
+
+// responseBody wraps the error of a closed connection, which would otherwise pass for a truncated object.
+type responseBody struct{ io.ReadCloser }
+
+func (r responseBody) Read(buffer []byte) (int, error) {
+	length, err := r.ReadCloser.Read(buffer)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("the connection closed during the reply: %w", err)
+	}
+	return length, err
+}
+
+// explainError adds the remedy to the replies whose own text lacks it.
+func explainError(err error) error {
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.AccessDenied:
+		return fmt.Errorf("%w (the keys need s3:GetObject, s3:PutObject and s3:ListBucket; without the last, a missing object gets this reply too)", err)
+	case response.Region != "" && (response.StatusCode == http.StatusMovedPermanently || response.Code == minio.AuthorizationHeaderMalformed):
+		return fmt.Errorf("%w (the bucket is in region %.30q; correct endpoint and region in --archive)", err, response.Region)
+	}
+	return err
 }
 
 func (b bucketStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + formatPrefix(directory), Recursive: true}) {
 		if object.Err != nil {
-			return object.Err
+			return explainError(object.Err)
 		}
 		visit(strings.TrimPrefix(object.Key, b.prefix))
 	}

@@ -30,7 +30,7 @@ func (d directoryStore) checkRoot() error {
 	return nil
 }
 
-func (d directoryStore) PutObject(_ context.Context, key string, contents io.Reader, size int64) error {
+func (d directoryStore) PutObject(_ context.Context, key string, contents Contents) error {
 	if err := d.checkRoot(); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (d directoryStore) PutObject(_ context.Context, key string, contents io.Rea
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeContents(file, contents, size), file.Close()); err != nil {
+	if err := errors.Join(writeContents(file, contents.NewReader(), contents.countBytes()), file.Close()); err != nil {
 		return errors.Join(err, vfs.RemoveIfExists(vfs.OS, temporaryPath))
 	}
 	return vfs.RenameDurably(vfs.OS, temporaryPath, finalPath)

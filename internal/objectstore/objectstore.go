@@ -15,8 +15,9 @@ var ErrMissing = errors.New("the object is missing or truncated")
 // Store is safe for concurrent use. Keys are relative paths with forward slashes.
 type Store interface {
 	// PutObject durably and atomically creates or replaces an object.
-	PutObject(ctx context.Context, key string, contents io.Reader, size int64) error
-	// OpenRange reads up to length bytes, at least 1, from offset.
+	PutObject(ctx context.Context, key string, contents Contents) error
+	// OpenRange reads up to length bytes, at least 1, from offset. The reader returns an
+	// unwrapped io.EOF only at the end of the range or object, and never an unwrapped io.ErrUnexpectedEOF.
 	OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 	// ListKeys calls visit for every key below directory, which is "" for all keys.
 	ListKeys(ctx context.Context, directory string, visit func(key string)) error

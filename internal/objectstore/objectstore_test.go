@@ -48,11 +48,13 @@ func TestDirectoryShowsOnlyCompleteObjects(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "archive")
 	store, err := Open(Config{Location: root})
 	RequireNoError(t, err)
-	if _, err := store.OpenRange(t.Context(), "a/1", 0, 1); err == nil || errors.Is(err, ErrMissing) || store.PutObject(t.Context(), "a/1", strings.NewReader("x"), 1) == nil {
+	if _, err := store.OpenRange(t.Context(), "a/1", 0, 1); err == nil || errors.Is(err, ErrMissing) || store.PutObject(t.Context(), "a/1", NewTextContents("x")) == nil {
 		t.Fatalf("a missing root is not an outage: %v", err)
 	}
-	RequireNoError(t, errors.Join(os.Mkdir(root, 0o700), store.PutObject(t.Context(), "a/1", strings.NewReader("hello"), 5)))
-	if store.PutObject(t.Context(), "a/2", strings.NewReader("short"), 6) == nil {
+	RequireNoError(t, errors.Join(os.Mkdir(root, 0o700), store.PutObject(t.Context(), "a/1", NewTextContents("hello"))))
+	interrupted := NewTextContents("hello")
+	interrupted.LimitRate = func(source io.Reader) io.Reader { return io.LimitReader(source, 4) }
+	if store.PutObject(t.Context(), "a/2", interrupted) == nil {
 		t.Error("an interrupted write succeeded")
 	}
 	var keys []string

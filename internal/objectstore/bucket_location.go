@@ -1,0 +1,62 @@
+package objectstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	locationSyntax = "a directory, or 's3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION'"
+	defaultRegion  = "us-east-1"
+	// maxAttempts covers one throttled reply to a read. Callers retry uploads, and after longer outages.
+	maxAttempts = 2
+)
+
+// openBucket never quotes the location in an error, because it may hold a misplaced secret.
+func openBucket(config Config) (Store, error) {
+	location, err := url.Parse(config.Location)
+	switch {
+	case strings.Contains(config.Location, "@"):
+		return nil, errors.New("--archive has credentials, which a process listing would show; remove them, and use --archive-credentials FILE")
+	case err != nil || location.Scheme != "s3":
+		return nil, errors.New("--archive is not valid; use " + locationSyntax)
+	}
+	if err := s3utils.CheckValidBucketName(location.Host); err != nil {
+		return nil, fmt.Errorf("--archive: %w", err)
+	}
+	query, err := url.ParseQuery(location.RawQuery)
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("--archive has the unknown parameter %.20q; use endpoint and region", name)
+		}
+	}
+	endpoint, endpointError := url.Parse(query.Get("endpoint"))
+	if err != nil || endpointError != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("--archive needs an endpoint of the form https://HOST[:PORT]; use " + locationSyntax)
+	}
+	keys := keyProvider{path: config.CredentialsFile}
+	if _, err := keys.Retrieve(); err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https", Region: selectRegion(query.Get("region"), endpoint), MaxRetries: maxAttempts,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the endpoint in --archive: %w", err)
+	}
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path)}, nil
+}
+
+// selectRegion prefers the endpoint's region to the default, because the library replaces an
+// Amazon endpoint with the one of the selected region.
+func selectRegion(configured string, endpoint *url.URL) string {
+	return cmp.Or(configured, s3utils.GetRegionFromURL(*endpoint), defaultRegion)
+}
