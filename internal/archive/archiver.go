@@ -63,7 +63,7 @@ type Archiver struct {
 	// listedCatalog serves reads while the replicated state is rebuilt from the archive.
 	listedCatalog atomic.Pointer[Catalog]
 
-	uploadFailure, checkFailure, readFailure failure
+	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the tip of the first batch with events that were not archived at the last measurement, or zero.
@@ -85,6 +85,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group.Go(func() { a.runUploads(ctx) })
+	group.Go(func() { newScrubber(a).run(ctx) })
 	group.Go(func() {
 		for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, measurementInterval) {
 			a.measureProgress(ctx, a.getRecord())
@@ -110,10 +111,12 @@ func (a *Archiver) getReadCatalog() Catalog {
 	return recorded
 }
 
-// getRecord returns the zero Record if the state's is unreadable. Nothing is removed then, and
-// its version 0 fails the condition of any write.
+func (a *Archiver) readRecord() (Record, error) { return DecodeRecord(a.voter.ListState(StateKey)) }
+
+// getRecord returns the zero Record if the state's is unreadable. Nothing is removed or uploaded
+// then, and GetStatus has the error.
 func (a *Archiver) getRecord() Record {
-	record, _ := DecodeRecord(a.voter.ListState(StateKey))
+	record, _ := a.readRecord()
 	return record
 }
 
@@ -127,7 +130,7 @@ func (a *Archiver) readLog(ctx context.Context, batches []event.Batch, after, th
 	defer cancel()
 	isComplete := func(byteCount int) bool { return after+event.Index(len(batches)) >= through || byteCount >= maxBytes }
 	for byteCount := feedplan.CountBytes(batches); !isComplete(byteCount); {
-		read, err := a.voter.ReadBatches(ctx, after+event.Index(len(batches))+1, logReadBytes)
+		read, err := a.voter.ReadBatches(ctx, after+event.Index(len(batches))+1, min(logReadBytes, maxBytes))
 		if err != nil {
 			return nil, err
 		}

@@ -141,12 +141,13 @@ func (r *Reader) fetchIndex(ctx context.Context, object Reference) (*objectIndex
 	if err != nil {
 		return nil, err
 	}
-	index, err := decodeObjectIndex(encoded)
-	if err == nil && xxh3.Hash(encoded) != object.IndexHash {
-		err = vfs.ErrCorrupt
+	if xxh3.Hash(encoded) != object.IndexHash {
+		return nil, newDamageError(object.GetKey(), vfs.ErrCorrupt)
 	}
+	// These are the bytes that were uploaded, so an error is no damage, and must not start a repair.
+	index, err := decodeObjectIndex(encoded)
 	if err != nil {
-		return nil, newDamageError(object.GetKey(), err)
+		return nil, fmt.Errorf("read archive object %s: %w", object.GetKey(), err)
 	}
 	return index, nil
 }

@@ -22,11 +22,12 @@ type memoryVoter struct {
 }
 
 func (*memoryVoter) GetClusterID() event.ClusterID          { return testClusterID }
+func (*memoryVoter) GetLeadership() service.Leadership      { return service.Leadership{} }
 func (v *memoryVoter) GetBase() event.Tip                   { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
 
 func (v *memoryVoter) ListState(string) []service.StateEntry {
-	return []service.StateEntry{{Value: v.record.Encode()}}
+	return []service.StateEntry{{Value: v.record.Encode(), Version: v.record.version}}
 }
 
 func (v *memoryVoter) ReadBatches(_ context.Context, from event.Index, _ int) ([]event.Batch, error) {

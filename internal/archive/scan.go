@@ -51,6 +51,9 @@ func (r *Reader) scanObject(ctx context.Context, object Reference, isPaced bool,
 	return nil
 }
 
+// objectCheck returns ErrDamaged for an object that fails it, and other errors for an outage.
+type objectCheck = func(context.Context, Reference) error
+
 // verifyObject checks every byte, at a rate that leaves the link to the log.
 func (r *Reader) verifyObject(ctx context.Context, object Reference) error {
 	return r.scanObject(ctx, object, true, func([]event.Batch) {})

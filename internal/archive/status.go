@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -17,51 +15,15 @@ import (
 
 const (
 	measurementInterval = 500 * time.Millisecond
-	// failureGracePeriod hides a failure that the next attempt corrects, as while voters register.
-	failureGracePeriod = 2 * time.Second
 	// maxExtraLag is how long after Options.Interval an unarchived event causes a warning.
 	maxExtraLag = 5 * time.Minute
 )
 
-// failure is the latest result of a repeated operation.
-type failure struct {
-	mutex     sync.Mutex
-	startTime time.Time
-	// lasting is nil until attempts have failed for failureGracePeriod.
-	lasting error
-}
-
-// record logs only the start and the end of a lasting failure.
-func (f *failure) record(logger *slog.Logger, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	switch {
-	case err == nil:
-		if f.lasting != nil {
-			logger.Info("an archive failure has ended", "duration", time.Since(f.startTime).Round(time.Second))
-		}
-		f.startTime, f.lasting = time.Time{}, nil
-	case f.startTime.IsZero():
-		f.startTime = time.Now()
-	case time.Since(f.startTime) >= failureGracePeriod:
-		if f.lasting == nil {
-			logger.Warn("archiving fails; retrying", "error", err)
-		}
-		f.lasting = err
-	}
-}
-
-func (f *failure) getError() error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.lasting
-}
-
-// repeatDamagedRead keeps up a warning about damage that a reader met, until it is repaired.
+// repeatDamagedRead maintains a warning about damage that a read found, until it is repaired.
 func (a *Archiver) repeatDamagedRead(ctx context.Context) {
 	if query := a.damagedRead.Load(); query != nil {
 		_, err := a.reader.ReadBatches(ctx, a.getReadCatalog(), *query)
-		if a.readFailure.record(a.config.Logger, err); err == nil {
+		if a.readFailure.recordResult(a.config.Logger, err); err == nil {
 			a.damagedRead.CompareAndSwap(query, nil)
 		}
 	}
@@ -87,7 +49,8 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 
 // GetStatus returns the archive's progress, and a warning if it needs an operator. It never blocks.
 func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string) {
-	record, err := a.getRecord(), cmp.Or(a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError())
+	record, err := a.readRecord()
+	err = cmp.Or(err, a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError(), a.scrubFailure.getError())
 	status = &service.ArchiveStatus{
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,

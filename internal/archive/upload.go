@@ -27,7 +27,7 @@ const (
 func (a *Archiver) runUploads(ctx context.Context) {
 	for ctx.Err() == nil {
 		record := a.getRecord()
-		a.uploadFailure.record(a.config.Logger, nil)
+		a.uploadFailure.recordResult(a.config.Logger, nil)
 		current, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
@@ -39,7 +39,7 @@ func (a *Archiver) runUploads(ctx context.Context) {
 			if err := a.uploadObject(current, record); err == nil {
 				<-current.Done()
 			} else if current.Err() == nil {
-				a.uploadFailure.record(a.config.Logger, err)
+				a.uploadFailure.recordResult(a.config.Logger, err)
 			}
 		}
 	}
@@ -48,6 +48,9 @@ func (a *Archiver) runUploads(ctx context.Context) {
 // uploadObject returns nil once some voter has replaced record.
 func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
 	batches, err := a.awaitDueBatches(ctx, record)
+	if err == nil {
+		_, err = a.readRecord()
+	}
 	if err != nil {
 		return err
 	}

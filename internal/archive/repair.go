@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// repairNewestObjects repairs the run of damaged objects at the end of record. A store that crashes
+// can lose many of its latest writes. Each object needs the preceding one, so repairing only the
+// newest would fail, and no upload could follow it.
+func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error {
+	var damaged []span
+	for object := record.GetLast(); object.Number > 0; {
+		damage := a.reader.probeObject(ctx, object)
+		if damage == nil {
+			break
+		} else if !errors.Is(damage, ErrDamaged) {
+			return damage
+		}
+		found, err := a.rewindRecord(ctx, &record, object)
+		// With the wrong store, every attempt would otherwise probe all objects of the local window.
+		if err == nil && len(damaged) == catalogFanOut {
+			err = a.checkCatalogIdentity(ctx, record.Catalog)
+		}
+		if err != nil {
+			return fmt.Errorf("%w, and it cannot be written again: %w", damage, err)
+		}
+		damaged, object = append(damaged, found), found.previous
+	}
+	for _, found := range slices.Backward(damaged) {
+		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewindRecord replaces record with earlier ones until it lists the predecessor of object, and
+// returns the span between the two. The indexes that list it too are lost with their objects.
+func (a *Archiver) rewindRecord(ctx context.Context, record *Record, object Reference) (found span, err error) {
+	for {
+		if found, _ = record.findSpan(feedplan.AtIndex(object.End.Index)); found.countObjects() == 1 {
+			return found, nil
+		}
+		if *record, err = a.readPreviousRecord(ctx, *record); err != nil {
+			return span{}, err
+		}
+	}
+}
+
+// readPreviousRecord follows a linked list in the log: the version of a record is the index of
+// the batch that wrote it, and the condition of that write is the version of its predecessor.
+func (a *Archiver) readPreviousRecord(ctx context.Context, record Record) (Record, error) {
+	_, previousVersion, err := a.readLoggedRecord(ctx, record.version, record.GetLast())
+	if err != nil {
+		return Record{}, err
+	}
+	previous, _, err := a.readLoggedRecord(ctx, previousVersion, record.getBefore(len(record.references)-1))
+	return previous, err
+}
+
+// readLoggedRecord returns the record that ends with last. Its batch may also hold the refused
+// writes of other uploaders.
+func (a *Archiver) readLoggedRecord(ctx context.Context, version event.Index, last Reference) (_ Record, previousVersion event.Index, _ error) {
+	if version <= a.voter.GetBase().Index {
+		return Record{}, 0, fmt.Errorf("this voter has removed the events after object %d", last.Number)
+	}
+	batches, err := a.readLog(ctx, nil, version-1, version, 1)
+	if err != nil {
+		return Record{}, 0, err
+	}
+	writes, err := batches[0].DecodeControlRecords()
+	for _, write := range writes {
+		logged, err := DecodeRecord([]service.StateEntry{{Value: write.Value, Version: version}})
+		if write.Key == StateKey && err == nil && logged.GetLast() == last {
+			return logged, write.Condition.Version, nil
+		}
+	}
+	return Record{}, 0, cmp.Or(err, fmt.Errorf("batch %d has no record of object %d", version, last.Number))
+}
+
+// checkCatalogIdentity is checkStoreIdentity for a store that lacks the newest objects of catalog.
+func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) error {
+	for _, object := range catalog.references {
+		if err := a.reader.probeObject(ctx, object); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return a.newWriter(a.voter.GetClusterID()).checkStoreIdentity(ctx, Catalog{})
+}
+
+// checkOrRepairObject writes found.last again from the log if it is damaged. As in any upload, the
+// store must have the preceding object, so a voter with the wrong store writes nothing.
+func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck) error {
+	damage := check(ctx, found.last)
+	if !errors.Is(damage, ErrDamaged) {
+		return damage
+	}
+	if err := a.rewriteObject(ctx, found); errors.Is(err, ErrDamaged) {
+		return damage
+	} else if err != nil {
+		return fmt.Errorf("%w, and writing it again failed: %w", damage, err)
+	}
+	a.config.Logger.Warn("wrote an archive object again", "cause", damage)
+	return a.reader.probeObject(ctx, found.last)
+}
+
+func (a *Archiver) rewriteObject(ctx context.Context, found span) error {
+	var earlier Catalog
+	if found.previous.Number > 0 {
+		index, err := a.reader.fetchIndex(ctx, found.previous)
+		if err != nil {
+			return err
+		}
+		earlier = index.extendCatalog(found.previous.ClusterID)
+	}
+	writer := a.newWriter(found.last.ClusterID)
+	// AddObject checks this too, but only after the log has been read.
+	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
+		return err
+	}
+	batches, err := a.readLog(ctx, nil, found.previous.End.Index, found.last.End.Index, math.MaxInt)
+	if err == nil {
+		_, err = writer.AddObject(ctx, earlier, batches)
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+// buildRecordedArchive returns an archiver whose log has the record of each object, after the
+// refused record of another uploader.
+func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, store *memoryStore, voter *memoryVoter, objects []Reference) {
+	store, voter = &memoryStore{}, &memoryVoter{}
+	archiver = NewArchiver(Config{Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
+	writer := archiver.newWriter(testClusterID)
+	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a"))
+	var writes []event.ControlRecord
+	for number := range objectCount {
+		voter.log = segmenttest.ExtendLog(voter.log, 1, 1+number%3, 0)
+		catalog, err := writer.AddObject(t.Context(), voter.record.Catalog, voter.log[voter.record.GetLast().End.Index:])
+		segmenttest.RequireNoError(t, err)
+		tip := segmenttest.GetTip(voter.log)
+		record := Record{Catalog: catalog, Uploader: "a", version: tip.Index + 1}
+		writes = append(writes[max(len(writes)-1, 0):], event.ControlRecord{StateWrite: event.StateWrite{
+			Key: StateKey, Value: record.Encode(), Condition: event.StateCondition{Key: StateKey, Version: voter.record.version},
+		}})
+		voter.log, voter.record = append(voter.log, event.BuildControlBatch(tip, 1, tip.Index, tip.Timestamp, writes)), record
+		objects = append(objects, catalog.GetLast())
+	}
+	return archiver, store, voter, objects
+}
+
+func runRetentionFor(t *testing.T, archiver *Archiver, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	segmenttest.RequireNoError(t, archiver.runRetention(ctx))
+}
+
+func TestAnyNumberOfLostNewestObjectsIsWrittenAgain(t *testing.T) {
+	const objectCount = 300
+	for _, lostCount := range []int{catalogFanOut, catalogFanOut + 1, 100, objectCount - 1, objectCount} {
+		for _, isRemovable := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				archiver, store, voter, objects := buildRecordedArchive(t, objectCount)
+				for i, object := range objects {
+					if i < objectCount-lostCount {
+						voter.base = object.End
+					} else {
+						store.objects.Delete(object.GetKey())
+					}
+				}
+				if voter.removableIndex = voter.base.Index; isRemovable {
+					voter.removableIndex = voter.record.GetLast().End.Index
+				}
+				runRetentionFor(t, archiver, 2*probeInterval)
+				err := NewReader(store, time.Minute).ScanBatches(t.Context(), voter.record.Catalog, func([]event.Batch) error { return nil })
+				if err != nil || voter.base.Index != voter.removableIndex {
+					t.Errorf("after the loss of %d objects, the base is %d, expected %d, and a scan returns %v", lostCount, voter.base.Index, voter.removableIndex, err)
+				}
+			})
+		}
+	}
+}
+
+func TestRepairWritesNothingWithoutTheStoreOrTheEvents(t *testing.T) {
+	for _, isStoreEmpty := range []bool{false, true} {
+		archiver, store, voter, objects := buildRecordedArchive(t, 300)
+		for _, object := range objects[250:] {
+			store.objects.Delete(object.GetKey())
+		}
+		if isStoreEmpty {
+			store.objects.Clear()
+		} else {
+			voter.base = objects[260].End
+		}
+		store.afterPut = func(key string) { t.Errorf("%s was written", key) }
+		store.readCount.Store(0)
+		if err := archiver.repairNewestObjects(t.Context(), voter.record); !errors.Is(err, ErrDamaged) || store.readCount.Load() > 60 {
+			t.Errorf("the repair returned %v after %d reads", err, store.readCount.Load())
+		}
+	}
+}
+
+func TestNewerObjectIsNotDamage(t *testing.T) {
+	store, encoded := &memoryStore{}, vfs.EncodeChecksummed([]byte{objectVersion + 1})
+	object := Reference{Number: 1, IndexBytes: int64(len(encoded)), IndexHash: xxh3.Hash(encoded)}
+	store.objects.Store(object.GetKey(), encoded)
+	if err := NewReader(store, time.Minute).probeObject(t.Context(), object); !errors.Is(err, wire.ErrUnsupportedFormat) || errors.Is(err, ErrDamaged) {
+		t.Errorf("the probe returned %v", err)
+	}
+}

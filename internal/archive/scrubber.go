@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+// Stores charge for requests and for bytes, so both rates are bounded at any size of the archive.
+const (
+	scrubInterval        = time.Second
+	minScrubPassDuration = 10 * time.Minute
+	scrubBytesPerSecond  = 128 << 10
+	// maxSuspectCount bounds the failed objects that are remembered. The next pass finds the others again.
+	maxSuspectCount = 1000
+)
+
+// scrubber finds lost and damaged objects before a reader needs them, and while a backup may still
+// have them. It probes the objects in turn, and verifies every byte of as many as its rate allows.
+type scrubber struct {
+	archiver *Archiver
+	// reader is not the Archiver's, so that a scrub neither evicts its indexes nor marks an outage.
+	reader *Reader
+	// nextIndex is a batch of the next object, or 0 to draw one, as after a failed search.
+	nextIndex                     event.Index
+	lastProbeTime, nextVerifyTime time.Time
+	// suspects is in the order of discovery.
+	suspects []suspect
+}
+
+// suspect is an object that failed a check, which is repeated until it passes.
+type suspect struct {
+	// index is one of the object's batches.
+	index event.Index
+	// needsVerification selects a check of every byte. It is false for the many suspects of an outage.
+	needsVerification bool
+	// err is the latest result, and stands until retryTime.
+	err       error
+	retryTime time.Time
+}
+
+func newScrubber(a *Archiver) *scrubber {
+	return &scrubber{archiver: a, reader: NewReader(a.config.Store, stallTimeout)}
+}
+
+func (s *scrubber) run(ctx context.Context) {
+	config := &s.archiver.config
+	for notify.Sleep(ctx, scrubInterval) {
+		record := s.archiver.getRecord()
+		objectCount := time.Duration(record.GetLast().Number)
+		isPreferred := rankUploader(config.Name, config.VoterNames, record.Uploader, config.Voter.GetLeadership().Leader) == 0
+		if isPreferred && objectCount > 0 && time.Since(s.lastProbeTime) >= minScrubPassDuration/objectCount {
+			s.scrubNextObject(ctx, record.Catalog)
+		}
+		if err := s.recheckSuspects(ctx, record.Catalog); ctx.Err() == nil {
+			s.archiver.scrubFailure.recordResult(config.Logger, err)
+		}
+	}
+}
+
+func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
+	endIndex := catalog.GetLast().End.Index
+	if s.nextIndex == 0 {
+		s.nextIndex = 1 + rand.N(endIndex) // A pass can take longer than the time between restarts.
+	}
+	s.lastProbeTime = time.Now()
+	check, isVerifying := s.reader.probeObject, s.lastProbeTime.After(s.nextVerifyTime)
+	if isVerifying {
+		check = s.newVerifier(&s.nextVerifyTime)
+	}
+	found, err := s.checkObject(ctx, catalog, s.nextIndex, check)
+	isKnown := slices.ContainsFunc(s.suspects, func(known suspect) bool { return known.index == s.nextIndex })
+	if err != nil && !isKnown && len(s.suspects) < maxSuspectCount {
+		s.suspects = append(s.suspects, suspect{index: s.nextIndex, needsVerification: isVerifying && s.reader.outage.Load() == nil})
+	}
+	if s.nextIndex = found.last.End.Index%endIndex + 1; found.last.Number == 0 {
+		s.nextIndex = 0
+	}
+}
+
+// recheckSuspects returns the error of the first suspect that still fails, and forgets those before it.
+func (s *scrubber) recheckSuspects(ctx context.Context, catalog Catalog) error {
+	for ; len(s.suspects) > 0; s.suspects = s.suspects[1:] {
+		first := &s.suspects[0]
+		if time.Now().After(first.retryTime) {
+			check := s.reader.probeObject
+			if first.needsVerification {
+				check = s.newVerifier(&first.retryTime)
+			}
+			_, first.err = s.checkObject(ctx, catalog, first.index, check)
+		}
+		if first.err != nil {
+			return first.err
+		}
+	}
+	return nil
+}
+
+// checkObject also repairs the object with batch index, if this voter has its events.
+func (s *scrubber) checkObject(ctx context.Context, catalog Catalog, index event.Index, check objectCheck) (span, error) {
+	found, err := s.reader.findObject(ctx, catalog, feedplan.AtIndex(index))
+	if err != nil {
+		return span{}, err
+	}
+	if found.previous.End.Index < s.archiver.voter.GetBase().Index {
+		return found, check(ctx, found.last)
+	}
+	return found, s.archiver.checkOrRepairObject(ctx, found, check)
+}
+
+// newVerifier returns a check of every byte. It sets nextTime to when the rate limit allows the next one.
+func (s *scrubber) newVerifier(nextTime *time.Time) objectCheck {
+	return func(ctx context.Context, object Reference) error {
+		*nextTime = time.Now()
+		return s.reader.scanObject(ctx, object, true, func(batches []event.Batch) {
+			*nextTime = nextTime.Add(time.Duration(feedplan.CountBytes(batches)) * time.Second / scrubBytesPerSecond)
+		})
+	}
+}
