@@ -97,3 +97,13 @@ func TestUploadHasTheDigestThatObjectLockRequires(t *testing.T) {
 	})
 	RequireNoError(t, store.PutObject(t.Context(), "key", Contents{Parts: [][]byte{[]byte("he"), []byte("llo")}}))
 }
+
+func TestRegionDefaultsToThatOfTheEndpoint(t *testing.T) {
+	for _, test := range []struct{ configured, host, expected string }{
+		{"", "s3.eu-west-1.amazonaws.com", "eu-west-1"}, {"", "127.0.0.1:9000", defaultRegion}, {"auto", "127.0.0.1:9000", "auto"},
+	} {
+		if actual := selectRegion(test.configured, &url.URL{Host: test.host}); actual != test.expected {
+			t.Errorf("%+v: selected %q", test, actual)
+		}
+	}
+}
