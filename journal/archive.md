@@ -42,7 +42,36 @@ segments. So a voter writes only where the previous object is, and checks that a
 majority of the voters must have left their names there. Before a removal each voter finds the objects itself.
 
 If all five verified every byte, the leader would download the whole log. Only the uploader does; its copy is the one that outlives
-damage. Nothing scrubs objects after their last local copy is gone.
+damage.
+
+## Losing the newest objects
+
+An object is written again from its events, its boundaries and the preceding object. The record has the boundaries of only the last 16, and
+the indexes that repeat the others are lost too. So the loss of 16 objects used to stop uploads, although the voters had every event.
+
+| Option | Result |
+|---|---|
+| More references in the record | Only moves the limit, and every record is replicated |
+| Move the record back, and upload new objects | A voter with an old copy of the store could discard the references to intact objects |
+| Boundaries that depend only on the log | A quiet log must upload by time, so they cannot |
+| **Read the earlier records from the log** | No format or protocol changes, and the objects keep their keys |
+
+A record's write names its predecessor's version, which is a batch index. Each record follows its object's events, so a voter that has those
+events also has the record. `TestAnyNumberOfLostNewestObjectsIsWrittenAgain` loses up to all of 300 objects. An entirely empty store is still
+refused, because it looks like an unmounted directory.
+
+## Scrubbing
+
+A lost old object stayed unnoticed until a reader needed it, by when its backups might have expired. These figures are derived, for 48 TB.
+
+| Option | Cost and coverage |
+|---|---|
+| Read everything once a month | 18 MB/s, and 48 TB of billed reads a month |
+| List the keys | 1,400 requests a pass, but an unused object can hide a lost one with its number, and contents are not checked |
+| **Probe one object a second, and verify 128 KiB/s** | Finds a lost or truncated object within about three weeks, but samples only 1 in 256 objects of 32 MiB for other damage |
+
+The scrubber starts at a random object, so it stores no position, and restarts do not starve the end of the archive. Only the voter that ranks first
+for uploads scrubs. If that voter is down while the log is idle, nothing is scrubbed until the next upload.
 
 ## Lookups
 
