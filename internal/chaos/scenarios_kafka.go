@@ -43,11 +43,13 @@ func newKafkaScenario(name, subject string, buildSelector func(*kafkaload.Load) 
 	}
 }
 
-// selectKafkaServer selects the member that most recently answered a request of the API.
+// selectKafkaServer selects the member that next answers a request of the API.
 func selectKafkaServer(key kmsg.Key) func(*kafkaload.Load) selector {
 	return func(load *kafkaload.Load) selector {
 		return func(r *run) []string {
-			address := load.GetServingAddress(key)
+			ctx, cancel := context.WithTimeout(r.ctx, kafkaProgressTimeout)
+			defer cancel()
+			address := load.WaitForServingAddress(ctx, key)
 			return filterNames(selectAllMembers(r), func(name string) bool { return address != "" && r.cluster.GetMember(name).KafkaAddress == address })
 		}
 	}

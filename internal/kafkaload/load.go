@@ -6,19 +6,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/credentials"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
@@ -98,22 +94,6 @@ func (l *Load) newClient(clientID string, options ...kgo.Opt) (*kgo.Client, erro
 		l.clients = append(l.clients, created)
 	}
 	return created, err
-}
-
-type requestHook struct{ addressByAPI *sync.Map }
-
-func (h requestHook) OnBrokerE2E(broker kgo.BrokerMetadata, key int16, exchange kgo.BrokerE2E) {
-	if exchange.Err() == nil && (kmsg.Key(key) != kmsg.Fetch || broker.NodeID == kafkaapi.FollowerNodeID) {
-		h.addressByAPI.Store(kmsg.Key(key), net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))))
-	}
-}
-
-// GetServingAddress returns the Kafka address that most recently answered a request of the API.
-// For Fetch it is a follower's.
-func (l *Load) GetServingAddress(key kmsg.Key) string {
-	stored, _ := l.addressByAPI.Load(key)
-	address, _ := stored.(string)
-	return address
 }
 
 // WaitForProgress waits until every producer has an acknowledgement of all that it sent before the
