@@ -15,6 +15,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/kafkaapi"
@@ -91,6 +92,25 @@ func TestKafkaAcceptsADefaultSizeBatchOfTheSmallestRecords(t *testing.T) {
 	requireNoError(t, kafka.Flush(newWaitContext(t)))
 	requireNoError(t, result.Err())
 	pollRecords(t, kafka, recordCount)
+}
+
+func TestKafkaDescribesAndDeletesACursorAsAGroup(t *testing.T) {
+	t.Parallel()
+	cluster := startKafkaCluster(t, false)
+	startProcess(t, []string{"quorlog", "cursors", "set", kafkaGroup, "0", "--servers", cluster.GetMember("gateway-1").Address}).waitForExit(0, "")
+	admin := cluster.newFranzClient()
+	for _, expected := range []struct {
+		state      string
+		deleteCode int16
+	}{{"Empty", 0}, {"Dead", kerr.GroupIDNotFound.Code}} {
+		described, err := (&kmsg.DescribeGroupsRequest{Groups: []string{kafkaGroup}}).RequestWith(newWaitContext(t), admin)
+		requireNoError(t, err)
+		deleted, err := (&kmsg.DeleteGroupsRequest{Groups: []string{kafkaGroup}}).RequestWith(newWaitContext(t), admin)
+		requireNoError(t, err)
+		if state, code := described.Groups[0].State, deleted.Groups[0].ErrorCode; state != expected.state || code != expected.deleteCode {
+			t.Fatalf("the group has state %q and its deletion code %d, expected %+v", state, code, expected)
+		}
+	}
 }
 
 func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {

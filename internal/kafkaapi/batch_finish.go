@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,23 +22,32 @@ func (s *server) finishBatch(ctx context.Context, pending *pendingBatch) (event.
 		return 0, pending.err
 	}
 	// The leader may hold this batch until its deadline, and producers retry only once all their batches are answered.
-	if pending.run.hasRefusal {
-		return 0, *pending.run.successorError.Load()
+	if pending.run.chainError != nil {
+		return 0, pending.run.chainError
 	}
 	if <-pending.done; pending.err == nil {
 		pending.run.settledCount.Add(1)
 		return pending.receipt.Offset, nil
 	}
-	pending.run.hasRefusal = !errors.Is(pending.err, problem.OutcomeUnknown)
+	if errors.Is(pending.err, problem.OutcomeUnknown) {
+		return 0, pending.err
+	}
+	offset, err := s.resolveRefusal(ctx, pending)
+	// successorError may come from a later batch, which the receiver rejected before this one failed.
+	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, pending.err))
+	if errors.Is(err, errSequenceReused) {
+		pending.run.successorError.Store(&errPredecessorRejected)
+	}
+	return offset, err
+}
+
+// resolveRefusal returns the offset of a refused batch that is in fact stored, or else its error for the producer.
+func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch) (event.Offset, error) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	switch {
 	case errors.Is(pending.err, problem.RequestIDConflict):
-		offset, err := s.resolveConflict(ctx, pending.request)
-		if errors.Is(err, errSequenceReused) {
-			pending.run.successorError.Store(&errPredecessorRejected)
-		}
-		return offset, err
+		return s.resolveConflict(ctx, pending.request)
 	case errors.Is(pending.err, problem.PredecessorMissing) && pending.isFirstOfRun:
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.Backend.FindRequest(ctx, pending.request.After); errors.Is(err, problem.NotFound) {

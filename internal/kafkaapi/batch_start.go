@@ -76,7 +76,7 @@ func (s *server) prepareAppend(ctx context.Context, run *producerRun, batch *kaf
 	if run.needsEntry(now) {
 		first, hasLaterEpoch, err := s.Store.LocateBatch(ctx, run.producerID, run.epoch, batch.Header.FirstSequence)
 		if err != nil {
-			return event.Append{}, fmt.Errorf("cannot update the producer's entry (%w): %w", err, kerr.NotEnoughReplicas)
+			return event.Append{}, fmt.Errorf("cannot update the producer's entry (%w): %w", err, kerr.NotLeaderForPartition)
 		}
 		run.nextSequence, run.storedFloor, isFenced = first, first.GetFloor(), hasLaterEpoch
 	}

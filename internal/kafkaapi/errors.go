@@ -27,6 +27,9 @@ var (
 	// The transient codes of produceErrors make clients resend under the same producer ID, epoch and
 	// sequence. After a sequence or epoch error some take a new epoch, which would repeat a stored batch.
 	produceErrors = errorTable{defaultError: kerr.NotEnoughReplicas, byCode: map[problem.Code]*kerr.Error{
+		// Java, librdkafka and sarama reload no metadata after NOT_ENOUGH_REPLICAS, so they would stay
+		// with a gateway that is partitioned from the voters.
+		problem.NoQuorum:       kerr.NotLeaderForPartition,
 		problem.OutcomeUnknown: kerr.RequestTimedOut,
 		problem.TooLarge:       kerr.MessageTooLarge,
 		problem.InvalidRequest: kerr.InvalidRecord,

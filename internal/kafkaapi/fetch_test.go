@@ -2,8 +2,7 @@ package kafkaapi
 
 import (
 	"context"
-	"fmt"
-	"slices"
+	"math"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -43,7 +42,7 @@ func TestReplayHonorsSeeksAndSizeLimits(t *testing.T) {
 
 func TestListOffsets(t *testing.T) {
 	conn, start := dialNewServer(t, newConfig(servicetest.FillLog(t, 3, 10, 1))), servicetest.StartTime.UnixMilli()
-	for timestamp, expected := range map[int64]int64{earliestTimestamp: 0, latestTimestamp: 30, 0: 0, start + 1: 10, start + 9000: -1} {
+	for timestamp, expected := range map[int64]int64{earliestTimestamp: 0, latestTimestamp: 30, 0: 0, start + 1: 10, start + 9000: -1, math.MaxInt64: -1} {
 		body := &kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: Topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp}}}}}
 		if result := conn.roundTrip(body).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0]; result.Offset != expected || result.ErrorCode != 0 {
 			t.Errorf("timestamp %d got %+v, expected offset %d", timestamp, result, expected)
@@ -57,14 +56,9 @@ func (laggingReader) Read(context.Context, service.ReadRequest) (service.Page, e
 	return service.Page{}, problem.Lagging
 }
 
-func (c *testConn) fetchMetadata() (*kmsg.MetadataResponse, int32) {
-	response := c.roundTrip(&kmsg.MetadataRequest{}).(*kmsg.MetadataResponse)
-	return response, response.Topics[0].Partitions[0].Leader
-}
-
 func TestGatewayServesAConsumerThatItsLaggingFollowerSendsBack(t *testing.T) {
 	config := newConfig(servicetest.FillLog(t, 1, 10, 1))
-	config.Backend.Inspector = servicetest.Member{Members: append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)}
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)}
 	gateway := dialNewServer(t, config)
 	config.Role, config.Backend.Reader = service.RoleFollower, laggingReader{}
 	follower := dialNewServer(t, config)
@@ -76,31 +70,4 @@ func TestGatewayServesAConsumerThatItsLaggingFollowerSendsBack(t *testing.T) {
 		}
 	}
 	follower.sendBatch(testBatch{}, "a").expectProduceError(kerr.NotLeaderForPartition)
-}
-
-func TestClientsSpreadOverALargeClusterAndMoveOnlyWithTheirGateway(t *testing.T) {
-	config, members := newConfig(servicetest.NewLog()), append(listMembers(service.RoleGateway, 600), listMembers(service.RoleFollower, 30)...)
-	config.Backend.Inspector = servicetest.Member{Members: slices.Clone(members)}
-	before := dialNewServer(t, config)
-	members[0].State = service.Suspect
-	config.Backend.Inspector = servicetest.Member{Members: members}
-	after := dialNewServer(t, config)
-	clientCounts := map[string]int{}
-	for index := range 3000 {
-		before.clientID, after.clientID = fmt.Sprint(index), fmt.Sprint(index)
-		response, leader := before.fetchMetadata()
-		if _, nextLeader := after.fetchMetadata(); (nextLeader != leader) != (response.Brokers[0].Host == members[0].Name) || len(response.Brokers) > 6 {
-			t.Fatalf("a client with the brokers %+v moved from %d to %d", response.Brokers, leader, nextLeader)
-		}
-		for _, listed := range response.Brokers {
-			if listed.NodeID == leader || listed.NodeID == FollowerNodeID {
-				clientCounts[listed.Host]++
-			}
-		}
-	}
-	for _, member := range members {
-		if limit := map[service.Role]int{service.RoleGateway: 20, service.RoleFollower: 150}[member.Role]; clientCounts[member.Name] > limit {
-			t.Errorf("%s has %d clients, expected at most %d", member.Name, clientCounts[member.Name], limit)
-		}
-	}
 }

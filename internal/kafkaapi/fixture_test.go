@@ -52,13 +52,16 @@ func newConfig(log *servicetest.Log) Config {
 	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(100)}, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func startServer(t testing.TB, config Config) (address string) {
+func openListener(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
+	return listener
+}
+
+func startServer(t testing.TB, listener net.Listener, config Config) {
 	var serving sync.WaitGroup
 	serving.Go(func() { Serve(t.Context(), listener, config) })
 	t.Cleanup(serving.Wait)
-	return listener.Addr().String()
 }
 
 // testConn sends each request in its highest advertised version.
@@ -78,7 +81,9 @@ func dialServer(t testing.TB, address string) *testConn {
 
 // dialNewServer connects to a member that has seen no request yet.
 func dialNewServer(t testing.TB, config Config) *testConn {
-	return dialServer(t, startServer(t, config))
+	listener := openListener(t)
+	startServer(t, listener, config)
+	return dialServer(t, listener.Addr().String())
 }
 
 func encodeRequest(clientID string, body kmsg.Request) []byte {

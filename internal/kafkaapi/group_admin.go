@@ -32,35 +32,57 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, _ *
 }
 
 func (c *connection) serveDescribeGroups(ctx context.Context, received *request, body *kmsg.DescribeGroupsRequest) kmsg.Response {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	response := kmsg.NewPtrDescribeGroupsResponse()
-	for _, name := range sortDistinct(body.Groups) {
-		described, err := kmsg.DescribeGroupsResponseGroup{Group: name}, received.denial
-		if err == nil {
-			described, err = c.coordinator.DescribeGroup(ctx, name)
-		}
-		described.ErrorCode = groupErrors.getCode(err)
-		response.Groups = append(response.Groups, described)
+	return &kmsg.DescribeGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DescribeGroupsResponseGroup {
+		described, err := c.describeGroup(ctx, received, name)
+		described.Group, described.ErrorCode = name, groupErrors.getCode(err)
+		return described
+	})}
+}
+
+// describeGroup reports a group with neither consumers nor a cursor as dead, as Kafka does for an unknown one.
+func (s *server) describeGroup(ctx context.Context, received *request, name string) (described kmsg.DescribeGroupsResponseGroup, err error) {
+	if received.denial != nil {
+		return described, received.denial
 	}
-	return response
+	if described, err = s.coordinator.DescribeGroup(ctx, name); err != nil || len(described.Members) > 0 {
+		return described, err
+	}
+	offset, err := s.getCommittedOffset(ctx, name)
+	if offset < 0 {
+		described.State, described.ProtocolType = kafkagroup.DeadStateName, ""
+	}
+	return described, err
 }
 
 func (c *connection) serveDeleteGroups(ctx context.Context, received *request, body *kmsg.DeleteGroupsRequest) kmsg.Response {
+	return &kmsg.DeleteGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DeleteGroupsResponseGroup {
+		return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupErrors.getCode(c.deleteGroup(ctx, received, name))}
+	})}
+}
+
+func (c *connection) deleteGroup(ctx context.Context, received *request, name string) error {
+	described, err := c.describeGroup(ctx, received, name)
+	if err != nil {
+		return err
+	}
+	if described.State == kafkagroup.DeadStateName {
+		return kerr.GroupIDNotFound
+	}
+	err = c.writeGroupCursor(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1}, service.CursorWrite{IsDeletion: true})
+	if errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, problem.VersionConflict) {
+		return kerr.NonEmptyGroup
+	}
+	return err
+}
+
+// mapGroups calls serve for each distinct name, under one timeout.
+func mapGroups[Result any](ctx context.Context, names []string, serve func(ctx context.Context, name string) Result) (results []Result) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	response := kmsg.NewPtrDeleteGroupsResponse()
-	for _, name := range sortDistinct(body.Groups) {
-		err := received.denial
-		if err == nil {
-			err = c.writeGroupCursor(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1}, service.CursorWrite{IsDeletion: true})
-		}
-		if errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, problem.VersionConflict) {
-			err = kerr.NonEmptyGroup
-		}
-		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupErrors.getCode(err)})
+	for _, name := range sortDistinct(names) {
+		results = append(results, serve(ctx, name))
 	}
-	return response
+	return results
 }
 
 func sortDistinct(names []string) []string {

@@ -18,6 +18,9 @@ const (
 	earliestTimestamp = -2
 )
 
+// maxLogUnixMilli is the latest time that does not overflow an event.Timestamp.
+const maxLogUnixMilli = math.MaxInt64 / int64(time.Millisecond)
+
 func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
 	response := kmsg.NewPtrListOffsetsResponse()
 	var filter partitionFilter
@@ -50,6 +53,8 @@ func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, times
 		return offset, -1, err
 	case unixMilli < 0:
 		return -1, -1, kerr.UnsupportedVersion
+	case unixMilli > maxLogUnixMilli:
+		return -1, -1, nil
 	}
 	page, err := s.readFromLeader(ctx, service.ReadRequest{Since: time.UnixMilli(unixMilli), Limit: 1})
 	for record, err := range page.Records() {

@@ -9,22 +9,14 @@ import (
 )
 
 // kafkaJSMetadataVersion identifies kafkajs, which keeps a preferred replica for 5 minutes whatever
-// happens to the leader. It starts over only if that replica is listed and refuses connections.
+// happens to the leader. It restarts its consumer only if that replica is listed and refuses connections.
 const kafkaJSMetadataVersion = 6
 
 // serveMetadata names the client's own gateway as the partition's leader, and all its other brokers as replicas.
 func (c *connection) serveMetadata(_ context.Context, received *request, body *kmsg.MetadataRequest) kmsg.Response {
-	view, key, clusterID := c.topology.getTopology(), c.getRoutingKey(received), c.Backend.HistoryGuard.FindClusterID()
-	brokers := slices.Concat(view.selectGateways(key), selectBrokers(view.followers, key, 1), view.coordinators)
-	if body.Version == kafkaJSMetadataVersion && len(view.followers) == 0 {
-		brokers = append(brokers, selectBrokers(view.unreachableFollowers, key, 1)...)
-	}
-	// A member that is cut off takes all others for dead, and its clients would then know only that member.
-	if !c.Backend.GetStatus().HasQuorum {
-		brokers = append(brokers, selectBrokers(view.unreachableGateways, key, gatewaysPerClient)...)
-	}
+	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, partition := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
-	for _, listed := range brokers {
+	for _, listed := range c.selectClientBrokers(received) {
 		if !slices.Contains(partition.Replicas, listed.NodeID) {
 			response.Brokers, partition.Replicas = append(response.Brokers, listed.MetadataResponseBroker), append(partition.Replicas, listed.NodeID)
 		}
@@ -50,4 +42,21 @@ func (c *connection) serveMetadata(_ context.Context, received *request, body *k
 		response.Topics = append(response.Topics, topic)
 	}
 	return response
+}
+
+// selectClientBrokers returns the partition's leader first. A broker may occur more than once.
+func (c *connection) selectClientBrokers(received *request) []broker {
+	view, key := c.topology.getTopology(), c.getRoutingKey(received)
+	gateways, followers := view.selectGateways(key), selectBrokers(view.followers, key, 1)
+	if received.version == kafkaJSMetadataVersion && len(followers) == 0 {
+		followers = selectBrokers(view.unreachableFollowers, key, 1)
+	}
+	if c.Backend.GetStatus().HasQuorum {
+		return slices.Concat(gateways, followers, view.coordinators)
+	}
+	// A partitioned member lists all others as dead. If it named itself as the leader, a client that
+	// loads metadata over its open connection would never move.
+	unreachable := selectBrokers(view.unreachableGateways, key, gatewaysPerClient)
+	otherGateways := slices.DeleteFunc(slices.Concat(gateways, unreachable), func(other broker) bool { return other.name == c.Name })
+	return slices.Concat(otherGateways, gateways, followers, view.coordinators)
 }

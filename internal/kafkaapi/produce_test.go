@@ -10,7 +10,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
@@ -87,7 +89,7 @@ func TestOversizedBatchAndItsSuccessorStoreNothing(t *testing.T) {
 
 func TestTransientFailuresKeepTheProducersIdentity(t *testing.T) {
 	for code, expected := range map[problem.Code]*kerr.Error{
-		problem.NoQuorum: kerr.NotEnoughReplicas, problem.Overloaded: kerr.NotEnoughReplicas, problem.StorageFull: kerr.NotEnoughReplicas,
+		problem.NoQuorum: kerr.NotLeaderForPartition, problem.Overloaded: kerr.NotEnoughReplicas, problem.StorageFull: kerr.NotEnoughReplicas,
 		problem.OutcomeUnknown: kerr.RequestTimedOut,
 	} {
 		log, hasFailed := servicetest.NewLog(), false
@@ -105,6 +107,51 @@ func TestTransientFailuresKeepTheProducersIdentity(t *testing.T) {
 		conn.expectProduceError(kerr.NotEnoughReplicas)
 		conn.sendBatch(testBatch{}, "a").sendBatch(testBatch{sequence: 1}, "b").expectOffset(0)
 		conn.expectOffset(1)
+	}
+}
+
+func TestUnreadableProducerEntryMakesTheClientReloadMetadata(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Store.State = logstate.NewClient(leaderlessUplink{})
+	dialNewServer(t, config).sendBatch(testBatch{}, "a").expectProduceError(kerr.NotLeaderForPartition)
+}
+
+// The Java client splits a batch after MESSAGE_TOO_LARGE, and keeps its epoch and sequences.
+func TestSplitBatchAndItsSuccessorAreStoredOnce(t *testing.T) {
+	const halfCount = event.MaxKafkaAppendEvents/2 + 1
+	half, successor := make([]string, halfCount), testBatch{sequence: 2 * halfCount}
+	conn := dialNewServer(t, newConfig(servicetest.NewLog())).sendBatch(testBatch{}, make([]string, 2*halfCount)...).sendBatch(successor, "b")
+	conn.expectProduceError(kerr.MessageTooLarge)
+	conn.expectProduceError(kerr.OutOfOrderSequenceNumber)
+	for range 2 {
+		conn.sendBatch(testBatch{}, half...).expectOffset(0)
+		conn.sendBatch(testBatch{sequence: halfCount}, half...).expectOffset(halfCount)
+		conn.sendBatch(successor, "b").expectOffset(2 * halfCount)
+	}
+}
+
+func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
+	for _, producerID := range []int64{0, -1} {
+		config := newConfig(servicetest.NewLog())
+		var callbacks []service.AppendCallback
+		config.Backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+			callbacks = append(callbacks, callback)
+		})
+		c := &connection{server: newServer(config)}
+		c.memory.reservation = budget.ClientMemory.NewReservation(nil)
+		t.Cleanup(c.memory.reservation.Release)
+		var batches []*pendingBatch
+		for sequence, value := range []string{"a", "b", strings.Repeat("x", event.MaxEventBytes)} {
+			body := testBatch{producerID: producerID, sequence: int32(sequence)}.buildRequest(value)
+			batches = append(batches, c.startBatch(t.Context(), new(request), body.Topics[0].Partitions[0].Records))
+		}
+		for _, callback := range callbacks {
+			callback(event.Receipt{}, problem.Overloaded)
+		}
+		for i, expected := range []*kerr.Error{kerr.NotEnoughReplicas, kerr.NotEnoughReplicas, kerr.MessageTooLarge} {
+			_, err := c.finishBatch(t.Context(), batches[i])
+			requireCode(t, produceErrors.getCode(err), expected)
+		}
 	}
 }
 

@@ -53,8 +53,9 @@ type producerRun struct {
 	settledCount atomic.Uint64
 	// successorError, once a batch has failed, refuses the batches that are not started yet.
 	successorError atomic.Pointer[error]
-	// hasRefusal belongs to the responder. It means that no later batch of the chain can be stored.
-	hasRefusal bool
+	// chainError belongs to the responder. It is set once an append is refused, and answers the later
+	// batches that are already started, none of which can be stored.
+	chainError error
 }
 
 func newProducerRun(header *kmsg.RecordBatch) *producerRun {
@@ -99,12 +100,16 @@ func (r *producerRun) takeLink() chain.Link {
 	return taken
 }
 
-// recordFailure keeps the first failure. After a final one the successors get Kafka's sequence
-// error, which makes the producer renumber them. None of them can have been stored.
+// recordFailure keeps the first failure.
 func (r *producerRun) recordFailure(err error) {
-	if kerr.IsRetriable(kerr.ErrorForCode(produceErrors.getCode(err))) {
-		r.successorError.CompareAndSwap(nil, &errPredecessorFailed)
-	} else {
-		r.successorError.CompareAndSwap(nil, &errPredecessorRejected)
+	r.successorError.CompareAndSwap(nil, new(r.selectSuccessorError(err)))
+}
+
+// selectSuccessorError returns Kafka's sequence error after a final failure, which makes an
+// idempotent producer renumber the successors. Any other producer would report them as failed.
+func (r *producerRun) selectSuccessorError(failure error) error {
+	if !r.isIdempotent() || kerr.IsRetriable(kerr.ErrorForCode(produceErrors.getCode(failure))) {
+		return errPredecessorFailed
 	}
+	return errPredecessorRejected
 }

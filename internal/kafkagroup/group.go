@@ -14,6 +14,9 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
+// DeadStateName is the state of a group that does not exist.
+const DeadStateName = "Dead"
+
 // state has the names that DescribeGroups reports.
 type state string
 
@@ -24,7 +27,7 @@ const (
 	// stateCompleting waits for the assignments in the SyncGroup of the first consumer.
 	stateCompleting state = "CompletingRebalance"
 	stateStable     state = "Stable"
-	stateDead       state = "Dead"
+	stateDead       state = DeadStateName
 )
 
 // group has methods that require mutex. It is held during writes of the claim, so that the claim

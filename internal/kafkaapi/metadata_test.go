@@ -1,0 +1,88 @@
+package kafkaapi
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/IBM/sarama"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+)
+
+func (c *testConn) fetchMetadata() (*kmsg.MetadataResponse, int32) {
+	response := c.roundTrip(&kmsg.MetadataRequest{}).(*kmsg.MetadataResponse)
+	return response, response.Topics[0].Partitions[0].Leader
+}
+
+func TestClientsSpreadOverALargeClusterAndMoveOnlyWithTheirGateway(t *testing.T) {
+	config, members := newConfig(servicetest.NewLog()), append(listMembers(service.RoleGateway, 600), listMembers(service.RoleFollower, 30)...)
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: slices.Clone(members)}
+	before := dialNewServer(t, config)
+	members[0].State = service.Suspect
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+	after := dialNewServer(t, config)
+	clientCounts := map[string]int{}
+	for index := range 3000 {
+		before.clientID, after.clientID = fmt.Sprint(index), fmt.Sprint(index)
+		response, leader := before.fetchMetadata()
+		if _, nextLeader := after.fetchMetadata(); (nextLeader != leader) != (response.Brokers[0].Host == members[0].Name) || len(response.Brokers) > 6 {
+			t.Fatalf("a client with the brokers %+v moved from %d to %d", response.Brokers, leader, nextLeader)
+		}
+		for _, listed := range response.Brokers {
+			if listed.NodeID == leader || listed.NodeID == FollowerNodeID {
+				clientCounts[listed.Host]++
+			}
+		}
+	}
+	for _, member := range members {
+		if limit := map[service.Role]int{service.RoleGateway: 20, service.RoleFollower: 150}[member.Role]; clientCounts[member.Name] > limit {
+			t.Errorf("%s has %d clients, expected at most %d", member.Name, clientCounts[member.Name], limit)
+		}
+	}
+}
+
+func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
+	log, listeners, members := servicetest.NewLog(), []net.Listener{openListener(t), openListener(t)}, listMembers(service.RoleGateway, 2)
+	for i, listener := range listeners {
+		members[i].KafkaAddress, members[i].State = listener.Addr().String(), service.Suspect
+	}
+	var isPartitioned atomic.Bool
+	for i, listener := range listeners {
+		config, view := newConfig(log), slices.Clone(members)
+		config.Name, view[i].State = members[i].Name, service.Alive
+		hasQuorum := func() bool { return i == 1 || !isPartitioned.Load() }
+		config.Backend.Inspector = quorumInspector{servicetest.Member{Members: view}, hasQuorum}
+		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+			if hasQuorum() {
+				log.Append(request, deadline, callback)
+			} else {
+				callback(event.Receipt{}, problem.NoQuorum)
+			}
+		})
+		startServer(t, listener, config)
+	}
+	producer, err := sarama.NewSyncProducer([]string{members[0].KafkaAddress}, nil)
+	requireNoError(t, err)
+	defer producer.Close()
+	for _, value := range []string{"before", "after"} {
+		_, _, err = producer.SendMessage(&sarama.ProducerMessage{Topic: Topic, Value: sarama.StringEncoder(value)})
+		requireNoError(t, err)
+		isPartitioned.Store(true)
+	}
+	requireValues(t, log, "before", "after")
+}
+
+type quorumInspector struct {
+	servicetest.Member
+	hasQuorum func() bool
+}
+
+func (q quorumInspector) GetStatus() service.Status { return service.Status{HasQuorum: q.hasQuorum()} }
