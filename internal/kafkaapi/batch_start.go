@@ -16,7 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// pendingBatch is a producer's batch on its way from the receiver to the responder.
+// pendingBatch is a producer's batch that the receiver has queued for the responder.
 type pendingBatch struct {
 	run     *producerRun
 	request event.Append

@@ -35,9 +35,9 @@ type connection struct {
 	producer *producerRun
 
 	// These fields belong to the responder.
-	redirectTime   time.Time
-	historyWarning sync.Once
-	fetcher        fetcher
+	lastRedirectTime time.Time
+	historyWarning   sync.Once
+	fetcher          fetcher
 }
 
 // respondFunc runs on the responder. It returns a nil response if the request gets none, and an
@@ -109,25 +109,4 @@ func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) 
 		return err
 	}
 	return c.writeResponse(ctx, pending.request, response)
-}
-
-// connectionMemory is one reservation for all requests and responses of a connection.
-type connectionMemory struct {
-	mutex       sync.Mutex
-	reservation budget.Reservation
-	byteCount   int
-}
-
-func (m *connectionMemory) reserve(byteCount int) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if !m.reservation.Resize(m.byteCount + byteCount) {
-		return budget.ErrMemoryExhausted
-	}
-	m.byteCount += byteCount
-	return nil
-}
-
-func (m *connectionMemory) release(byteCount int) {
-	_ = m.reserve(-byteCount) // It fails only after an eviction, which closes the connection.
 }

@@ -24,7 +24,8 @@ type api struct {
 const maxAPIVersionsVersion = 3
 
 // apis has all but ApiVersions. Produce and SASLHandshake list versions that only get an error,
-// because librdkafka otherwise turns compression and SASL off.
+// because librdkafka otherwise turns compression and SASL off. From Metadata version 9 on, Java
+// and librdkafka trust leader epochs, which here neither follow the leader nor always increase.
 var apis = map[kmsg.Key]api{
 	kmsg.SASLHandshake:        {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLHandshake)},
 	kmsg.SASLAuthenticate:     {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLAuthenticate)},
@@ -58,10 +59,10 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 	if selected.scope != auth.ScopePublic && !c.login.isComplete() {
 		return nil, fmt.Errorf("%s needs SASL authentication", received.key.Name())
 	}
-	received.denial = c.login.grant.Authorize(selected.scope)
+	received.authorizationError = c.login.grant.Authorize(selected.scope)
 	// A Metadata response has no field for an error. Clients try another broker after a closed connection.
-	if received.denial != nil && selected.scope == auth.ScopeAny {
-		return nil, received.denial
+	if received.authorizationError != nil && selected.scope == auth.ScopeAny {
+		return nil, received.authorizationError
 	}
 	return selected.start(c, ctx, received)
 }

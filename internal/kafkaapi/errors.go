@@ -9,12 +9,8 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-var (
-	// errTransaction has the only code that all clients treat as final at the start of a transaction.
-	errTransaction       = fmt.Errorf("quorlog has no transactions; remove transactional.id: %w", kerr.TransactionalIDAuthorizationFailed)
-	errUnknownPartition  = fmt.Errorf("use partition 0 of the topic %q: %w", Topic, kerr.UnknownTopicOrPartition)
-	errRepeatedPartition = fmt.Errorf("the request names the partition more than once: %w", kerr.InvalidRequest)
-)
+// errTransaction has the only code that all clients treat as final at the start of a transaction.
+var errTransaction = fmt.Errorf("quorlog has no transactions; remove transactional.id: %w", kerr.TransactionalIDAuthorizationFailed)
 
 // errorTable translates errors for one family of requests.
 type errorTable struct {
@@ -67,26 +63,9 @@ func (t errorTable) getCode(err error) int16 {
 	return t.defaultError.Code
 }
 
-func getMessage(err error) *string {
+func getErrorMessage(err error) *string {
 	if err == nil {
 		return nil
 	}
 	return new(err.Error())
-}
-
-// partitionFilter admits the first mention of the log's partition in a request, so that one
-// request causes one append or read at most.
-type partitionFilter struct{ hasAdmitted bool }
-
-func (f *partitionFilter) admitPartition(received *request, topic string, partition int32) error {
-	switch {
-	case received.denial != nil:
-		return received.denial
-	case topic != Topic || partition != 0:
-		return errUnknownPartition
-	case f.hasAdmitted:
-		return errRepeatedPartition
-	}
-	f.hasAdmitted = true
-	return nil
 }

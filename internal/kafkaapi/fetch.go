@@ -14,7 +14,7 @@ import (
 const (
 	// minRedirectVersion is the first Fetch with a preferred read replica.
 	minRedirectVersion = 11
-	// redirectInterval is how long a gateway itself serves a consumer that has come back. Its
+	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
 	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
 	redirectInterval = time.Minute
 )
@@ -27,7 +27,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	}
 	var filter partitionFilter
 	for _, topic := range body.Topics {
-		answered := kmsg.FetchResponseTopic{Topic: topic.Topic}
+		topicResponse := kmsg.FetchResponseTopic{Topic: topic.Topic}
 		for _, partition := range topic.Partitions {
 			result := kmsg.NewFetchResponseTopicPartition()
 			result.RecordBatches = []byte{} // librdkafka rejects null.
@@ -37,9 +37,9 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 			}
 			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
 			result.LogStartOffset, result.LastStableOffset = 0, result.HighWatermark
-			answered.Partitions = append(answered.Partitions, result)
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
-		response.Topics = append(response.Topics, answered)
+		response.Topics = append(response.Topics, topicResponse)
 	}
 	return response
 }
@@ -76,15 +76,15 @@ func (c *connection) fetchPartition(ctx context.Context, received *request, body
 }
 
 func (c *connection) redirectToFollower(received *request, result *kmsg.FetchResponseTopicPartition) (isRedirected bool) {
-	if c.Role == service.RoleFollower || received.version < minRedirectVersion || time.Since(c.redirectTime) < redirectInterval {
+	if c.Role == service.RoleFollower || received.version < minRedirectVersion || time.Since(c.lastRedirectTime) < redirectInterval {
 		return false
 	}
-	// A single gateway could not take the consumer back; see selectGateways.
+	// A single gateway could not move the consumer from a failed follower; see selectGateways.
 	if view := c.topology.getTopology(); len(view.followers) == 0 || len(view.gateways) < gatewaysPerClient {
 		return false
 	}
 	c.fetcher.discardPages()
-	c.redirectTime, result.PreferredReadReplica = time.Now(), FollowerNodeID
+	c.lastRedirectTime, result.PreferredReadReplica = time.Now(), FollowerNodeID
 	return true
 }
 

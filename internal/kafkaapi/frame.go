@@ -47,8 +47,8 @@ type request struct {
 	body []byte
 	// reservedBytes of the connection's memory are released after the response.
 	reservedBytes int
-	// denial is why the client's token does not permit the request, or nil.
-	denial error
+	// authorizationError is why the client's token does not permit the request, or nil.
+	authorizationError error
 }
 
 func (c *connection) readRequest(ctx context.Context) (*request, error) {
@@ -102,10 +102,10 @@ func (c *connection) setReadTimeout(ctx context.Context, timeout time.Duration) 
 
 var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (c *connection) writeResponse(ctx context.Context, answered *request, response kmsg.Response) error {
+func (c *connection) writeResponse(ctx context.Context, received *request, response kmsg.Response) error {
 	buffer := responseBuffers.Get().(*[]byte)
-	response.SetVersion(answered.version)
-	frame := response.AppendTo(kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), answered.correlationID))
+	response.SetVersion(received.version)
+	frame := response.AppendTo(kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), received.correlationID))
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
 	// A blocked write of a small response must not hold a large buffer.
 	if *buffer = frame; 2*len(frame) < cap(frame) {

@@ -14,7 +14,7 @@ import (
 func (c *connection) serveFindCoordinator(ctx context.Context, _ *request, body *kmsg.FindCoordinatorRequest) kmsg.Response {
 	found, err := c.findCoordinator(ctx, body)
 	if err != nil {
-		return &kmsg.FindCoordinatorResponse{ErrorCode: groupErrors.getCode(err), ErrorMessage: getMessage(err), NodeID: -1, Port: -1}
+		return &kmsg.FindCoordinatorResponse{ErrorCode: groupErrors.getCode(err), ErrorMessage: getErrorMessage(err), NodeID: -1, Port: -1}
 	}
 	return &kmsg.FindCoordinatorResponse{NodeID: found.NodeID, Host: found.Host, Port: found.Port}
 }
@@ -38,7 +38,7 @@ func (s *server) findCoordinator(ctx context.Context, body *kmsg.FindCoordinator
 
 func (c *connection) serveJoinGroup(ctx context.Context, received *request, body *kmsg.JoinGroupRequest) kmsg.Response {
 	var response *kmsg.JoinGroupResponse
-	err := received.denial
+	err := received.authorizationError
 	if err == nil {
 		response, err = c.coordinator.JoinGroup(ctx, kafkagroup.Client{ID: received.clientID, Host: c.clientHost}, body)
 	}
@@ -50,7 +50,7 @@ func (c *connection) serveJoinGroup(ctx context.Context, received *request, body
 
 func (c *connection) serveSyncGroup(ctx context.Context, received *request, body *kmsg.SyncGroupRequest) kmsg.Response {
 	var assignment []byte
-	err := received.denial
+	err := received.authorizationError
 	if err == nil {
 		sender := kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID}
 		assignment, err = c.coordinator.SyncGroup(ctx, sender, body.GroupAssignment)
@@ -59,7 +59,7 @@ func (c *connection) serveSyncGroup(ctx context.Context, received *request, body
 }
 
 func (c *connection) serveHeartbeat(ctx context.Context, received *request, body *kmsg.HeartbeatRequest) kmsg.Response {
-	err := received.denial
+	err := received.authorizationError
 	if err == nil {
 		err = c.coordinator.RecordHeartbeat(ctx, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
 	}
@@ -68,8 +68,8 @@ func (c *connection) serveHeartbeat(ctx context.Context, received *request, body
 
 func (c *connection) serveLeaveGroup(ctx context.Context, received *request, body *kmsg.LeaveGroupRequest) kmsg.Response {
 	const minMemberListVersion = 3
-	response := &kmsg.LeaveGroupResponse{ErrorCode: groupErrors.getCode(received.denial)}
-	if received.denial != nil {
+	response := &kmsg.LeaveGroupResponse{ErrorCode: groupErrors.getCode(received.authorizationError)}
+	if received.authorizationError != nil {
 		return response
 	}
 	if body.Version < minMemberListVersion {

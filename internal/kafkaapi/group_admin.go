@@ -15,8 +15,8 @@ import (
 
 // serveListGroups lists this member's share of the groups and cursors, because clients ask every broker.
 func (c *connection) serveListGroups(ctx context.Context, received *request, _ *kmsg.ListGroupsRequest) kmsg.Response {
-	if received.denial != nil {
-		return &kmsg.ListGroupsResponse{ErrorCode: groupErrors.getCode(received.denial)}
+	if received.authorizationError != nil {
+		return &kmsg.ListGroupsResponse{ErrorCode: groupErrors.getCode(received.authorizationError)}
 	}
 	cursors, err := c.Backend.ListCursors(ctx, "")
 	response, names := &kmsg.ListGroupsResponse{ErrorCode: groupErrors.getCode(err)}, c.coordinator.ListGroupNames()
@@ -41,8 +41,8 @@ func (c *connection) serveDescribeGroups(ctx context.Context, received *request,
 
 // describeGroup reports a group with neither consumers nor a cursor as dead, as Kafka does for an unknown one.
 func (s *server) describeGroup(ctx context.Context, received *request, name string) (described kmsg.DescribeGroupsResponseGroup, err error) {
-	if received.denial != nil {
-		return described, received.denial
+	if received.authorizationError != nil {
+		return described, received.authorizationError
 	}
 	if described, err = s.coordinator.DescribeGroup(ctx, name); err != nil || len(described.Members) > 0 {
 		return described, err

@@ -19,16 +19,16 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 	sender := kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID}
 	var filter partitionFilter
 	for _, topic := range body.Topics {
-		answered := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
+		topicResponse := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
 		for _, partition := range topic.Partitions {
 			err := filter.admitPartition(received, topic.Topic, partition.Partition)
 			if err == nil {
 				// A negative offset converts to one beyond the end of the log, which is refused.
 				err = c.writeGroupCursor(ctx, received, sender, service.CursorWrite{NextOffset: event.Offset(partition.Offset)})
 			}
-			answered.Partitions = append(answered.Partitions, kmsg.OffsetCommitResponseTopicPartition{Partition: partition.Partition, ErrorCode: commitErrors.getCode(err)})
+			topicResponse.Partitions = append(topicResponse.Partitions, kmsg.OffsetCommitResponseTopicPartition{Partition: partition.Partition, ErrorCode: commitErrors.getCode(err)})
 		}
-		response.Topics = append(response.Topics, answered)
+		response.Topics = append(response.Topics, topicResponse)
 	}
 	return response
 }
@@ -45,7 +45,7 @@ func (c *connection) writeGroupCursor(ctx context.Context, received *request, se
 }
 
 func (c *connection) serveOffsetFetch(ctx context.Context, received *request, body *kmsg.OffsetFetchRequest) kmsg.Response {
-	offset, err := int64(-1), received.denial
+	offset, err := int64(-1), received.authorizationError
 	if err == nil {
 		offset, err = c.getCommittedOffset(ctx, body.Group)
 	}
@@ -54,15 +54,15 @@ func (c *connection) serveOffsetFetch(ctx context.Context, received *request, bo
 		requested = []kmsg.OffsetFetchRequestTopic{{Topic: Topic, Partitions: []int32{0}}}
 	}
 	for _, topic := range requested {
-		answered := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
+		topicResponse := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
 		for _, partition := range topic.Partitions {
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: response.ErrorCode}
 			if topic.Topic == Topic && partition == 0 {
 				result.Offset = offset
 			}
-			answered.Partitions = append(answered.Partitions, result)
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
-		response.Topics = append(response.Topics, answered)
+		response.Topics = append(response.Topics, topicResponse)
 	}
 	return response
 }

@@ -52,7 +52,7 @@ func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *re
 	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
 	var filter partitionFilter
 	for _, topic := range body.Topics {
-		answered := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		topicResponse := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
 		for _, partition := range topic.Partitions {
 			result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
 			err := filter.admitPartition(received, topic.Topic, partition.Partition)
@@ -61,9 +61,9 @@ func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *re
 				result.EndOffset, err = c.findEpochEnd(ctx, partition)
 			}
 			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
-			answered.Partitions = append(answered.Partitions, result)
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
-		response.Topics = append(response.Topics, answered)
+		response.Topics = append(response.Topics, topicResponse)
 	}
 	return response
 }

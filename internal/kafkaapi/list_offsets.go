@@ -18,14 +18,11 @@ const (
 	earliestTimestamp = -2
 )
 
-// maxLogUnixMilli is the latest time that does not overflow an event.Timestamp.
-const maxLogUnixMilli = math.MaxInt64 / int64(time.Millisecond)
-
 func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
 	response := kmsg.NewPtrListOffsetsResponse()
 	var filter partitionFilter
 	for _, topic := range body.Topics {
-		answered := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
+		topicResponse := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
 		for _, partition := range topic.Partitions {
 			result := kmsg.NewListOffsetsResponseTopicPartition()
 			err := filter.admitPartition(received, topic.Topic, partition.Partition)
@@ -36,9 +33,9 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 				result.Offset, result.Timestamp, err = c.findOffset(ctx, partition.Timestamp)
 			}
 			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
-			answered.Partitions = append(answered.Partitions, result)
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
-		response.Topics = append(response.Topics, answered)
+		response.Topics = append(response.Topics, topicResponse)
 	}
 	return response
 }
@@ -53,8 +50,6 @@ func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, times
 		return offset, -1, err
 	case unixMilli < 0:
 		return -1, -1, kerr.UnsupportedVersion
-	case unixMilli > maxLogUnixMilli:
-		return -1, -1, nil
 	}
 	page, err := s.readFromLeader(ctx, service.ReadRequest{Since: time.UnixMilli(unixMilli), Limit: 1})
 	for record, err := range page.Records() {
@@ -73,5 +68,9 @@ func (s *server) readFromLeader(ctx context.Context, query service.ReadRequest) 
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	query.Consistency = service.ConsistencyLeader
+	query, err := query.Normalize()
+	if err != nil {
+		return service.Page{}, err
+	}
 	return s.Backend.Read(ctx, query)
 }

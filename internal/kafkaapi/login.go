@@ -69,5 +69,5 @@ func (c *connection) serveSASLHandshake(_ context.Context, _ *request, body *kms
 
 func (c *connection) serveSASLAuthenticate(_ context.Context, _ *request, body *kmsg.SASLAuthenticateRequest) kmsg.Response {
 	c.login.failure = c.login.authenticate(string(body.SASLAuthBytes))
-	return &kmsg.SASLAuthenticateResponse{ErrorCode: loginErrors.getCode(c.login.failure), ErrorMessage: getMessage(c.login.failure)}
+	return &kmsg.SASLAuthenticateResponse{ErrorCode: loginErrors.getCode(c.login.failure), ErrorMessage: getErrorMessage(c.login.failure)}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // kafkaJSMetadataVersion identifies kafkajs, which keeps a preferred replica for 5 minutes whatever
@@ -54,9 +56,12 @@ func (c *connection) selectClientBrokers(received *request) []broker {
 	if c.Backend.GetStatus().HasQuorum {
 		return slices.Concat(gateways, followers, view.coordinators)
 	}
-	// A partitioned member lists all others as dead. If it named itself as the leader, a client that
-	// loads metadata over its open connection would never move.
+	// A partitioned member lists all others as dead, and its clients would then know only that member.
 	unreachable := selectBrokers(view.unreachableGateways, key, gatewaysPerClient)
+	if c.Role == service.RoleFollower {
+		return slices.Concat(gateways, followers, view.coordinators, unreachable)
+	}
+	// If this gateway named itself as the leader, a client that loads metadata from it would never move.
 	otherGateways := slices.DeleteFunc(slices.Concat(gateways, unreachable), func(other broker) bool { return other.name == c.Name })
 	return slices.Concat(otherGateways, gateways, followers, view.coordinators)
 }

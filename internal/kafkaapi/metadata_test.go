@@ -78,6 +78,9 @@ func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
 		isPartitioned.Store(true)
 	}
 	requireValues(t, log, "before", "after")
+	if _, leader := dialServer(t, members[0].KafkaAddress).fetchMetadata(); leader != getNodeID(members[1]) {
+		t.Errorf("the partitioned gateway names the leader %d, expected %d", leader, getNodeID(members[1]))
+	}
 }
 
 type quorumInspector struct {

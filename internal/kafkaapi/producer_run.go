@@ -21,7 +21,7 @@ const requestIDPrefix = event.KafkaIDPrefix + "v1/"
 
 // maxBatchGap is the interval between two batches after which the producer's entry is read again.
 // Otherwise a gateway that was paused would store what waited in its sockets, although the
-// producer has since given those batches up and taken a new epoch.
+// producer has since abandoned those batches and taken a new epoch.
 const maxBatchGap = 2 * time.Second
 
 var (
@@ -36,7 +36,7 @@ var (
 //
 // With the last sequence in the ID, any gateway can name a batch's predecessor from the batch alone.
 // The run is also a chain, because `after` would accept this:
-//  1. The producer gives up batch B, which is stored, and reuses its sequences for batch C.
+//  1. The producer abandons batch B, which is stored, and reuses its sequences for batch C.
 //  2. C is refused as a conflict, but its successor D finds B's request ID and is stored.
 //  3. The producer sends C and D again in a new epoch.
 type producerRun struct {

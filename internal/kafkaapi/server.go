@@ -19,7 +19,7 @@ import (
 // Topic is the name of the only topic. Its only partition is 0.
 const Topic = "events"
 
-// acceptRetryDelay follows errors such as descriptor exhaustion, which closing connections cure.
+// acceptRetryDelay follows errors such as descriptor exhaustion, which end when connections close.
 const acceptRetryDelay = 20 * time.Millisecond
 
 // Config holds the parameters of Serve.

@@ -1,7 +1,6 @@
 package kafkaapi
 
 import (
-	"cmp"
 	"net"
 	"slices"
 	"strconv"
@@ -23,7 +22,7 @@ const (
 	// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
 	// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
 	FollowerNodeID = 1
-	// topologyLifetime keeps a storm of clients from copying the member list once each.
+	// topologyLifetime lets concurrent clients share one copy of the member list.
 	topologyLifetime = 100 * time.Millisecond
 )
 
@@ -36,33 +35,13 @@ type broker struct {
 // topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
 type topology struct{ gateways, followers, coordinators, unreachableGateways, unreachableFollowers []broker }
 
-// selectBrokers ranks by rendezvous hashing. All members with the same view agree on the result,
-// and the loss of a broker changes it only for the keys that had selected that broker.
-func selectBrokers(candidates []broker, key string, count int) []broker {
-	type rankedIndex struct {
-		rank  uint64
-		index int
-	}
-	seed, best := xxh3.HashString(key), make([]rankedIndex, 0, count+1)
-	for index := range candidates {
-		rank := xxh3.HashStringSeed(candidates[index].name, seed)
-		position, _ := slices.BinarySearchFunc(best, rank, func(other rankedIndex, rank uint64) int { return cmp.Compare(other.rank, rank) })
-		best = slices.Insert(best, position, rankedIndex{rank, index})[:min(len(best)+1, count)]
-	}
-	selected := make([]broker, len(best))
-	for i, current := range best {
-		selected[i] = candidates[current.index]
-	}
-	return selected
-}
-
-// getNodeID gives a gateway one ID for ever. If a second ID names the address that kafkajs was
+// getNodeID gives a gateway a permanent ID. If a second ID names the address that kafkajs was
 // started with, kafkajs sends an empty Produce and reports success.
 func getNodeID(member service.Member) int32 {
 	if member.Role == service.RoleFollower {
 		return FollowerNodeID
 	}
-	// The Java client names its coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
+	// Older Java clients name their coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
 	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
 }
 
@@ -88,7 +67,7 @@ func newTopology(members []service.Member) (built topology) {
 }
 
 // selectGateways returns a client's gateways, its own first. The loss of the last follower changes
-// that one, because only a new leader takes franz-go off FollowerNodeID.
+// that one, because only a new leader moves franz-go from FollowerNodeID.
 func (t topology) selectGateways(routingKey string) []broker {
 	gateways := selectBrokers(t.gateways, routingKey, gatewaysPerClient)
 	if len(t.followers) == 0 {

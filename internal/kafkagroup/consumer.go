@@ -28,7 +28,7 @@ type consumer struct {
 	assignment []byte
 	memory     budget.Reservation
 
-	// waiter, unless nil, has room for the outcome of its JoinGroup in statePreparing, or of its
+	// waiter, unless nil, has capacity for the outcome of its JoinGroup in statePreparing, or of its
 	// SyncGroup in stateCompleting. A consumer that waits needs no heartbeat.
 	waiter       chan outcome
 	sessionEnd   time.Time

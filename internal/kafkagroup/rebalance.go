@@ -1,19 +1,14 @@
 package kafkagroup
 
 import (
-	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-)
 
-const (
-	minSessionTimeout = time.Second
-	maxSessionTimeout = 30 * time.Minute
-	maxConsumerCount  = 256
-	maxProtocolCount  = 16
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // getRebalanceTimeout allows for version 0, which has only a session timeout.
@@ -24,49 +19,88 @@ func getRebalanceTimeout(request *kmsg.JoinGroupRequest) time.Duration {
 	return time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond
 }
 
-// JoinGroup starts a rebalance, and waits until all consumers have joined it.
-func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kmsg.JoinGroupRequest) (*kmsg.JoinGroupResponse, error) {
-	if timeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond; timeout < minSessionTimeout || timeout > maxSessionTimeout {
-		return nil, kerr.InvalidSessionTimeout
+// setState bounds each phase of a rebalance: the consumers that it still waits for are then removed.
+func (g *group) setState(next state) {
+	if g.state = next; g.rebalanceTimer != nil {
+		g.rebalanceTimer.Stop()
 	}
-	current, err := c.lockOrCreateGroup(ctx, request.Group)
-	if err != nil {
-		return nil, err
+	if next != statePreparing && next != stateCompleting {
+		return
 	}
-	waiter := make(chan outcome, 1)
-	if err = current.joinConsumer(client, request, waiter); current.state == stateEmpty {
-		current.unloadGroup()
+	generation, timeout := g.generation, time.Duration(0)
+	for _, current := range g.consumers {
+		timeout = max(timeout, getRebalanceTimeout(current.request))
 	}
-	if current.mutex.Unlock(); err != nil {
-		return nil, err
-	}
-	result := current.awaitOutcome(ctx, waiter)
-	return result.joined, result.err
+	g.rebalanceTimer = g.startTimer(timeout, func() {
+		if g.state == next && g.generation == generation {
+			g.removeConsumers(func(c *consumer) bool { return !c.isWaiting() })
+		}
+	})
 }
 
-func (g *group) joinConsumer(client Client, request *kmsg.JoinGroupRequest, waiter chan outcome) error {
-	if _, exists := g.selectProtocol(request); !exists || len(request.Protocols) > maxProtocolCount {
-		return kerr.InconsistentGroupProtocol
-	}
-	joined, err := g.findConsumer(request.MemberID, request.InstanceID)
-	if request.MemberID == "" {
-		g.discardConsumers(func(c *consumer) bool { return c.hasInstanceID(request.InstanceID) }, kerr.FencedInstanceID)
-		if len(g.consumers) == maxConsumerCount {
-			return kerr.GroupMaxSizeReached
-		}
-		joined = g.addConsumer(client)
-	} else if err != nil {
-		return err
-	}
-	if joined.request = request; !joined.reserveMemory() {
-		g.removeConsumers(func(c *consumer) bool { return c == joined })
-		return kerr.CoordinatorNotAvailable
+// advanceRebalance follows each change of the consumers.
+func (g *group) advanceRebalance() {
+	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultTimeout)
+	defer cancel()
+	if len(g.consumers) == 0 {
+		_ = g.coordinator.config.Store.DeleteClaim(ctx, g.claim) // A claim that remains is replaced or evicted.
+		g.unloadGroup()
+		return
 	}
 	g.beginRebalance()
-	joined.endWait(outcome{err: kerr.RebalanceInProgress})
-	joined.waiter = waiter
-	g.advanceRebalance()
-	return nil
+	if !slices.ContainsFunc(g.consumers, func(c *consumer) bool { return !c.isWaiting() }) {
+		g.startGeneration(ctx)
+	}
+}
+
+func (g *group) beginRebalance() {
+	if g.state != statePreparing {
+		g.setState(statePreparing)
+		for _, current := range g.consumers {
+			current.endWait(outcome{err: kerr.RebalanceInProgress})
+		}
+	}
+}
+
+// startGeneration replaces the claim before any consumer learns of the generation. A commit of an
+// earlier one is therefore either visible to the partition's next owner, or never takes effect.
+func (g *group) startGeneration(ctx context.Context) {
+	config := &g.coordinator.config
+	claim, err := config.Store.ReplaceClaim(ctx, g.claim, config.Name)
+	if err != nil {
+		g.unloadGroup()
+		return
+	}
+	leader := g.consumers[0]
+	protocol, _ := g.selectProtocol(leader.request)
+	g.claim, g.generation, g.protocol = claim, g.generation+1, protocol
+	g.setState(stateCompleting)
+	var subscriptions []kmsg.JoinGroupResponseMember
+	for _, current := range g.consumers {
+		metadata, _ := current.findSubscription(protocol)
+		subscriptions = append(subscriptions, kmsg.JoinGroupResponseMember{MemberID: current.id, InstanceID: current.request.InstanceID, ProtocolMetadata: metadata})
+	}
+	for _, current := range g.consumers {
+		response := &kmsg.JoinGroupResponse{Generation: g.generation, Protocol: &protocol, LeaderID: leader.id, MemberID: current.id}
+		if current.assignment = nil; current == leader {
+			response.Members = subscriptions
+		}
+		current.endWait(outcome{joined: response})
+	}
+}
+
+// selectProtocol returns the first assignment protocol of request that all other consumers support.
+func (g *group) selectProtocol(request *kmsg.JoinGroupRequest) (name string, exists bool) {
+	for _, offered := range request.Protocols {
+		if !slices.ContainsFunc(g.consumers, func(c *consumer) bool {
+			_, isSupported := c.findSubscription(offered.Name)
+			isSender := c.id == request.MemberID || c.hasInstanceID(request.InstanceID)
+			return !isSender && (!isSupported || c.request.ProtocolType != request.ProtocolType)
+		}) {
+			return offered.Name, true
+		}
+	}
+	return "", false
 }
 
 // awaitOutcome runs without the mutex. It removes a consumer whose connection ends first, because
@@ -81,57 +115,4 @@ func (g *group) awaitOutcome(ctx context.Context, waiter chan outcome) outcome {
 		g.removeConsumers(func(c *consumer) bool { return c.waiter == waiter })
 		return outcome{err: kerr.NotCoordinator}
 	}
-}
-
-// SyncGroup returns the sender's assignment, once the group's first consumer has sent all of them.
-func (c *Coordinator) SyncGroup(ctx context.Context, sender Sender, assignments []kmsg.SyncGroupRequestGroupAssignment) ([]byte, error) {
-	current, synced, err := c.lockSender(ctx, sender)
-	if err != nil {
-		return nil, err
-	}
-	waiter := make(chan outcome, 1)
-	switch current.state {
-	case stateStable:
-		waiter <- outcome{assignment: synced.assignment}
-	case stateCompleting:
-		synced.endWait(outcome{err: kerr.RebalanceInProgress})
-		if synced.waiter = waiter; synced == current.consumers[0] {
-			current.applyAssignments(assignments)
-		}
-	default:
-		waiter <- outcome{err: kerr.RebalanceInProgress}
-	}
-	current.mutex.Unlock()
-	result := current.awaitOutcome(ctx, waiter)
-	return result.assignment, result.err
-}
-
-func (g *group) applyAssignments(assignments []kmsg.SyncGroupRequestGroupAssignment) {
-	for _, assignment := range assignments {
-		if assignee, err := g.findConsumer(assignment.MemberID, nil); err == nil {
-			if assignee.assignment = bytes.Clone(assignment.MemberAssignment); !assignee.reserveMemory() {
-				g.unloadGroup()
-				return
-			}
-		}
-	}
-	g.setState(stateStable)
-	for _, current := range g.consumers {
-		current.endWait(outcome{assignment: current.assignment})
-	}
-}
-
-// LeaveGroup removes the sender, which its InstanceID names if its MemberID is empty. It ignores the generation.
-func (c *Coordinator) LeaveGroup(ctx context.Context, sender Sender) error {
-	current := c.lockGroup(sender.GroupName)
-	if current == nil {
-		return c.explainUnknownGroup(ctx, sender.GroupName)
-	}
-	defer current.mutex.Unlock()
-	if !current.removeConsumers(func(c *consumer) bool {
-		return c.id == sender.MemberID || sender.MemberID == "" && c.hasInstanceID(sender.InstanceID)
-	}) {
-		return kerr.UnknownMemberID
-	}
-	return nil
 }

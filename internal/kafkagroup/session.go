@@ -20,7 +20,7 @@ type Sender struct {
 	InstanceID *string
 }
 
-func (c *Coordinator) explainUnknownGroup(ctx context.Context, groupName string) error {
+func (c *Coordinator) getUnknownGroupError(ctx context.Context, groupName string) error {
 	_, err := c.getReplaceableClaim(ctx, groupName)
 	return cmp.Or[error](err, kerr.UnknownMemberID)
 }
@@ -29,7 +29,7 @@ func (c *Coordinator) explainUnknownGroup(ctx context.Context, groupName string)
 func (c *Coordinator) lockSender(ctx context.Context, sender Sender) (*group, *consumer, error) {
 	current := c.lockGroup(sender.GroupName)
 	if current == nil {
-		return nil, nil, c.explainUnknownGroup(ctx, sender.GroupName)
+		return nil, nil, c.getUnknownGroupError(ctx, sender.GroupName)
 	}
 	found, err := current.findConsumer(sender.MemberID, sender.InstanceID)
 	if err == nil && sender.Generation != current.generation {
@@ -84,4 +84,19 @@ func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender) (event.
 		err = kerr.RebalanceInProgress
 	}
 	return current.claim.Fence, err
+}
+
+// LeaveGroup removes the sender, which its InstanceID names if its MemberID is empty. It ignores the generation.
+func (c *Coordinator) LeaveGroup(ctx context.Context, sender Sender) error {
+	current := c.lockGroup(sender.GroupName)
+	if current == nil {
+		return c.getUnknownGroupError(ctx, sender.GroupName)
+	}
+	defer current.mutex.Unlock()
+	if !current.removeConsumers(func(c *consumer) bool {
+		return c.id == sender.MemberID || sender.MemberID == "" && c.hasInstanceID(sender.InstanceID)
+	}) {
+		return kerr.UnknownMemberID
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ type Result struct {
 }
 
 // checkLog requires that the log has each producer's records once, in order and at their
-// acknowledged offsets, and that every view is a prefix of the log.
+// acknowledged offsets, and that every readHistory is a prefix of the log.
 func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 	const pageLimit = 10_000
 	offsetsByKey, storedCounts := map[string][]int64{}, map[string]int{}
@@ -37,7 +37,7 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 				}
 				storedCounts[string(record.Key)]++
 			}
-			if err := l.checkViews(record); err != nil {
+			if err := l.checkHistories(record); err != nil {
 				return result, err
 			}
 		}
@@ -48,7 +48,7 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 			return result, fmt.Errorf("the log has %d of the %d acknowledged records of %s", storedCounts[name], len(offsets), name)
 		}
 	}
-	for _, current := range l.views {
+	for _, current := range l.histories {
 		if result.RedeliveryCount += current.redeliveryCount; l.startOffset+int64(len(current.digests)) > int64(request.From) {
 			return result, fmt.Errorf("%s read beyond the end of the log at offset %d", current.name, request.From)
 		}
@@ -56,9 +56,9 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 	return result, nil
 }
 
-func (l *Load) checkViews(record client.Record) error {
+func (l *Load) checkHistories(record client.Record) error {
 	index, digest := int(int64(record.Offset)-l.startOffset), computeDigest(record.Key, record.Data)
-	for _, current := range l.views {
+	for _, current := range l.histories {
 		if index < len(current.digests) && current.digests[index] != digest {
 			return fmt.Errorf("%s read another event at offset %d than the native client", current.name, record.Offset)
 		}

@@ -19,8 +19,8 @@ const (
 	unknownOffset = -1
 )
 
-// view is what one consumer, or all consumers of one group, have read.
-type view struct {
+// readHistory is what one consumer, or all consumers of one group, have read.
+type readHistory struct {
 	name        string
 	startOffset int64
 
@@ -31,7 +31,7 @@ type view struct {
 	redeliveryCount int
 }
 
-// position is a consumer's progress in its current assignment. Its view's mutex guards it.
+// position is a consumer's progress in its current assignment. Its readHistory's mutex guards it.
 type position struct {
 	nextOffset int64
 	// minOffset is what the group had committed when the assignment began.
@@ -40,26 +40,26 @@ type position struct {
 
 func computeDigest(key, data []byte) uint64 { return xxh3.HashSeed(data, xxh3.Hash(key)) }
 
-func (l *Load) addView(name string) *view {
-	added := &view{name: name, startOffset: l.startOffset, committedOffset: l.startOffset}
-	l.views = append(l.views, added)
+func (l *Load) addHistory(name string) *readHistory {
+	added := &readHistory{name: name, startOffset: l.startOffset, committedOffset: l.startOffset}
+	l.histories = append(l.histories, added)
 	return added
 }
 
-func (v *view) getCommittedOffset() int64 {
+func (v *readHistory) getCommittedOffset() int64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.committedOffset
 }
 
-func (v *view) recordCommit(nextOffset int64) {
+func (v *readHistory) recordCommit(nextOffset int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.committedOffset = max(v.committedOffset, nextOffset)
 }
 
 // addRecords permits only one kind of repetition: uncommitted events, at the start of an assignment.
-func (v *view) addRecords(current *position, records []*kgo.Record) error {
+func (v *readHistory) addRecords(current *position, records []*kgo.Record) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	for _, record := range records {
@@ -81,11 +81,11 @@ func (v *view) addRecords(current *position, records []*kgo.Record) error {
 	return nil
 }
 
-func (l *Load) startConsumer(own *view) error {
-	return l.startPolling(own, &position{nextOffset: own.startOffset}, own.name, func(*kgo.Client, context.Context, ...*kgo.Record) error { return nil })
+func (l *Load) startConsumer(history *readHistory) error {
+	return l.startPolling(history, &position{nextOffset: history.startOffset}, history.name, func(*kgo.Client, context.Context, ...*kgo.Record) error { return nil })
 }
 
-func (l *Load) startGroupConsumer(shared *view, index int) error {
+func (l *Load) startGroupConsumer(shared *readHistory, index int) error {
 	current := new(position)
 	return l.startPolling(shared, current, fmt.Sprint(shared.name, "-", index), (*kgo.Client).CommitRecords,
 		kgo.ConsumerGroup(shared.name), kgo.Balancers(kgo.RangeBalancer()), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
@@ -98,7 +98,7 @@ func (l *Load) startGroupConsumer(shared *view, index int) error {
 }
 
 // startPolling ignores the errors that franz-go reports, because it retries after each of them.
-func (l *Load) startPolling(target *view, current *position, clientID string, commit func(*kgo.Client, context.Context, ...*kgo.Record) error, options ...kgo.Opt) error {
+func (l *Load) startPolling(history *readHistory, current *position, clientID string, commit func(*kgo.Client, context.Context, ...*kgo.Record) error, options ...kgo.Opt) error {
 	connection, err := l.newClient(clientID, append(options, kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumeResetOffset(kgo.NewOffset().At(l.startOffset)))...)
 	if err != nil {
 		return err
@@ -106,10 +106,10 @@ func (l *Load) startPolling(target *view, current *position, clientID string, co
 	l.goroutines.Go(func() {
 		for ; l.ctx.Err() == nil; connection.AllowRebalance() {
 			records := connection.PollFetches(l.ctx).Records()
-			if err := target.addRecords(current, records); err != nil {
+			if err := history.addRecords(current, records); err != nil {
 				l.fail(err)
 			} else if len(records) > 0 && commit(connection, l.ctx, records[len(records)-1]) == nil {
-				target.recordCommit(records[len(records)-1].Offset + 1)
+				history.recordCommit(records[len(records)-1].Offset + 1)
 			}
 		}
 	})

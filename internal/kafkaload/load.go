@@ -47,7 +47,7 @@ type Load struct {
 	clients        []*kgo.Client
 	startOffset    int64
 	producers      []*producer
-	views          []*view
+	histories      []*readHistory
 	hasStoppedLoad atomic.Bool
 	// addressByAPI maps a kmsg.Key to the address that most recently got such a request.
 	addressByAPI sync.Map
@@ -63,10 +63,10 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		err = cmp.Or(err, l.startProducer(index))
 	}
 	for index := range consumerCount {
-		err = cmp.Or(err, l.startConsumer(l.addView(fmt.Sprint("consumer-", index))))
+		err = cmp.Or(err, l.startConsumer(l.addHistory(fmt.Sprint("consumer-", index))))
 	}
 	for index := range groupCount {
-		shared := l.addView(fmt.Sprint("group-", index))
+		shared := l.addHistory(fmt.Sprint("group-", index))
 		for consumerIndex := range consumersPerGroup {
 			err = cmp.Or(err, l.startGroupConsumer(shared, consumerIndex))
 		}
@@ -109,7 +109,7 @@ func (l *Load) WaitForProgress(ctx context.Context) error {
 		}
 		endOffset = max(endOffset, current.listOffsets()[sentCounts[i]-1]+1)
 	}
-	for _, current := range l.views {
+	for _, current := range l.histories {
 		if err := l.waitUntil(ctx, current.name, func() bool { return current.getCommittedOffset() >= endOffset }); err != nil {
 			return err
 		}

@@ -1,0 +1,61 @@
+package kafkagroup
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const (
+	minSessionTimeout = time.Second
+	maxSessionTimeout = 30 * time.Minute
+	maxConsumerCount  = 256
+	maxProtocolCount  = 16
+)
+
+// JoinGroup starts a rebalance, and waits until all consumers have joined it.
+func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kmsg.JoinGroupRequest) (*kmsg.JoinGroupResponse, error) {
+	if timeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond; timeout < minSessionTimeout || timeout > maxSessionTimeout {
+		return nil, kerr.InvalidSessionTimeout
+	}
+	current, err := c.lockOrCreateGroup(ctx, request.Group)
+	if err != nil {
+		return nil, err
+	}
+	waiter := make(chan outcome, 1)
+	if err = current.joinConsumer(client, request, waiter); current.state == stateEmpty {
+		current.unloadGroup()
+	}
+	if current.mutex.Unlock(); err != nil {
+		return nil, err
+	}
+	result := current.awaitOutcome(ctx, waiter)
+	return result.joined, result.err
+}
+
+func (g *group) joinConsumer(client Client, request *kmsg.JoinGroupRequest, waiter chan outcome) error {
+	if _, exists := g.selectProtocol(request); !exists || len(request.Protocols) > maxProtocolCount {
+		return kerr.InconsistentGroupProtocol
+	}
+	joined, err := g.findConsumer(request.MemberID, request.InstanceID)
+	if request.MemberID == "" {
+		g.discardConsumers(func(c *consumer) bool { return c.hasInstanceID(request.InstanceID) }, kerr.FencedInstanceID)
+		if len(g.consumers) == maxConsumerCount {
+			return kerr.GroupMaxSizeReached
+		}
+		joined = g.addConsumer(client)
+	} else if err != nil {
+		return err
+	}
+	if joined.request = request; !joined.reserveMemory() {
+		g.removeConsumers(func(c *consumer) bool { return c == joined })
+		return kerr.CoordinatorNotAvailable
+	}
+	g.beginRebalance()
+	joined.endWait(outcome{err: kerr.RebalanceInProgress})
+	joined.waiter = waiter
+	g.advanceRebalance()
+	return nil
+}
