@@ -7,7 +7,7 @@ a0b50d36e and five tags from 2.1.0 to 2.8.0, franz-go 1.22.3, sarama 1.62.0 and 
 
 | Assumption | Source | Result |
 |---|---|---|
-| After `NOT_ENOUGH_REPLICAS` a producer finds another gateway | `Sender.completeBatch`, `rd_kafka_handle_Produce_error`, sarama's `staleMetadata` | **Wrong.** All three retry without new metadata, and a partitioned gateway also named itself as the leader. No quorum is now `NOT_LEADER_OR_FOLLOWER`, and such a gateway names another one. `TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster` |
+| After `NOT_ENOUGH_REPLICAS` a producer finds another gateway | `Sender.completeBatch`, `rd_kafka_handle_Produce_error`, sarama's `staleMetadata` | **Wrong.** All three retry without new metadata (sarama only if idempotent), and a partitioned gateway also named itself as the leader. No quorum is now `NOT_LEADER_OR_FOLLOWER`, and such a gateway names another one. `TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster` |
 | A sequence error is harmless for any batch after a failed one | `Sender.canRetry`, sarama's `handleSuccess` | **Wrong.** It is final in sarama, and without idempotence. A later invalid batch could cause it after a transient failure. `TestInvalidBatchDoesNotMakeAnEarlierFailureFinal` |
 | An unknown group is `Empty`, and deleting it succeeds | `GroupMetadataManager.describeGroups`, `DeleteGroupsResponse` | **Wrong.** They are now `Dead` and `GROUP_ID_NOT_FOUND`. `TestKafkaDescribesAndDeletesACursorAsAGroup` |
 | A search time fits the log's nanoseconds | kmsg's `ListOffsetsRequest`: 64-bit milliseconds | **Wrong.** A time after 2262 overflowed and could return offset 0. `TestListOffsets` |

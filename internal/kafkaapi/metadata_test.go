@@ -69,7 +69,10 @@ func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
 		})
 		startServer(t, listener, config)
 	}
-	producer, err := sarama.NewSyncProducer([]string{members[0].KafkaAddress}, nil)
+	// Without idempotence, sarama reloads metadata after any error.
+	options := sarama.NewConfig()
+	options.Producer.Idempotent, options.Producer.RequiredAcks, options.Producer.Return.Successes, options.Net.MaxOpenRequests = true, sarama.WaitForAll, true, 1
+	producer, err := sarama.NewSyncProducer([]string{members[0].KafkaAddress}, options)
 	requireNoError(t, err)
 	defer producer.Close()
 	for _, value := range []string{"before", "after"} {
