@@ -37,6 +37,8 @@ type Config struct {
 	// Seed must differ in every process. It keeps CopyIDs distinct across restarts, and spreads
 	// indirect routes over the voters.
 	Seed uint64
+	// ReceiptKey authenticates the outcomes that a relay passes on. The driver sends it to each voter.
+	ReceiptKey ReceiptKey
 }
 
 // Forwarder holds one member's operations until each has a result. Token is the driver's handle
@@ -69,6 +71,7 @@ type Forwarder[Token any] struct {
 	// relayName is the argument of SetRelay.
 	relayName       string
 	relay           relayLink
+	authenticator   *Authenticator
 	bulk            bulkDetector
 	leaderBusyUntil clock.Instant
 	smoothedLatency time.Duration
@@ -84,6 +87,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
 		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}},
 		relay:         noRelayLink,
+		authenticator: NewAuthenticator(config.ReceiptKey),
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
 		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.

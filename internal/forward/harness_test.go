@@ -127,11 +127,17 @@ func (h *harness) submitAppends(requestIDs ...string) {
 
 func (h *harness) answerCopy(send Send, code problem.Code) {
 	if reply := (Reply{ID: send.Request.ID, Outcome: makeOutcome(code)}); send.Voter == testRelay {
-		h.ReceiveRelayReply(h.now, reply)
+		h.answerAsRelay(send.Request, reply.Outcome)
 	} else {
 		h.ReceiveReply(h.now, send.Voter, reply)
 	}
 	h.collectEffects()
+}
+
+// answerAsRelay passes on outcome with the leader's tag.
+func (h *harness) answerAsRelay(request Request, outcome Outcome) {
+	outcome.Tag = NewAuthenticator(h.config.ReceiptKey).ComputeTag(request.ID.Attempt, request.Append, outcome)
+	h.ReceiveRelayReply(h.now, Reply{ID: request.ID, Outcome: outcome})
 }
 
 // requireSends checks and returns the copies sent since its last call.

@@ -26,8 +26,9 @@ type Operation struct {
 	Kind Kind
 	// Append is complete for KindAppend. KindFindRequest uses only its RequestID, and KindState its Payload.
 	Append event.Append
-	// Link is used only by KindAppend.
-	Link chain.Link
+	// Link and Origin are used only by KindAppend.
+	Link   chain.Link
+	Origin Origin
 }
 
 // Outcome is the answer to an Operation.
@@ -40,6 +41,8 @@ type Outcome struct {
 	Document string
 	// Problem is nil on success.
 	Problem *problem.Error
+	// Tag is zero unless the operation has an Origin; see Authenticator.ComputeTag.
+	Tag Tag
 }
 
 // Err returns Problem as an error that is nil on success.

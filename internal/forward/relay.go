@@ -71,10 +71,11 @@ func (f *Forwarder[Token]) closeDrainedRelay() {
 	}
 }
 
-// SubmitForGateway is Submit on a relay, for an append of another gateway. That append takes no
+// SubmitForGateway is Submit on a relay, for an append that gateway sent. That append takes no
 // further relay, so routes cannot form a cycle when member lists differ.
-func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	f.admit(now, &attempt[Token]{operation: operation, deadline: deadline, token: token})
+func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
+	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
+	f.admit(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
 }
 
 // AnswerPing returns this member's answer, as a relay, to a ping that carries pingTime.
@@ -83,18 +84,30 @@ func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
 }
 
 // ReceiveRelayReply is ReceiveReply for the relay. A relay can answer only the copies that it was
-// sent, and its replies prove nothing else about the log.
+// sent, and its replies prove nothing else about the log. A receipt or a conflict without the
+// leader's tag answers nothing, and causes a bypass.
 func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
-	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 && a.markAnswered(1) {
-		f.pending.setRelayed(a, false)
-		if reply.Problem == nil {
-			f.finish(a, Outcome{Receipt: reply.Receipt})
-		} else {
-			f.handleProblem(now, a, reply)
-		}
+	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
+		f.handleRelayReply(now, a, reply)
 	}
 	f.recordRelayContact(now)
 	f.closeDrainedRelay()
+}
+
+func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token], reply Reply) {
+	switch {
+	case !f.authenticator.isAuthentic(a.id, a.operation.Append, reply.Outcome):
+		// Without isRelayed, the attempt was already resent, and the connection may be closed.
+		if a.isRelayed {
+			f.bypassRelay(now)
+		}
+	case !a.markAnswered(1):
+	case reply.Problem == nil:
+		f.finish(a, Outcome{Receipt: reply.Receipt})
+	default:
+		f.pending.setRelayed(a, false)
+		f.handleProblem(now, a, reply)
+	}
 }
 
 // ReceivePong handles the relay's answer to a ping.

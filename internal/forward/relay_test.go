@@ -84,7 +84,7 @@ func TestReplacedRelayIsDrainedWithoutResends(t *testing.T) {
 	h.SetRelay("other")
 	h.submitAppends("y")
 	h.requireSends("a", "y")
-	h.ReceiveRelayReply(h.now, Reply{ID: relayed.Request.ID})
+	h.answerAsRelay(relayed.Request, Outcome{})
 	if !h.TakeEffects().ClosesRelay {
 		t.Error("ClosesRelay is false after the last reply")
 	}
@@ -101,7 +101,7 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 	h.collectEffects()
 	for _, send := range append(sends, h.requireSends("a", "", "bulk")...) {
 		forged := Outcome{Receipt: event.Receipt{Offset: 99}, Commit: event.Tip{Index: 9, EndOffset: 99}}
-		h.ReceiveRelayReply(h.now, Reply{ID: send.Request.ID, Outcome: forged})
+		h.answerAsRelay(send.Request, forged)
 	}
 	h.collectEffects()
 	h.requirePending("confirmation")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ type uplink struct {
 
 func (u *uplink) startUplink() {
 	c := u.cluster
-	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64()}, u.getTime())
+	binary.LittleEndian.PutUint64(u.receiptKey[:], uint64(u.processID))
+	copy(u.receiptKey[8:], u.name)
+	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64(), ReceiptKey: u.receiptKey}, u.getTime())
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
 	u.relayProcessID, u.tickAt = 0, clock.Never
 	u.repeat(redialInterval, u.maintainConnections)
@@ -139,6 +142,7 @@ func (u *uplink) step(input func(now clock.Instant)) {
 func (u *uplink) sendRequest(target *voter, request forward.Request) {
 	network, processID := &u.cluster.network, u.processID
 	reply := func(outcome forward.Outcome) {
+		outcome.Tag = u.cluster.computeTag(request.Operation, outcome)
 		network.send(target.host, u.host, func() {
 			if u.processID == processID {
 				u.step(func(now clock.Instant) {

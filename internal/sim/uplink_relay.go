@@ -14,6 +14,17 @@ type relayConnection struct {
 	isRelayNeeded bool
 	// relayProcessID names the process at the other end, or is 0.
 	relayProcessID int
+	receiptKey     forward.ReceiptKey
+}
+
+// computeTag returns the leader's tag for the origin's current process.
+func (c *cluster) computeTag(operation forward.Operation, outcome forward.Outcome) forward.Tag {
+	for _, gateway := range c.gateways {
+		if gateway.name == operation.Origin.Gateway {
+			return forward.NewAuthenticator(gateway.receiptKey).ComputeTag(operation.Origin.Attempt, operation.Append, outcome)
+		}
+	}
+	return forward.Tag{}
 }
 
 // startRelayChanges makes each gateway the relay of another for random periods. The assignments
@@ -55,7 +66,7 @@ func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) 
 	for _, request := range effects.RelaySends {
 		network.sendOnce(u.host, relay.host, func() {
 			relay.step(func(now clock.Instant) {
-				relay.forwarder.SubmitForGateway(now, request.Operation, now.Add(request.Timeout), func(outcome forward.Outcome) {
+				relay.forwarder.SubmitForGateway(now, u.name, request, func(outcome forward.Outcome) {
 					answer(func(now clock.Instant) {
 						u.forwarder.ReceiveRelayReply(now, forward.Reply{ID: request.ID, Outcome: outcome})
 					})

@@ -37,6 +37,7 @@ type ClientConfig struct {
 // service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
 type Client struct {
 	config        ClientConfig
+	receiptKey    forward.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
 
@@ -66,10 +67,12 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 
 // NewClient returns a Client that holds requests until Run has connected it.
 func NewClient(config ClientConfig) *Client {
+	receiptKey := generateReceiptKey()
 	return &Client{
 		config:        config,
+		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
-		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64()}, clock.Now()),
+		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
 		links:         map[string]*voterLink{},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),

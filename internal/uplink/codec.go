@@ -17,16 +17,19 @@ import (
 
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
-//	to the voter    ping          (empty; answered by an announcement)
+//	to the voter    receipt key   32 bytes (the first frame)
+//	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool
-//	                reply         attempt u64 | copy u32 | outcome u8 | receipt, commit tip, problem or document bytes
+//	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
+//	                              receipt, commit tip, problem or document bytes
 //	                saturated reply (the same, from a leader that is itself the cause of a delay)
 //
-// The argument is an append and an optional chain.Link for forward.KindAppend, request ID bytes for
-// forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
+// The argument is an origin, an append and an optional chain.Link for forward.KindAppend, request ID bytes
+// for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
+// An origin is gateway bytes, and then attempt u64 unless those are empty.
 const (
 	kindPing transport.Kind = iota + 1
 	kindRequest
@@ -34,6 +37,7 @@ const (
 	kindReply
 	kindUrgentPing
 	kindSaturatedReply
+	kindReceiptKey
 )
 
 // The values of a reply's outcome field.
@@ -42,6 +46,8 @@ const (
 	outcomeCommit
 	outcomeProblem
 	outcomeDocument
+	// outcomeHasTag is a flag on the other values.
+	outcomeHasTag = 1 << 7
 )
 
 // maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
@@ -84,6 +90,19 @@ func decodeCopyID(decoder *wire.Decoder) forward.CopyID {
 	return forward.CopyID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
 }
 
+func encodeOrigin(encoder *wire.Encoder, origin forward.Origin) {
+	if encoder.PutString(origin.Gateway); origin.Gateway != "" {
+		encoder.PutUint64(origin.Attempt)
+	}
+}
+
+func decodeOrigin(decoder *wire.Decoder) (origin forward.Origin) {
+	if origin.Gateway = decoder.ReadString(); origin.Gateway != "" {
+		origin.Attempt = decoder.ReadUint64()
+	}
+	return origin
+}
+
 func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	encodeCopyID(encoder, request.ID)
 	encoder.PutUvarint(uint64(request.Timeout))
@@ -91,6 +110,7 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	encoder.PutUint8(uint8(request.Kind))
 	switch request.Kind {
 	case forward.KindAppend:
+		encodeOrigin(encoder, request.Origin)
 		request.Append.Encode(encoder)
 		request.Link.Encode(encoder)
 	case forward.KindFindRequest:
@@ -107,6 +127,7 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 	request.IsIndirect = decoder.ReadBool()
 	switch request.Kind = forward.Kind(decoder.ReadUint8()); request.Kind {
 	case forward.KindAppend:
+		request.Origin = decodeOrigin(decoder)
 		if request.Append, err = event.DecodeAppend(decoder); err != nil {
 			return request, err
 		}
@@ -122,20 +143,36 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 	return request, decoder.Finish()
 }
 
+func encodeOutcomeHeader(encoder *wire.Encoder, outcome uint8, tag forward.Tag) {
+	if tag == (forward.Tag{}) {
+		encoder.PutUint8(outcome)
+		return
+	}
+	encoder.PutUint8(outcome | outcomeHasTag)
+	encoder.PutRaw(tag[:])
+}
+
+func decodeOutcomeHeader(decoder *wire.Decoder) (outcome uint8, tag forward.Tag) {
+	if outcome = decoder.ReadUint8(); outcome&outcomeHasTag != 0 {
+		copy(tag[:], decoder.ReadRaw(len(tag)))
+	}
+	return outcome &^ outcomeHasTag, tag
+}
+
 func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 	encodeCopyID(encoder, reply.ID)
 	switch {
 	case reply.Problem != nil:
-		encoder.PutUint8(outcomeProblem)
+		encodeOutcomeHeader(encoder, outcomeProblem, reply.Tag)
 		reply.Problem.Encode(encoder)
 	case reply.Document != "":
-		encoder.PutUint8(outcomeDocument)
+		encodeOutcomeHeader(encoder, outcomeDocument, reply.Tag)
 		encoder.PutString(reply.Document)
 	case reply.Commit != event.Tip{}:
-		encoder.PutUint8(outcomeCommit)
+		encodeOutcomeHeader(encoder, outcomeCommit, reply.Tag)
 		reply.Commit.Encode(encoder)
 	default:
-		encoder.PutUint8(outcomeReceipt)
+		encodeOutcomeHeader(encoder, outcomeReceipt, reply.Tag)
 		reply.Receipt.Encode(encoder)
 	}
 }
@@ -143,7 +180,8 @@ func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
 func decodeReply(payload []byte) (forward.Reply, error) {
 	decoder := wire.NewDecoder(payload)
 	reply := forward.Reply{ID: decodeCopyID(decoder)}
-	switch outcome := decoder.ReadUint8(); outcome {
+	var outcome uint8
+	switch outcome, reply.Tag = decodeOutcomeHeader(decoder); outcome {
 	case outcomeReceipt:
 		reply.Receipt = event.DecodeReceipt(decoder)
 	case outcomeCommit:

@@ -49,6 +49,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, encodeRequest, decodeRequest,
 		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Link: chain.Link{ChainID: 1, Sequence: 2}}},
+		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},
 		forward.Request{IsIndirect: true, Operation: forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: "x"}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}})
 }
@@ -56,6 +57,7 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, encodeReply, decodeReply,
 		forward.Reply{ID: exampleCopyID, Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2, Duplicate: true}}},
+		forward.Reply{Outcome: forward.Outcome{Receipt: event.Receipt{Offset: 7, Count: 2}, Tag: forward.Tag{1, 15: 2}}},
 		forward.Reply{Outcome: forward.Outcome{Commit: exampleTip}},
 		forward.Reply{Outcome: forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: "retry later"}}})
 }

@@ -134,6 +134,9 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	// Abort, unlike Close, keeps the kernel from delivering old copies after an outage.
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
+	if err := conn.Send(kindReceiptKey, c.receiptKey[:]); err != nil {
+		return false, err
+	}
 	c.applyInput(func(now clock.Instant) {
 		link.conn, link.window = conn, congestionWindow{}
 		select {

@@ -24,8 +24,8 @@ const (
 	// RelayAlways saves the leader's CPU at any load. It is not the default, because the hop adds
 	// latency where packets are cheap. Use it to test relays on one machine.
 	RelayAlways
-	// RelayNever takes every receipt from a voter. It is not the default, because the leader then
-	// handles several packets for each append. Use it if gateways must not trust one another.
+	// RelayNever sends every append to a voter. It is not the default, because the leader then
+	// handles several packets for each append. Use it if no gateway may delay or refuse another's appends.
 	RelayNever
 )
 

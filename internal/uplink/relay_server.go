@@ -35,7 +35,7 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 		}
 		receiver := &peerCompletion{conn: conn, id: request.ID}
 		c.applyInput(func(now clock.Instant) {
-			c.forwarder.SubmitForGateway(now, request.Operation, now.Add(request.Timeout), receiver)
+			c.forwarder.SubmitForGateway(now, conn.Peer().Name, request, receiver)
 		})
 		return nil
 	case kindRelayPing:

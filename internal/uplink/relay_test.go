@@ -40,6 +40,13 @@ func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
 		offset++
 		return relayConn.Load() != nil && relayConn.Load().GetStreamProgress().ReceivedBytes > dataBytes
 	})
+	// A rejected tag would cause a second copy, and so a duplicate. So can a slow relay, hence the retries.
+	waitUntil(t, "a relayed receipt is accepted", func() bool {
+		receivedBytes := relayConn.Load().GetStreamProgress().ReceivedBytes
+		result := <-startSizedAppend(gateway, fmt.Sprint(offset), dataBytes)
+		offset++
+		return result.err == nil && !result.receipt.Duplicate && relayConn.Load().GetStreamProgress().ReceivedBytes > receivedBytes+dataBytes
+	})
 	c.voters["a"].pause.Lock()
 	pending := startAppend(gateway, "pending")
 	stopRelay()

@@ -53,6 +53,7 @@ type ServerConfig struct {
 type Server struct {
 	config            ServerConfig
 	leadershipChanged notify.Signal
+	receiptKeys       receiptKeyTable
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -112,6 +113,9 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		s.sendAnnouncement(conn)
 		return nil
 	}
+	if frame.Kind == kindReceiptKey {
+		return s.receiptKeys.storeKey(conn.Peer().Name, frame.Payload)
+	}
 	if frame.Kind != kindRequest {
 		return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 	}
@@ -132,8 +136,9 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	case request.Kind == forward.KindAppend:
 		arrivalTime := time.Now()
 		arrivedAt := clock.FromTime(arrivalTime)
+		tagger := s.receiptKeys.prepareTagger(&request.Operation)
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
-			sendReplyAs(conn, selectReplyKind(arrivedAt), id, forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+			sendReplyAs(conn, selectReplyKind(arrivedAt), id, tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)}))
 		})
 	default:
 		s.startQuery(conn, request, queries)

@@ -1,0 +1,66 @@
+package uplink
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/forward"
+)
+
+func generateReceiptKey() (key forward.ReceiptKey) {
+	_, _ = rand.Read(key[:]) // It never fails.
+	return key
+}
+
+// receiptKeyTable holds a voter's latest forward.ReceiptKey of each member. A key outlasts its
+// connection, so that a gateway that is cut off from the leader can keep its relay.
+type receiptKeyTable struct {
+	// byMember maps a name to a *sharedAuthenticator.
+	byMember sync.Map
+}
+
+type sharedAuthenticator struct {
+	mutex sync.Mutex
+	*forward.Authenticator
+}
+
+// storeKey takes the payload of a kindReceiptKey frame from member.
+func (t *receiptKeyTable) storeKey(member string, payload []byte) error {
+	if expected := len(forward.ReceiptKey{}); len(payload) != expected {
+		return fmt.Errorf("the receipt key has %d bytes, expected %d", len(payload), expected)
+	}
+	t.byMember.Store(member, &sharedAuthenticator{Authenticator: forward.NewAuthenticator(forward.ReceiptKey(payload))})
+	return nil
+}
+
+// prepareTagger returns nil if operation took no relay, or its origin has sent no key. In the
+// second case the origin rejects the reply, and resends without the relay.
+func (t *receiptKeyTable) prepareTagger(operation *forward.Operation) *outcomeTagger {
+	if operation.Origin.Gateway == "" {
+		return nil
+	}
+	authenticator, exists := t.byMember.Load(operation.Origin.Gateway)
+	if !exists {
+		return nil
+	}
+	return &outcomeTagger{authenticator.(*sharedAuthenticator), operation.Origin.Attempt, operation.Append}
+}
+
+// outcomeTagger authenticates the outcome of one relayed append.
+type outcomeTagger struct {
+	authenticator *sharedAuthenticator
+	attempt       uint64
+	request       event.Append
+}
+
+// addTag returns outcome unchanged if t is nil.
+func (t *outcomeTagger) addTag(outcome forward.Outcome) forward.Outcome {
+	if t != nil {
+		t.authenticator.mutex.Lock()
+		defer t.authenticator.mutex.Unlock()
+		outcome.Tag = t.authenticator.ComputeTag(t.attempt, t.request, outcome)
+	}
+	return outcome
+}
