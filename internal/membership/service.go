@@ -119,7 +119,7 @@ func (s *Service) runLoop(ctx context.Context) error {
 	sender := newSender(socket, net.DefaultResolver.LookupNetIP, &s.goroutines, s.config.Logger)
 	defer context.AfterFunc(ctx, func() { s.updateNode(func(clock.Instant) {}) })()
 	for {
-		s.performEffects(ctx, sender, s.advanceNode())
+		s.performEffects(ctx, sender, s.advanceNode(socket.hasBacklog))
 		// This check follows advanceNode, which may overwrite the wake-up for the end of ctx.
 		if ctx.Err() != nil {
 			break
@@ -165,10 +165,11 @@ func (s *Service) sealPackets(packets []swim.Message) []swim.Message {
 	return packets
 }
 
-func (s *Service) advanceNode() swim.Effects {
+func (s *Service) advanceNode(hasBacklog bool) swim.Effects {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
+	s.node.SetBacklog(hasBacklog)
 	now := time.Now()
 	effects := s.node.Advance(clock.FromTime(now))
 	s.setWakeTime(now.Add(s.node.Deadline().Sub(clock.FromTime(now))))

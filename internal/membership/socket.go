@@ -26,6 +26,8 @@ type packetSocket struct {
 	raw          syscall.RawConn
 	localIP      netip.Addr
 	handlePacket func(payload []byte)
+	// hasBacklog is true if the last read stopped at maxPacketsPerRead.
+	hasBacklog bool
 	// buffer has one spare byte, so that an oversized packet is recognised.
 	buffer [swim.MaxPacketBytes + maxEnvelopeBytes + 1]byte
 }
@@ -52,7 +54,7 @@ func (s *packetSocket) receivePackets() error {
 func (s *packetSocket) drainQueue(descriptor uintptr) (hasReceived bool) {
 	for range maxPacketsPerRead {
 		length, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&s.buffer[0])), uintptr(len(s.buffer)))
-		if errno != 0 {
+		if s.hasBacklog = errno == 0; errno != 0 {
 			break
 		}
 		hasReceived = true

@@ -31,5 +31,8 @@ func TestBacklogIsReadInSmallSteps(t *testing.T) {
 		if stepCount := receivedCount - previousCount; err != nil || stepCount == 0 || stepCount > maxStepCount {
 			t.Fatalf("one read handled %d packets and returned %v, expected 1 to %d", stepCount, err, maxStepCount)
 		}
+		if expected := receivedCount < backlogCount; socket.hasBacklog != expected {
+			t.Fatalf("hasBacklog is %v after %d of %d packets, expected %v", socket.hasBacklog, receivedCount, backlogCount, expected)
+		}
 	}
 }

@@ -11,6 +11,10 @@ const (
 	// The time between exchanges grows with the view, so that their bytes per second are bounded.
 	minExchangeInterval       = 50 * time.Millisecond
 	exchangeIntervalPerMember = time.Millisecond
+	// Digests differ for churnDuration after each suspicion or refutation, so those of a few starved
+	// members would cause exchanges without end. Meanwhile the interval is churnExchangeDelay longer.
+	churnDuration      = 500 * time.Millisecond
+	churnExchangeDelay = 4 * time.Second
 	// maxReplyBytes is the length at which a reply ends. It holds maxMembers typical records.
 	maxReplyBytes = 6 << 20
 	// maxForwardedRecords is the most changes from one exchange that are gossiped. More mean
@@ -60,7 +64,8 @@ func decodeExchangeRequest(payload []byte) (exchangeRequest, error) {
 // compareDigest pulls from sender at its second consecutive mismatch, because the first is
 // usually gossip in transit. A sender that has just joined may bring a whole partition with it.
 func (n *Node) compareDigest(sender *member, digest uint64, hasJoined bool) {
-	if digest != n.digest && (sender.hasDigestMismatch || hasJoined) {
+	isDelayed := n.now < min(n.churnEnd, n.nextExchange.Add(churnExchangeDelay))
+	if digest != n.digest && (sender.hasDigestMismatch && !isDelayed || hasJoined) {
 		n.pullState(sender)
 	}
 	sender.hasDigestMismatch = digest != n.digest

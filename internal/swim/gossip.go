@@ -9,8 +9,9 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Each member forwards a new record to 6 peers, which misses a fraction of e^-6 at any cluster
-// size. Its next heartbeat carries the record too, which reaches the rest with no further packet.
+// Each member forwards a new record to 5 random peers, which misses a fraction of e^-5 at any cluster
+// size, and to its successor, which reaches the rest. Its next heartbeat carries the record too,
+// which repairs packet loss with no further packet.
 const (
 	gossipFanout = 3
 	gossipRounds = 2
@@ -28,16 +29,23 @@ const (
 // first, so that a death does not wait behind the backlog of a mass join.
 type gossipQueue struct {
 	members list.List
-	// hasUnsent is true if members has a record that the last gossip packet did not carry.
+	// hasUnsent is true if members has a record that the next round must send.
 	hasUnsent bool
 	// recent has the last members that were pushed since the previous heartbeat, oldest first.
 	recent []*member
 }
 
+// push has the next round send the record of m.
 func (q *gossipQueue) push(m *member) {
+	q.pushThrottled(m)
+	q.hasUnsent = true
+}
+
+// pushThrottled sends the record of m no sooner than gossipRepeatDelay after the last gossip packet,
+// unless a round sends it.
+func (q *gossipQueue) pushThrottled(m *member) {
 	q.remove(m)
 	m.queueElement, m.remainingGossipRounds = q.members.PushFront(m), gossipRounds
-	q.hasUnsent = true
 	q.recent = append(q.recent[max(0, len(q.recent)+1-maxHeartbeatRecords):], m)
 }
 
@@ -85,6 +93,7 @@ func (b *packetBuilder) addRecord(r record) bool {
 func (n *Node) sendGossip() {
 	builder := n.newPacketBuilder(packet{kind: kindGossip})
 	element := n.queue.members.Front()
+	endsRecord := false
 	for element != nil {
 		m := element.Value.(*member)
 		if !builder.addRecord(m.exportRecord(n.now)) {
@@ -93,10 +102,13 @@ func (n *Node) sendGossip() {
 		element = element.Next()
 		if m.remainingGossipRounds--; m.remainingGossipRounds == 0 {
 			n.queue.endRounds(m)
+			endsRecord = true
 		}
 	}
 	n.queue.hasUnsent, n.lastGossip = element != nil, n.now
-	if len(builder.packet.records) > 0 {
+	if endsRecord && n.successor != nil {
+		n.multicastPacket(append(n.livePeers.sample(n.random, gossipFanout-1, n.successor), n.successor), builder.packet)
+	} else if len(builder.packet.records) > 0 {
 		n.multicastPacket(n.livePeers.sample(n.random, gossipFanout, nil), builder.packet)
 	}
 }
@@ -116,7 +128,9 @@ func (n *Node) attachRecentRecords(heartbeat packet) packet {
 	}
 	builder := n.newPacketBuilder(heartbeat)
 	for _, m := range slices.Backward(n.queue.recent) {
-		builder.addRecord(m.exportRecord(n.now))
+		if !m.awaitsRefusal() { // See handleAccusation.
+			builder.addRecord(m.exportRecord(n.now))
+		}
 	}
 	n.queue.recent = nil
 	return builder.packet

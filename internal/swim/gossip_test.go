@@ -13,7 +13,9 @@ func TestDeathCostsUnderSevenPacketsPerMember(t *testing.T) {
 	w := newCluster(t, maxRaceProcesses)
 	idleCount := 3 * w.measurePacketRate(3*time.Second)
 	w.killProcess(w.processes[10])
-	if addedCount := 3*w.measurePacketRate(3*time.Second) - idleCount; addedCount >= 7 {
+	addedCount := 3*w.measurePacketRate(3*time.Second) - idleCount
+	t.Logf("%.2f added packets per member", addedCount)
+	if addedCount >= 7 {
 		t.Errorf("a death added %.2f packets per member, expected under 7", addedCount)
 	}
 }

@@ -35,6 +35,10 @@ type subject struct {
 	// minClockOffset is the least difference between a heartbeat's arrival and its sender's
 	// clock. A successful probe resets it, so clock drift costs one probe.
 	minClockOffset time.Duration
+	// graceEnd is the end of the grace period that the last timely heartbeat gave.
+	graceEnd clock.Instant
+	// accusers have accused the member since its last heartbeat that found it unsuspected.
+	accusers []*member
 }
 
 func (n *Node) findSubject(name string) *subject {
@@ -49,7 +53,7 @@ func (n *Node) findSubject(name string) *subject {
 func (n *Node) updateRings() {
 	var observed []*member
 	n.observers, observed = n.findRingNeighbors(n.self)
-	n.areRingsStale = false
+	n.successor, n.areRingsStale = n.findSuccessor(), false
 	n.subjects = slices.DeleteFunc(n.subjects, func(s *subject) bool {
 		if slices.Contains(observed, s.member) && s.processID == s.member.processID {
 			return false
@@ -72,7 +76,7 @@ func (n *Node) updateRings() {
 }
 
 func (n *Node) sendHeartbeats() {
-	n.multicastPacket(n.observers, n.attachRecentRecords(packet{kind: kindHeartbeat, sequence: uint64(n.now)}))
+	n.multicastPacket(n.observers, n.attachRecentRecords(packet{kind: n.getHeartbeatKind(), sequence: uint64(n.now)}))
 }
 
 func (n *Node) handleHeartbeat(heartbeat *packet) {
@@ -84,6 +88,7 @@ func (n *Node) handleHeartbeat(heartbeat *packet) {
 	s.minClockOffset = min(s.minClockOffset, offset)
 	if offset-s.minClockOffset <= maxHeartbeatDelay {
 		s.detector.ObserveHeartbeat(n.now)
+		n.renewGrace(s, heartbeat.kind)
 		// Such a probe leads to the shortest suspicion, which assumes 2 s of silence before the probe.
 		n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool { return p.target == s.member && p.cause == reasonHeartbeatsStopped })
 	}

@@ -17,7 +17,16 @@ const (
 
 // mergeGossip applies r and, if it was new, gossips it.
 func (n *Node) mergeGossip(r record) {
-	if m := n.mergeRecord(r, sourceGossip); m != nil {
+	known := n.findPeer(r.Name)
+	wasLive := known != nil && known.state.isLive() && known.processID == r.processID
+	switch m := n.mergeRecord(r, sourceGossip); {
+	case m == nil:
+	case wasLive && m.state.isLive() && !m.awaitsRefusal():
+		// Suspicions and refutations change no route. Those of a few starved members would
+		// otherwise keep every member gossiping at the full rate, which starves them further.
+		n.queue.pushThrottled(m)
+		n.churnEnd = n.now.Add(churnDuration)
+	default:
 		n.queue.push(m)
 	}
 }
@@ -45,7 +54,7 @@ func (n *Node) mergeRecord(r record, origin source) *member {
 		}
 		// Only accusers act on confirmations, and they get them directly. Forwarding each one
 		// would flood the cluster up to three times for one suspicion.
-		isForwarded := hasNewAccusation && (origin == sourceLocal || r.countAccusations(reasonConnectionRefused) > 0)
+		isForwarded := hasNewAccusation && (origin == sourceLocal || r.awaitsRefusal())
 		// A state exchange may deliver a verdict just before the gossip that proves it.
 		endsVerification := m.listedState != m.state && n.isProven(&r, origin)
 		if !isForwarded && !endsVerification {

@@ -186,6 +186,7 @@ func (w *network) deliverInput(p *process, input func()) {
 		return
 	}
 	input()
+	p.SetBacklog(len(p.inbox) > 0)
 	w.performEffects(p, p.Advance(w.now))
 	deadline := p.Deadline()
 	if deadline <= w.now {

@@ -5,7 +5,8 @@
 //
 //  1. Its observers' phi crosses the threshold (heartbeat.go, ring.go).
 //  2. Their direct and indirect probes fail (probe.go).
-//  3. They accuse it, and declare it dead unless it refutes in time (suspicion.go).
+//  3. They accuse it, and declare it dead unless it refutes in time (suspicion.go) or
+//     reports that it lags (grace.go).
 //  4. Gossip spreads the verdict (gossip.go), and each member lists it once its own pings have
 //     failed too (verification.go).
 //
@@ -73,7 +74,7 @@ type Effects struct {
 }
 
 // Node is one member's protocol state. It is not safe for concurrent use. After any inputs,
-// and at Deadline, the driver calls Advance and performs the effects.
+// and at Deadline, the driver calls SetBacklog and Advance, and performs the effects.
 type Node struct {
 	view
 	random    *rand.Rand
@@ -86,6 +87,12 @@ type Node struct {
 	nextTick, nextRound, nextExchange clock.Instant
 	lastGossip                        clock.Instant
 	tickCount, lastSequence           uint64
+	// hasBacklog is true if the socket may have unread packets.
+	hasBacklog bool
+	// pauseReportEnd is when the heartbeats stop reporting the last pause.
+	pauseReportEnd clock.Instant
+	// churnEnd is when the last suspicion or refutation should have reached every member.
+	churnEnd clock.Instant
 
 	seeds     []seed
 	queue     gossipQueue
@@ -93,7 +100,9 @@ type Node struct {
 	conflict  nameConflict
 	observers []*member
 	subjects  []*subject
-	// areRingsStale is true if the live members changed after observers and subjects were computed.
+	// successor is nil without live peers.
+	successor *member
+	// areRingsStale is true if the live members changed after observers, subjects and successor were computed.
 	areRingsStale bool
 	probes        []*probe
 	relays        []*relay
@@ -154,6 +163,8 @@ func (n *Node) Advance(now clock.Instant) Effects {
 
 // discardSilence drops the evidence that a pause of this node may have produced.
 func (n *Node) discardSilence() {
+	// The pause may have begun after the driver found the socket empty.
+	n.hasBacklog = true
 	n.probes = nil
 	for _, s := range n.subjects {
 		s.detector.ResetSilence(n.now)
@@ -164,6 +175,10 @@ func (n *Node) discardSilence() {
 }
 
 func (n *Node) runTick() {
+	if n.now.Sub(n.nextTick) >= tickInterval {
+		// The next tick may be in the same time slice, and must not end the grace period.
+		n.pauseReportEnd = n.now.Add(tickInterval / 2)
+	}
 	n.nextTick = n.now.Add(tickInterval - n.now.Sub(n.nextTick)%tickInterval)
 	n.tickCount++
 	n.sendHeartbeats()

@@ -34,6 +34,12 @@ const (
 	kindNack
 	// kindAccusation asks the receiver to probe target and to become an independent accuser.
 	kindAccusation
+	// kindBacklogHeartbeat is the heartbeat of a sender that may have unread packets.
+	kindBacklogHeartbeat
+	// kindPauseHeartbeat is the heartbeat of a sender that has just skipped one because of a pause.
+	kindPauseHeartbeat
+	// kindGrace has the rest of the grace period of target, in nanoseconds, as its sequence.
+	kindGrace
 	packetKindCount
 )
 

@@ -39,7 +39,7 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	switch p.kind {
 	case kindPing:
 		n.sendPacket(&p.sender, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
-	case kindHeartbeat:
+	case kindHeartbeat, kindBacklogHeartbeat, kindPauseHeartbeat:
 		n.handleHeartbeat(&p)
 		if correction != nil {
 			n.sendPacket(&p.sender, packet{kind: kindGossip, records: correction})
@@ -53,9 +53,9 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	case kindNack:
 		n.handleNack(&p)
 	case kindAccusation:
-		if target := n.findPeer(p.target); target != nil && target.state == stateSuspect {
-			n.startProbe(target, reasonProbeFailed)
-		}
+		n.handleAccusation(n.findPeer(p.target), sender)
+	case kindGrace:
+		n.handleGrace(&p)
 	}
 }
 
@@ -74,6 +74,7 @@ func (n *Node) mergePacket(p *packet) *member {
 	if p.digest == n.digest {
 		n.queue.halveBacklog()
 	}
+	// The other kinds of heartbeat come from a sender whose own view lags.
 	if sender != nil && (hasJoined || p.kind == kindHeartbeat || p.kind == kindAck) {
 		n.compareDigest(sender, p.digest, hasJoined)
 	}

@@ -67,6 +67,7 @@ const (
 
 func (s state) isLive() bool { return s <= stateSuspect }
 
+// reason is ordered by the strength of its evidence.
 type reason uint8
 
 const (
@@ -118,9 +119,10 @@ func (r *record) addAccusation(added accusation) bool {
 		return true
 	}
 	if index < 0 {
-		index = slices.IndexFunc(r.accusations, func(a accusation) bool { return a.reason != reasonConnectionRefused })
+		weakest := slices.MinFunc(r.accusations, func(a, b accusation) int { return cmp.Compare(a.reason, b.reason) })
+		index = slices.Index(r.accusations, weakest)
 	}
-	if added.reason != reasonConnectionRefused || index < 0 || r.accusations[index] == added {
+	if added.reason <= r.accusations[index].reason {
 		return false
 	}
 	r.accusations = slices.Clone(r.accusations)
@@ -136,6 +138,11 @@ func (r *record) countAccusations(cause reason) int {
 		}
 	}
 	return count
+}
+
+// awaitsRefusal reports whether a further refused connection would turn r into a death verdict.
+func (r *record) awaitsRefusal() bool {
+	return r.state == stateSuspect && r.countAccusations(reasonConnectionRefused) > 0
 }
 
 // A record:

@@ -1,6 +1,9 @@
 package swim
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// ringCount is the number of hash rings. Each gives a member one observer.
@@ -51,6 +54,17 @@ func (v *view) findRingNeighbors(center *member) (observers, subjects []*member)
 		}
 	}
 	return observers, subjects
+}
+
+// findSuccessor returns the live peer with the next name hash, or nil. Unlike an observer, which
+// depends on hosts, every member is the successor of exactly one other.
+func (v *view) findSuccessor() *member {
+	if len(v.livePeers.members) == 0 {
+		return nil
+	}
+	return slices.MinFunc(v.livePeers.members, func(a, b *member) int {
+		return cmp.Compare(a.nameHash-v.self.nameHash, b.nameHash-v.self.nameHash)
+	})
 }
 
 // selectObserver returns the observer of arc[0] among its successors arc[1:].

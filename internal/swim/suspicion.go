@@ -29,6 +29,8 @@ type suspicion struct {
 	elapsedRounds int
 	// minTimeoutRounds is 0 until an ack of the accused arrives.
 	minTimeoutRounds int
+	// graceEnd is the latest end of a grace period that an observer has sent.
+	graceEnd clock.Instant
 }
 
 func (s *suspicion) isCurrent() bool { return s.target.compare(&s.accused) == 0 }
@@ -81,12 +83,12 @@ func (n *Node) accuseMember(target *member, cause reason) {
 	if !n.isAccusing(target) {
 		n.suspicions = append(n.suspicions, &suspicion{target: target, accused: accused, cause: cause})
 	}
-	if n.mergeRecord(accused, sourceLocal) == nil {
-		return
+	if n.mergeRecord(accused, sourceLocal) != nil {
+		n.queue.push(target)
 	}
-	n.queue.push(target)
 	// The other observers and accusers are told directly, so that they have all evidence within
-	// one network delay. Random members are added in case the observers failed too.
+	// one network delay. Random members are added in case the observers failed too. An accusation
+	// that adds no evidence is sent too, so that the observers know where to send grace periods.
 	receivers, _ := n.findRingNeighbors(target)
 	receivers = slices.DeleteFunc(receivers, func(m *member) bool { return m == n.self })
 	for _, a := range target.accusations {
@@ -98,6 +100,20 @@ func (n *Node) accuseMember(target *member, cause reason) {
 	n.multicastPacket(receivers, packet{kind: kindAccusation, target: target.Name, records: []record{target.exportRecord(n.now)}})
 }
 
+// handleAccusation follows the merge of the accusation's record. Either member may be nil.
+func (n *Node) handleAccusation(target, accuser *member) {
+	if target == nil || target.state != stateSuspect {
+		return
+	}
+	n.startProbe(target, reasonProbeFailed)
+	n.registerAccuser(target, accuser)
+	// A second refusal usually turns this suspicion into a verdict before the accuser's next round.
+	// If this node gossiped the suspicion, other members would forward both records.
+	if target.awaitsRefusal() && !n.isAccusing(target) {
+		n.queue.remove(target)
+	}
+}
+
 func (n *Node) advanceSuspicions() {
 	// This node and the peers that it does not suspect.
 	possibleAccuserCount := 1 + len(n.livePeers.members) - len(n.suspicions)
@@ -105,7 +121,7 @@ func (n *Node) advanceSuspicions() {
 		if !s.isCurrent() {
 			return true
 		}
-		if s.elapsedRounds >= s.getTimeoutRounds(possibleAccuserCount) {
+		if s.elapsedRounds >= s.getTimeoutRounds(possibleAccuserCount) && n.now >= n.getGraceEnd(s) && !n.hasBacklog {
 			verdict := s.target.record
 			verdict.state = stateDead
 			n.queue.push(n.mergeRecord(verdict, sourceLocal))

@@ -40,6 +40,9 @@ func (n *Node) advanceVerifications() {
 		if v.target.compare(&v.verdict) != 0 || v.target.listedState == stateDead {
 			return true
 		}
+		if v.remainingRounds == 1 && n.hasBacklog {
+			return false
+		}
 		v.remainingRounds--
 		if v.remainingRounds == 0 {
 			n.listState(v.target, stateDead)
