@@ -39,7 +39,7 @@ var membershipScenarios = slices.Concat(
 		steps:       []step{injectFault(loseFivePercent, selectAllMembers), sleepForConfiguredDuration},
 	}, {
 		Name:        "gossip-cpu-starvation",
-		Description: "5% of the gateways run for only 300 ms in every 3 s, for --duration.",
+		Description: "5% of the gateways run for only 50 ms in every 3 s, for --duration.",
 		Targets:     stabilityTargets,
 		maxRate:     maxLongRunRate,
 		steps:       []step{starveMembers(someGateways)},
@@ -102,10 +102,10 @@ func startDeferredMembers(r *run) error {
 	return r.cluster.StartDeferredMembers()
 }
 
-// starveMembers gives the members a tenth of the time, in turns, for Config.Duration. They stop for
+// starveMembers gives the members a sixtieth of the time, in turns, for Config.Duration. They stop for
 // longer than a probe and the shortest suspicion together, so each is accused several times a minute.
 func starveMembers(members selector) step {
-	const cycleDuration, runDuration = 3 * time.Second, 300 * time.Millisecond
+	const cycleDuration, runDuration = 3 * time.Second, 50 * time.Millisecond
 	runDutyCycles := func(r *run, names []string) error {
 		var cycles errgroup.Group
 		for index, name := range names {

@@ -25,11 +25,11 @@ func (w *throttledWarning) log(logger *slog.Logger, message string, attributes .
 	}
 }
 
-// logChange uses the info level only on the accusers, so that one failure gives a few lines in
-// the whole cluster rather than one on every member.
+// logChange uses the info level for a death, which changes this member's routes. A suspicion has
+// that level only on its accusers, so that a slow member does not fill every member's log.
 func (s *Service) logChange(ctx context.Context, changed service.Member) {
 	level := slog.LevelDebug
-	if slices.ContainsFunc(changed.Accusations, func(a service.Accusation) bool { return a.Accuser == s.config.Name }) {
+	if changed.State == service.Dead || slices.ContainsFunc(changed.Accusations, func(a service.Accusation) bool { return a.Accuser == s.config.Name }) {
 		level = slog.LevelInfo
 	}
 	if s.config.Logger.Enabled(ctx, level) {
