@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// formatVersion covers the manifest and the run files. Another version causes a rebuild.
+	// formatVersion covers the manifest and the run files. Open refuses another version.
 	formatVersion = 3
 	// maxStoredCount keeps arithmetic on decoded counts from overflowing.
 	maxStoredCount = 1 << 48
@@ -43,9 +43,7 @@ func (m manifest) encode() []byte {
 
 func decodeManifest(encoded []byte) (manifest, error) {
 	decoder := wire.NewDecoder(encoded)
-	if version := decoder.ReadUint32(); version != formatVersion {
-		decoder.Failf("format version is %d, expected %d", version, formatVersion)
-	}
+	decoder.CheckVersion("request ID index", decoder.ReadUint32(), formatVersion)
 	decoded := manifest{key: Key{decoder.ReadUint64(), decoder.ReadUint64()}, tip: event.DecodeTip(decoder)}
 	for range decoder.ReadCount() {
 		decoded.runs = append(decoded.runs, runDescriptor{
