@@ -14,23 +14,29 @@ const (
 	permanentBytes = 384 << 20
 	// hugePageHeapBytes exceeds a voter's heap under overload.
 	hugePageHeapBytes = 1 << 30
+	// peakHeapBytes covers the heap that a leader touches at peak load.
+	peakHeapBytes = 768 << 20
 )
 
 // PrepareHeap makes garbage collections rare, and puts the heap on huge pages. The caller keeps
 // ballast reachable; it is never written, so it occupies no memory. Setting GOGC or GOMEMLIMIT
 // leaves the heap to the runtime. journal/commit-path.md has the measurements.
 //
-// With coversPeak, peakHeapBytes become resident at once, because page faults under load delay
-// commits even from another thread. See journal/failover-on-separate-machines.md.
+// With coversPeak, peakHeapBytes become resident at once, and the heap beyond them gets no advice,
+// because faults of huge pages delay commits even from another thread. See journal/huge-page-faults.md.
 func PrepareHeap(coversPeak bool) (ballast []byte) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
 	ballast = make([]byte, permanentBytes)
-	heapAddress := adviseHugePages()
+	advisedBytes, leadBytes := hugePageHeapBytes, prefaultLeadBytes
+	if coversPeak {
+		advisedBytes, leadBytes = peakHeapBytes, peakHeapBytes
+	}
+	heapAddress := adviseHugePages(advisedBytes)
 	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
 	debug.FreeOSMemory()
-	go prefaultHeap(heapAddress, coversPeak)
+	go prefaultHeap(heapAddress, advisedBytes, leadBytes)
 	return ballast
 }
 
@@ -41,8 +47,8 @@ func PrepareHeap(coversPeak bool) (ballast []byte) {
 // If it were inlined, the compiler could keep the pointer, and the range would stay live.
 //
 //go:noinline
-func adviseHugePages() uintptr {
-	heap := make([]byte, hugePageHeapBytes)
+func adviseHugePages(byteCount int) uintptr {
+	heap := make([]byte, byteCount)
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
 	return uintptr(unsafe.Pointer(&heap[0]))
 }

@@ -11,23 +11,18 @@ const (
 	// prefaultLeadBytes is about what a new leader allocates for its backlog at peak load.
 	prefaultLeadBytes = 96 << 20
 	prefaultInterval  = 100 * time.Millisecond
-	// peakHeapBytes covers the heap that a leader touches at peak load.
-	peakHeapBytes = 768 << 20
 	// prefaultStepBytes is one huge page. A longer call would delay mmap on other threads.
 	prefaultStepBytes = 2 << 20
 )
 
-// prefaultHeap keeps the pages just above the heap's used part resident, until the range of
-// hugePageHeapBytes at startAddress is. On a virtual machine the first touch of a huge page can take
+// prefaultHeap keeps leadBytes above the heap's used part resident, until the range of
+// advisedBytes at startAddress is. On a virtual machine the first touch of a huge page can take
 // tens of milliseconds, which a new leader would otherwise spend on the commit path.
-func prefaultHeap(startAddress uintptr, coversPeak bool) {
+func prefaultHeap(startAddress uintptr, advisedBytes, leadBytes int) {
 	objects := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	for residentBytes := 0; residentBytes < hugePageHeapBytes; time.Sleep(prefaultInterval) {
+	for residentBytes := 0; residentBytes < advisedBytes; time.Sleep(prefaultInterval) {
 		metrics.Read(objects)
-		targetBytes := min(int(objects[0].Value.Uint64())-permanentBytes+prefaultLeadBytes, hugePageHeapBytes)
-		if coversPeak {
-			targetBytes = max(targetBytes, peakHeapBytes)
-		}
+		targetBytes := min(int(objects[0].Value.Uint64())-permanentBytes+leadBytes, advisedBytes)
 		for ; residentBytes < targetBytes; residentBytes += prefaultStepBytes {
 			// The call changes no contents. It is advisory, and kernels before 5.14 reject it.
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, startAddress+uintptr(residentBytes), prefaultStepBytes, unix.MADV_POPULATE_WRITE)

@@ -40,12 +40,13 @@ var roleImplementations = map[service.Role]struct {
 }
 
 type serveOptions struct {
-	config      member.Config
-	voters      []string
-	threadCount uint16
-	cpuList     string
-	logLevel    slog.Level
-	logFormat   choice
+	config        member.Config
+	voters        []string
+	threadCount   uint16
+	prefaultsHeap bool
+	cpuList       string
+	logLevel      slog.Level
+	logFormat     choice
 }
 
 func newServeCommand() *cobra.Command {
@@ -90,6 +91,9 @@ func newServeCommand() *cobra.Command {
 	flags.BoolVar(&config.AllowsUnpinnedReads, "allow-unpinned-reads", false, "after a restore: let Go, HTTP and Kafka readers resume beyond the restored offset without naming the cluster ID")
 	flags.Uint16Var(&options.threadCount, "threads", 0, "run Go code on at most `N` threads at once (default one for each CPU)")
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
+	// It avoids stalls of tens of milliseconds while the heap grows. It is off on loopback, where voters share
+	// one machine's memory; turn it on to measure latency there. See journal/huge-page-faults.md.
+	flags.BoolVar(&options.prefaultsHeap, "prefault-heap", false, "on a voter on loopback: make 768 MiB of heap resident at start-up, as every other voter does")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}
 	flags.Var(&options.logFormat, "log-format", "write each log record as key=value pairs, or as a JSON object")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
@@ -108,8 +112,7 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	}
 	runtime.GOMAXPROCS(int(o.threadCount))
 	if config.Role == service.RoleVoter {
-		// Voters on loopback share one machine's memory.
-		defer runtime.KeepAlive(ballast.PrepareHeap(!config.ListensOnLoopback()))
+		defer runtime.KeepAlive(ballast.PrepareHeap(o.prefaultsHeap || !config.ListensOnLoopback()))
 	}
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)

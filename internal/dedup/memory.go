@@ -11,11 +11,15 @@ import (
 const (
 	wordBytes      = 8
 	minMappedBytes = 256 << 10
+	// minHugePageBytes keeps tables and small filters, which all voters allocate at once every few
+	// seconds, on small pages. On a virtual machine the first touch of a huge page can occupy a CPU
+	// for 30 ms. See journal/huge-page-faults.md.
+	minHugePageBytes = 2 * maxTableBytes
 )
 
 // wordArray is zeroed memory. A large one is outside the Go heap, where it would double the
-// garbage collector's target, and on huge pages, which the kernel frees quickly when the
-// process is killed. Its pages are allocated on first use.
+// garbage collector's target. The largest are on huge pages, which the kernel frees quickly when
+// the process is killed. Pages are allocated on first use.
 type wordArray struct {
 	words []uint64
 	// mapping is nil for an array on the Go heap.
@@ -30,11 +34,15 @@ func allocateWords(wordCount int) wordArray {
 	if err != nil {
 		panic(fmt.Sprintf("dedup: out of memory mapping %d bytes: %v", wordCount*wordBytes, err))
 	}
-	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
+	advice := unix.MADV_NOHUGEPAGE
+	if len(mapping) >= minHugePageBytes {
+		advice = unix.MADV_HUGEPAGE
+	}
+	_ = unix.Madvise(mapping, advice) // Advisory: a kernel may lack huge pages.
 	return wordArray{words: unsafe.Slice((*uint64)(unsafe.Pointer(&mapping[0])), wordCount), mapping: mapping}
 }
 
-// prefaultPages allocates all pages now. Otherwise searches would wait for each huge page in turn.
+// prefaultPages allocates all pages now. Otherwise searches would wait for each page in turn.
 func (a wordArray) prefaultPages() wordArray {
 	for i := 0; i < len(a.mapping); i += os.Getpagesize() {
 		a.mapping[i] = 0

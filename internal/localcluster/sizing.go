@@ -50,10 +50,10 @@ func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 	switch role {
 	case service.RoleVoter:
 		threadCount, roleCPUs = clamp(len(cpus)/2, 2, 16), cpus[:voterEnd]
-		if isPinned {
-			threadCount = min(threadCount, len(roleCPUs))
-		}
 		flags = []string{"--index-memory", formatMiB(256)}
+		if isPinned {
+			threadCount, flags = min(threadCount, len(roleCPUs)), append(flags, "--prefault-heap")
+		}
 	case service.RoleFollower:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.FollowerCount, 1, 4), cpus[voterEnd:followerEnd]
 		flags = []string{
