@@ -24,10 +24,11 @@ import (
 )
 
 const (
-	// DefaultMemoryBytes holds the whole filters of about 350 million request IDs.
+	// DefaultMemoryBytes holds the whole filters of about 440 million request IDs.
 	DefaultMemoryBytes = 1 << 30
-	// maxTableBudgetBytes holds 11 million entries, for the time that a flush is stalled.
-	maxTableBudgetBytes = 256 << 20
+	// maxTableBudgetBytes holds 2.8 million entries, or 40 s of peak load, while a flush is stalled.
+	// Filters get the rest: at a billion IDs, each 64 MiB of them saves a fifth of the disk reads.
+	maxTableBudgetBytes = 64 << 20
 	maxTableBytes       = 16 << 20
 )
 
