@@ -96,7 +96,8 @@ type Index struct {
 	// isVerified is false until the log has shown the batch that the manifest names.
 	isVerified atomic.Bool
 	// isTipFlushDue is set by a SealTable that found no table to seal.
-	isTipFlushDue atomic.Bool
+	isTipFlushDue    atomic.Bool
+	isLoadingFilters atomic.Bool
 
 	batchDirectories directoryCache
 	maintenance      maintenanceState
@@ -151,8 +152,13 @@ func (x *Index) load() error {
 	}
 	x.key, x.maintenance.flushedTip = stored.key, stored.tip
 	x.tip.Store(&stored.tip)
+	x.isLoadingFilters.Store(true)
 	return nil
 }
+
+// IsLoadingFilters reports whether Maintain has yet to load the filters of the runs that Open
+// found. Until then lookups are exact, but may read every run.
+func (x *Index) IsLoadingFilters() bool { return x.isLoadingFilters.Load() }
 
 // Close releases memory and files without flushing. It must not run during Maintain.
 // Lookups may still run, and prove nothing afterwards.

@@ -188,3 +188,26 @@ func TestLookupsDuringInsertsMaintenanceAndClose(t *testing.T) {
 		t.Fatalf("%d rebuilds, expected 0", f.rebuildCount)
 	}
 }
+
+func TestReopenedIndexReportsLoadingUntilItsFiltersAnswer(t *testing.T) {
+	f := newFixture(t, Config{MaxTableEntries: 100})
+	if f.index.IsLoadingFilters() {
+		t.Fatal("an empty index is loading filters")
+	}
+	f.log.appendBatches(300, 1)
+	f.indexWholeLog()
+	for _, isDamaged := range []bool{false, true} {
+		f.reopenIndex()
+		if !f.index.IsLoadingFilters() {
+			t.Fatal("IsLoadingFilters is false before the first call to Maintain")
+		}
+		if isDamaged {
+			f.index.markDamaged(0, ErrDamaged)
+		}
+		f.indexWholeLog()
+		if absentBefore := f.index.Probe("id-0-absent"); f.index.IsLoadingFilters() || absentBefore != f.log.tip.EndOffset {
+			t.Fatalf("damaged %t: loading is %t and Probe gives %d, expected false and %d", isDamaged, f.index.IsLoadingFilters(), absentBefore, f.log.tip.EndOffset)
+		}
+	}
+	f.index.Close()
+}

@@ -154,6 +154,7 @@ func (x *Index) saveAndCleanUp() error {
 	if err := x.balanceFilters(x.runs); err != nil {
 		return err
 	}
+	x.isLoadingFilters.Store(false)
 	contents := manifest{key: x.key, tip: state.flushedTip}
 	var retainedNames []string
 	if len(x.runs) > 0 {

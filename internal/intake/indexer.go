@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type indexer struct {
 	maintenanceDue  notify.Signal
 	maintenanceDone notify.Signal
 	isInsertBlocked atomic.Bool
+	// firstStepDone is closed after the first step of maintenance, which loads the filters.
+	firstStepDone chan struct{}
 	// progress is notified after inserts.
 	progress notify.Broadcast
 	// cancelRead interrupts followLog's wait for a batch that an emptied index no longer expects.
@@ -37,7 +40,10 @@ type indexer struct {
 }
 
 func newIndexer(index *dedup.Index, log Log, logger *slog.Logger) *indexer {
-	return &indexer{index: index, log: log, logger: logger, maintenanceDue: notify.NewSignal(), maintenanceDone: notify.NewSignal()}
+	return &indexer{
+		index: index, log: log, logger: logger,
+		maintenanceDue: notify.NewSignal(), maintenanceDone: notify.NewSignal(), firstStepDone: make(chan struct{}),
+	}
 }
 
 func (x *indexer) requestMaintenanceIfDue() {
@@ -78,8 +84,10 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 }
 
 func (x *indexer) maintainIndex(ctx context.Context) {
+	finishFirstStep := sync.OnceFunc(func() { close(x.firstStepDone) })
 	for ctx.Err() == nil {
 		backlog, err := x.index.Maintain()
+		finishFirstStep()
 		x.maintenanceDone.Notify()
 		switch {
 		case errors.Is(err, dedup.ErrDamaged):

@@ -22,6 +22,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -119,8 +120,12 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	for range archiveWorkerCount {
 		group.Go(func() { p.lookups.serveArchiveJobs(ctx) })
 	}
-	for range lookupWorkerCount {
-		group.Go(func() { p.lookups.serveJobs(ctx) })
+	for workerIndex := range lookupWorkerCount {
+		group.Go(func() {
+			if workerIndex < startupWorkerCount || !p.index.IsLoadingFilters() || notify.Wait(ctx, p.indexer.firstStepDone) {
+				p.lookups.serveJobs(ctx)
+			}
+		})
 	}
 	group.Go((&driver{Pipeline: p}).run)
 	<-ctx.Done()
@@ -177,3 +182,6 @@ func (p *Pipeline) IsIndexCurrent() bool {
 	}
 	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
 }
+
+// IsLoadingFilters returns dedup.Index.IsLoadingFilters.
+func (p *Pipeline) IsLoadingFilters() bool { return p.index.IsLoadingFilters() }

@@ -67,7 +67,13 @@ func (r *statusReporter) getStatus() service.Status {
 	r.addReplicaStatus(&status)
 	c.history.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
-	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering
+	// A rolling restart continues once this voter is ready, and may then make it the leader.
+	// Without filters it would read the disk several times for each append.
+	isLoadingFilters := c.pipeline.IsLoadingFilters()
+	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering && !isLoadingFilters
+	if isLoadingFilters {
+		status.Warnings = append(status.Warnings, "the request ID index is loading its filters; wait until this voter is ready before you stop another")
+	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
 	}
