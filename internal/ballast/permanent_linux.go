@@ -3,6 +3,7 @@ package ballast
 import (
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -36,9 +37,18 @@ func PrepareHeap(coversPeak bool) (ballast []byte) {
 	heapAddress := adviseHugePages(advisedBytes)
 	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
 	debug.FreeOSMemory()
-	go prefaultHeap(heapAddress, advisedBytes, leadBytes)
+	isPrefaultingPeak.Store(coversPeak)
+	go func() {
+		defer isPrefaultingPeak.Store(false)
+		prefaultHeap(heapAddress, advisedBytes, leadBytes)
+	}()
 	return ballast
 }
+
+var isPrefaultingPeak atomic.Bool
+
+// IsPrefaultingPeak reports whether PrepareHeap was called with coversPeak, and that heap is not resident yet.
+func IsPrefaultingPeak() bool { return isPrefaultingPeak.Load() }
 
 // adviseHugePages returns the address of garbage that has that advice. The runtime reuses the lowest
 // free addresses first, so later allocations inherit it. A killed leader looks paused until the kernel

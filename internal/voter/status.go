@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -67,12 +68,12 @@ func (r *statusReporter) getStatus() service.Status {
 	r.addReplicaStatus(&status)
 	c.history.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
-	// A rolling restart continues once this voter is ready, and may then make it the leader.
-	// Without filters it would read the disk several times for each append.
-	isLoadingFilters := c.pipeline.IsLoadingFilters()
-	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering && !isLoadingFilters
-	if isLoadingFilters {
-		status.Warnings = append(status.Warnings, "the request ID index is loading its filters; wait until this voter is ready before you stop another")
+	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
+	// filters it would read the disk several times for each append, and page faults would stall its commits.
+	isWarmingUp := c.pipeline.IsLoadingFilters() || ballast.IsPrefaultingPeak()
+	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering && !isWarmingUp
+	if isWarmingUp {
+		status.Warnings = append(status.Warnings, "this voter is prefaulting its heap or loading its index's filters; wait until it is ready before you stop another")
 	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
