@@ -25,7 +25,7 @@ import (
 //	                              busy bool | leader silent bool
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
-//	                saturated reply (the same, from a leader that is itself the cause of a delay)
+//	                saturated reply (the same, from an overloaded leader; see overloadDetector)
 //
 // The argument is an origin, an append and an optional chain.Link for forward.KindAppend, request ID bytes
 // for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.

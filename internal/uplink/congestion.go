@@ -26,9 +26,6 @@ type congestionWindow struct {
 	intervalReplyCount       int
 	intervalStart, lastReply clock.Instant
 	fairShare                fairWindow
-	// leaderSaturatedUntil enables fairShare. A member that waits for its own CPU also sees latency
-	// grow, and a refusal there would only add a retry.
-	leaderSaturatedUntil clock.Instant
 }
 
 // updateWindow takes the replies of one read, before the forwarder receives them.
@@ -59,6 +56,6 @@ func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
 }
 
 func (w *congestionWindow) isFull(now clock.Instant) bool {
-	return now < w.leaderSaturatedUntil && w.fairShare.isFull(now, w.unansweredCount) ||
+	return w.fairShare.isFull(now, w.unansweredCount) ||
 		w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
 }

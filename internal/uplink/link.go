@@ -180,7 +180,8 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	isLeaderSaturated := false
 	deliverReplies := func(now clock.Instant) {
 		if isLeaderSaturated {
-			c.links[voter].window.leaderSaturatedUntil, isLeaderSaturated = now.Add(overloadDuration), false
+			c.links[voter].window.fairShare.observeOverload(now)
+			isLeaderSaturated = false
 		}
 		c.updateWindow(now, voter, replies)
 		for _, reply := range replies {

@@ -12,16 +12,16 @@ import (
 
 func TestFairWindowAppliesOnlyWhileTheLeaderIsSaturated(t *testing.T) {
 	now := clock.Now()
-	window := congestionWindow{unansweredCount: minFairWindowCopies, fairShare: fairWindow{overloadedUntil: clock.Never}}
+	window := congestionWindow{unansweredCount: minFairWindowCopies}
 	if window.isFull(now) {
 		t.Error("the window is full before any saturated reply")
 	}
-	window.leaderSaturatedUntil = now.Add(overloadDuration)
+	window.fairShare.observeOverload(now)
 	if !window.isFull(now) {
 		t.Error("the window is not full after a saturated reply")
 	}
-	if window.isFull(window.leaderSaturatedUntil) {
-		t.Errorf("the window is still full %s after a saturated reply", overloadDuration)
+	if window.isFull(now.Add(overloadTimeout)) {
+		t.Errorf("the window is still full %s after a saturated reply", overloadTimeout)
 	}
 }
 
@@ -42,14 +42,40 @@ func TestOnlyASaturatedReplyMarksTheLeaderAsSaturated(t *testing.T) {
 			})
 			return window.lastReply != 0
 		})
-		if isSaturated := window.leaderSaturatedUntil > window.lastReply; isSaturated != expected {
+		if isSaturated := window.fairShare.overloadedUntil > window.lastReply; isSaturated != expected {
 			t.Errorf("after a reply of kind %d, isSaturated is %t, expected %t", kind, isSaturated, expected)
 		}
 	}
 }
 
-func TestAppendThatWaitedInTheLeaderGetsASaturatedReply(t *testing.T) {
-	if kind := selectReplyKind(clock.Now().Add(-time.Second)); kind != kindSaturatedReply {
-		t.Errorf("the reply kind is %d, expected kindSaturatedReply", kind)
+func TestAppendThatWaitedInAGrowingQueueGetsASaturatedReply(t *testing.T) {
+	server := NewServer(ServerConfig{})
+	for index, expected := range []transport.Kind{kindReply, kindSaturatedReply} {
+		for range 1000 {
+			server.overload.observeArrival()
+		}
+		if kind := server.selectReplyKind(clock.Instant(index+1)*clock.Instant(300*time.Millisecond), 0, nil); kind != expected {
+			t.Errorf("the kind of reply %d is %d, expected %d", index, kind, expected)
+		}
+	}
+}
+
+func TestAnsweredAppendLeavesTheDetectorsQueue(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startGateway(t.Context())
+	if length := cluster.voters["a"].server.overload.queueLength.Load(); length != 0 {
+		t.Errorf("queueLength is %d, expected 0", length)
+	}
+}
+
+func TestQueueThatKeepsExpiringIsAnOverload(t *testing.T) {
+	const timeout = 2 * time.Second
+	var detector overloadDetector
+	for elapsed := time.Duration(0); elapsed <= timeout; elapsed += 100 * time.Millisecond {
+		detector.observeArrival()
+		if actual, expected := detector.observeReply(clock.Instant(elapsed), timeout, problem.Overloaded), elapsed == timeout; actual != expected {
+			t.Errorf("isOverloaded is %t after %s, expected %t", actual, elapsed, expected)
+		}
 	}
 }

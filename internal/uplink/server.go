@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -54,6 +53,7 @@ type Server struct {
 	config            ServerConfig
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
+	overload          overloadDetector
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -137,8 +137,9 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		arrivalTime := time.Now()
 		arrivedAt := clock.FromTime(arrivalTime)
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
+		s.overload.observeArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
-			sendReplyAs(conn, selectReplyKind(arrivedAt), id, tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)}))
+			sendReplyAs(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), id, tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)}))
 		})
 	default:
 		s.startQuery(conn, request, queries)
@@ -179,10 +180,9 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 	}
 }
 
-// selectReplyKind tells the member whether appends wait in this leader: in its queue, or in its
-// sockets for lack of CPU time.
-func selectReplyKind(arrivedAt clock.Instant) transport.Kind {
-	if now := clock.Now(); now.Sub(arrivedAt) >= slowReplyDelay || budget.IsCPUSaturated(now) {
+// selectReplyKind must be called once for each append.
+func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, err error) transport.Kind {
+	if s.overload.observeReply(now, now.Sub(arrivedAt), err) {
 		return kindSaturatedReply
 	}
 	return kindReply

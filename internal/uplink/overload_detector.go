@@ -1,0 +1,76 @@
+package uplink
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+const (
+	// A backlog lasts while appends spend backlogDelay in the leader.
+	backlogDelay = 100 * time.Millisecond
+	// backlogTimeout without a delayed reply ends a backlog, so each pause of the leader starts its own.
+	backlogTimeout = 600 * time.Millisecond
+	// An overload exceeds the backlog's initial length by 1/queueGrowthDivisor, and by minQueueGrowth appends.
+	queueGrowthDivisor = 4
+	minQueueGrowth     = 256
+	// minDelayGrowth is required too, because more load on a slow disk also lengthens the queue.
+	minDelayGrowth = 100 * time.Millisecond
+	// overloadTimeout without a delayed reply ends an overload. It outlasts the stalls of an overloaded leader.
+	overloadTimeout = 2 * time.Second
+)
+
+// overloadDetector decides on the leader whether it is offered more appends than it can commit.
+// It is safe for concurrent use, and takes its mutex only during a backlog.
+//
+// A delay alone shows no overload, because a pause, a failover or a slower disk causes the same.
+// The queue that those leave has stopped growing one such delay later. In an overload it has not.
+type overloadDetector struct {
+	queueLength atomic.Int64
+	// overloadedUntil is a clock.Instant.
+	overloadedUntil atomic.Int64
+
+	mutex        sync.Mutex
+	backlogUntil clock.Instant
+	// initialDelay belongs to the backlog's first reply. initialLength is the highest queueLength
+	// before initialPeriodEnd, which is that long after the reply.
+	initialDelay     time.Duration
+	initialLength    int64
+	initialPeriodEnd clock.Instant
+}
+
+func (d *overloadDetector) observeArrival() { d.queueLength.Add(1) }
+
+// observeReply must follow each observeArrival. delay is the time between the two, and err the outcome.
+func (d *overloadDetector) observeReply(now clock.Instant, delay time.Duration, err error) (isOverloaded bool) {
+	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay {
+		d.observeBacklog(now, delay, queueLength, errors.Is(err, problem.Overloaded))
+	}
+	return d.isOverloaded(now)
+}
+
+func (d *overloadDetector) isOverloaded(now clock.Instant) bool {
+	return now < clock.Instant(d.overloadedUntil.Load())
+}
+
+func (d *overloadDetector) observeBacklog(now clock.Instant, delay time.Duration, queueLength int64, hasExpired bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if now >= d.backlogUntil {
+		d.initialDelay, d.initialLength, d.initialPeriodEnd = delay, 0, now.Add(delay)
+	}
+	d.backlogUntil = now.Add(backlogTimeout)
+	if now < d.initialPeriodEnd {
+		d.initialLength = max(d.initialLength, queueLength)
+	}
+	hasGrown := queueLength > d.initialLength+max(d.initialLength/queueGrowthDivisor, minQueueGrowth)
+	// A queue that is as long as the appends' timeout cannot grow.
+	isStillExpiring := hasExpired && now >= d.initialPeriodEnd
+	if hasGrown && delay >= d.initialDelay+minDelayGrowth || isStillExpiring || d.isOverloaded(now) {
+		d.overloadedUntil.Store(int64(now.Add(overloadTimeout)))
+	}
+}
