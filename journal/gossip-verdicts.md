@@ -102,7 +102,5 @@ each with 8 of 160 gateways starved on four cores:
 | **The loop also sends after every 8 packets** | 1 | 11 |
 | Every ack and heartbeat also postpones the verdict, up to 8 s (not kept) | 3 | 13 |
 
-The long silences are gone, but the deaths differ by no more than their noise. We did not find the cause of the rest. A member that cannot read as
-fast as packets arrive may never reach the accusation in its socket. The scenario therefore keeps 300 ms, with which five such runs had none.
-
-Thirty members that are accused and refute all the time keep every member gossiping at its maximum rate, which costs 1% of a core each.
+The long silences are gone, but the deaths differ by no more than their noise. For a while the scenario was eased to 300 ms, which fixed nothing.
+[gossip-starvation.md](gossip-starvation.md) has the cause of the rest, and the scenario is back at 50 ms.
