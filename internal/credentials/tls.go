@@ -14,8 +14,8 @@ func newNativeConfig() *tls.Config {
 
 func (v verifier) newDialConfig() *tls.Config {
 	config := newNativeConfig()
-	// The default adds ML-KEM, which makes each handshake a third more expensive; see journal/tls-transport.md.
-	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	// P-256 is Go's cheapest key exchange, and the default adds ML-KEM to X25519; see journal/tls-storm.md.
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	// VerifyConnection replaces the default verification, which requires a host name.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
