@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -221,6 +222,22 @@ func TestRotationKeepsAdjacentStepsConnectedAndExcludesOldCertificates(t *testin
 }
 
 // BenchmarkHandshake reports the time and the retained memory of both ends together.
+func TestAlertInTheSameReadAsAFrameEndsTheConnection(t *testing.T) {
+	cluster := authoritytest.NewCluster(t, nil)
+	address := startEchoServer(t, issueIdentity(cluster, service.RoleGateway, "g"))
+	conn := requireDial(t, loadClientIdentity(t, cluster.GetAdminSource()), address)
+	defer conn.Close()
+	_, err := conn.tls.session.Write(appendFrameHeader(nil, 1, 0, nil))
+	requireError(t, errors.Join(err, conn.tls.session.CloseWrite(), conn.socket.SetWriteDeadline(time.Time{})), nil)
+	_, err = conn.socket.Write(conn.tls.pipe.takeOutput())
+	requireError(t, err, nil)
+	conn.SetReceiveDeadline(time.Now().Add(10 * time.Second))
+	for err == nil {
+		_, err = conn.Receive()
+	}
+	requireError(t, err, io.EOF)
+}
+
 func BenchmarkHandshake(b *testing.B) {
 	cluster := authoritytest.NewCluster(b, nil)
 	member := issueIdentity(cluster, service.RoleVoter, "v")

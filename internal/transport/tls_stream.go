@@ -26,7 +26,7 @@ var errNoCiphertext error = syscall.EAGAIN
 type tlsStream struct {
 	session *tls.Conn
 	pipe    ciphertextPipe
-	// mayHavePlaintext is true after the handshake, and after a read that filled its target.
+	// mayHavePlaintext is false while the session waits for ciphertext. A read would then only allocate.
 	mayHavePlaintext bool
 	ciphertextReader scratchReader
 
@@ -121,19 +121,20 @@ func (c *Conn) readBufferedPlaintext() bool {
 }
 
 // readPlaintext returns a positive count or an error. It calls readSocket only when no complete record is buffered.
-func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, error)) (int, error) {
-	for length := 0; ; {
+func (s *tlsStream) readPlaintext(target []byte, readSocket func([]byte) (int, error)) (length int, err error) {
+	for {
+		if !s.mayHavePlaintext {
+			if s.pipe.input, s.pipe.inputScratch, err = s.ciphertextReader.readIntoScratch(readSocket); err != nil {
+				return 0, err
+			}
+		}
 		count, err := s.session.Read(target[length:])
+		s.mayHavePlaintext = !errors.Is(err, errNoCiphertext)
 		switch length += count; {
 		case err == nil && length < len(target):
-			continue
 		case length > 0:
-			s.mayHavePlaintext = length == len(target)
 			return length, nil // The session repeats a permanent error.
-		case !errors.Is(err, errNoCiphertext):
-			return 0, err
-		}
-		if s.pipe.input, s.pipe.inputScratch, err = s.ciphertextReader.readIntoScratch(readSocket); err != nil {
+		case s.mayHavePlaintext:
 			return 0, err
 		}
 	}
