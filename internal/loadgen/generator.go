@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,8 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		g.stopClients()
 		return nil, err
 	}
+	// The garbage of TLS handshakes would otherwise start a collection in the first second of the load.
+	runtime.GC()
 	g.startLoad()
 	return g, nil
 }

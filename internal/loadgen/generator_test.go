@@ -191,6 +191,22 @@ func TestRefusalsAreFinalWithoutRetries(t *testing.T) {
 	}
 }
 
+func TestAppendsOfUnconnectedProducersAreSpreadEvenly(t *testing.T) {
+	g := &Generator{config: Config{Rate: 1, Producers: 1000}, servers: make([]service.Member, 10), protocol: newNativeProtocol(time.Second)}
+	s := newShards(g)[0]
+	s.connectedEnd = 10
+	for _, connected := range s.producers[:s.connectedEnd] {
+		connected.conn = new(nativeConn)
+	}
+	counts := make([]int, s.connectedEnd)
+	for range 1000 {
+		counts[s.selectProducer(operation{producerIndex: 999}).index]++
+	}
+	if slices.Max(counts) > 150 {
+		t.Errorf("the connected producers got %v appends, expected about 100 each", counts)
+	}
+}
+
 func TestAttemptWindowAgreesWithAMap(t *testing.T) {
 	var window attemptWindow
 	expected, random := map[native.CorrelationID]operation{}, splitMix(1)

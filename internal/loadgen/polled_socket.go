@@ -17,6 +17,9 @@ type polledSocket struct {
 	raw  syscall.RawConn
 	// isReadable permits one read. The poller is level-triggered, so no read has to find the socket empty.
 	isReadable bool
+	// write is the argument of Write, and writeCallback is repeatWrite. A closure would be allocated for each write.
+	write         func(descriptor uintptr) (isDone bool)
+	writeCallback func(descriptor uintptr)
 }
 
 // adoptSocket moves the connection of socket to s, and closes socket.
@@ -33,7 +36,7 @@ func (s *polledSocket) adoptSocket(socket *net.TCPConn) (syscall.RawConn, error)
 	}
 	// os.NewFile gives the runtime any descriptor that is non-blocking at that moment.
 	blockingErr := unix.SetNonblock(duplicate, false)
-	s.file = os.NewFile(uintptr(duplicate), "socket")
+	s.file, s.writeCallback = os.NewFile(uintptr(duplicate), "socket"), s.repeatWrite
 	s.raw, err = s.file.SyscallConn()
 	if err = errors.Join(err, blockingErr, unix.SetNonblock(duplicate, true)); err != nil {
 		s.file.Close()
@@ -54,13 +57,16 @@ func (s *polledSocket) Read(read func(descriptor uintptr) (isDone bool)) error {
 	return nil
 }
 
-// Write implements syscall.RawConn.
+// Write implements syscall.RawConn. One goroutine at a time may call it.
 func (s *polledSocket) Write(write func(descriptor uintptr) (isDone bool)) error {
-	return s.Control(func(descriptor uintptr) {
-		for !write(descriptor) {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, -1) // The next write reports any error.
-		}
-	})
+	s.write = write
+	return s.Control(s.writeCallback)
+}
+
+func (s *polledSocket) repeatWrite(descriptor uintptr) {
+	for !s.write(descriptor) {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, -1) // The next write reports any error.
+	}
 }
 
 // shutDown interrupts Write, and makes the poller report the end of the stream.

@@ -71,6 +71,7 @@ func (p *producer) attachConn(conn appendConn, serverIndex, failureCount int) er
 		return err
 	}
 	p.conn, p.serverIndex, p.connectTime, p.failureCount = conn, serverIndex, clock.Now(), failureCount
+	p.shard.connectedEnd = max(p.shard.connectedEnd, p.index+1)
 	return nil
 }
 

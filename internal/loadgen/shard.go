@@ -46,6 +46,8 @@ type shard struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	nextArrival clock.Instant
+	// No producer from index connectedEnd on has connected yet. They first dial in index order.
+	connectedEnd int
 	// lastNumber is the last one used of the shard's block of append numbers.
 	lastNumber, blockEnd history.AppendNumber
 	// backlog holds due operations in order. Config.Timeout bounds its length.
@@ -189,6 +191,7 @@ func (s *shard) admitDueOperations(now, endTime clock.Instant) {
 
 // assignBacklog registers operations as in flight until no producer is available.
 func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) []transmission {
+	emptyBacklog := s.backlog[:0]
 	for ; len(s.backlog) > 0 && len(transmissions) < maxStepOperations; s.backlog = s.backlog[1:] {
 		current := s.backlog[0]
 		if now.Sub(current.intendedTime) > s.generator.config.Timeout {
@@ -210,6 +213,9 @@ func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) [
 		current.attemptCount++
 		transmissions = append(transmissions, transmission{selected.conn, selected.inFlight.addAttempt(current), current})
 	}
+	if len(s.backlog) == 0 {
+		s.backlog = emptyBacklog // The next step reuses the capacity.
+	}
 	return transmissions
 }
 
@@ -221,9 +227,11 @@ func (s *shard) selectProducer(current operation) (selected *producer) {
 	if own := s.producers[current.producerIndex]; !isRetry && own.isAvailable() {
 		return own
 	}
-	start, candidateCount := s.random.IntN(len(s.producers)), 0
-	for i := 0; i < len(s.producers) && candidateCount < maxSameServerCandidates; i++ {
-		if candidate := s.producers[(start+i)%len(s.producers)]; candidate.isAvailable() {
+	// A search that started beyond connectedEnd would always end at the first producer, and send
+	// one server the appends of all producers that have yet to connect.
+	start, candidateCount := s.random.IntN(max(1, s.connectedEnd)), 0
+	for i := 0; i < s.connectedEnd && candidateCount < maxSameServerCandidates; i++ {
+		if candidate := s.producers[(start+i)%s.connectedEnd]; candidate.isAvailable() {
 			if !isRetry || candidate.serverIndex != int(current.lastServerIndex) {
 				return candidate
 			}
