@@ -103,11 +103,12 @@ func TestFiguresShowMedianWorstAndMisses(t *testing.T) {
 func TestOutputFilesAreWellFormed(t *testing.T) {
 	infinity, missing := loadgen.Milliseconds(math.Inf(1)), loadgen.Milliseconds(math.NaN())
 	result := Result{
-		Scenario:  "<script>",
-		Load:      &loadgen.Result{Rate: 10, DurationSeconds: 3600},
-		Faults:    []FaultInterval{{Fault: "a & b", Members: []string{"<voter>"}, StartSeconds: 1, EndSeconds: 4000}},
-		Leaders:   []LeaderChange{{Leader: "<voter>", Term: 1}},
-		Intervals: []loadgen.Interval{{}, {Latency: loadgen.Latency{P50: missing, P99: 2, Max: infinity}}},
+		Scenario:        "<script>",
+		Load:            &loadgen.Result{Rate: 10},
+		DurationSeconds: 3600,
+		Faults:          []FaultInterval{{Fault: "a & b", Members: []string{"<voter>"}, StartSeconds: 1, EndSeconds: 4000}},
+		Leaders:         []LeaderChange{{Leader: "<voter>", Term: 1}},
+		Intervals:       []loadgen.Interval{{}, {Latency: loadgen.Latency{P50: missing, P99: 2, Max: infinity}}},
 	}
 	result.evaluateTargets([]Target{targetAtMost(figureGap, 1)})
 	prefix := filepath.Join(t.TempDir(), "new", "run")

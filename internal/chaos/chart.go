@@ -60,7 +60,7 @@ func drawTimeline(result *Result) []byte {
 }
 
 func (c *chart) getX(seconds float64) float64 {
-	return plotLeft + plotWidth*min(seconds/c.result.Load.DurationSeconds, 1)
+	return plotLeft + plotWidth*min(seconds/c.result.DurationSeconds, 1)
 }
 
 func (c *chart) drawText(x, y float64, attributes, text string) {
@@ -188,7 +188,7 @@ func (c *chart) drawFaults() {
 
 func (c *chart) drawTimeAxis() {
 	const maxTickCount = 20
-	duration, tickSeconds := c.result.Load.DurationSeconds, 1.0
+	duration, tickSeconds := c.result.DurationSeconds, 1.0
 	for i := 0; duration/tickSeconds > maxTickCount; i++ {
 		tickSeconds *= []float64{2, 2.5, 2}[i%3]
 	}

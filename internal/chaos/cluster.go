@@ -8,13 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
-	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -73,9 +74,7 @@ func (r *run) planCluster() localcluster.Config {
 		if r.scenario.usesRelays {
 			member.Command = append(member.Command, "--relay", "always")
 		}
-		if r.scenario.hasDefaultIndexMemory && member.Role == service.RoleVoter {
-			member.Command = append(member.Command, "--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes))
-		}
+		member.Command = append(member.Command, r.scenario.memberFlags[member.Role]...)
 		if member.Role == service.RoleGateway {
 			return member.Command
 		}
@@ -131,6 +130,16 @@ func (r *run) watchExits() {
 
 func (r *run) listVoterAddresses() []string {
 	return r.cluster.ListMembers().FilterByRole(service.RoleVoter).ListAddresses()
+}
+
+// useClient calls use with a new client of the cluster, and then closes that client.
+func (r *run) useClient(timeout time.Duration, use func(*client.Client) error) error {
+	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: timeout})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return use(connection)
 }
 
 func (r *run) getLogDirectory() string { return filepath.Join(r.directory, "logs") }

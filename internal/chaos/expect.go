@@ -24,12 +24,20 @@ const (
 	outageDuration = 9 * time.Second
 )
 
-// waitUntil polls check until it returns nil.
+// waitUntil is pollUntil, and logs its success.
 func (r *run) waitUntil(description string, check func() error) error {
+	err := r.pollUntil(description, check)
+	if err == nil {
+		r.logf("saw    %s", description)
+	}
+	return err
+}
+
+// pollUntil calls check until it returns nil, for at most progressTimeout.
+func (r *run) pollUntil(description string, check func() error) error {
 	for deadline := time.Now().Add(progressTimeout); ; {
 		err := check()
 		if err == nil {
-			r.logf("saw    %s", description)
 			return nil
 		}
 		if time.Now().After(deadline) {
@@ -64,17 +72,14 @@ func expectNewLeader(r *run) error {
 // expectOutcome waits until `quorlog elections` has an episode of voter A with the expected outcome.
 func expectOutcome(expected service.ElectionOutcome) step {
 	return func(r *run) error {
-		inspector, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource()})
-		if err != nil {
-			return err
-		}
-		defer inspector.Close()
-		return r.waitUntil("the outcome "+string(expected), func() error {
-			report, err := inspector.ListElections(r.ctx, "")
-			if err == nil && !slices.ContainsFunc(report.Elections, func(e service.Election) bool { return e.Outcome == expected && e.Leader == r.voterNames[0] }) {
-				return fmt.Errorf("the elections are %+v", report.Elections)
-			}
-			return err
+		return r.useClient(client.DefaultTimeout, func(inspector *client.Client) error {
+			return r.waitUntil("the outcome "+string(expected), func() error {
+				report, err := inspector.ListElections(r.ctx, "")
+				if err == nil && !slices.ContainsFunc(report.Elections, func(e service.Election) bool { return e.Outcome == expected && e.Leader == r.voterNames[0] }) {
+					return fmt.Errorf("the elections are %+v", report.Elections)
+				}
+				return err
+			})
 		})
 	}
 }
@@ -159,20 +164,17 @@ func expectFsyncFaults(members selector) step {
 // expectRefusal waits until a new append is refused with the error code expected.
 func expectRefusal(expected error) step {
 	return func(r *run) error {
-		probe, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: time.Second})
-		if err != nil {
-			return err
-		}
-		defer probe.Close()
-		return r.waitUntil("a refusal with "+expected.Error(), func() error {
-			_, err := probe.Append(r.ctx, uuid.NewString(), client.Event{Data: []byte("probe")})
-			if err == nil {
-				return errors.New("the append was acknowledged")
-			}
-			if errors.Is(err, expected) && errors.Is(err, client.ErrRefused) {
-				return nil
-			}
-			return err
+		return r.useClient(time.Second, func(probe *client.Client) error {
+			return r.waitUntil("a refusal with "+expected.Error(), func() error {
+				_, err := probe.Append(r.ctx, uuid.NewString(), client.Event{Data: []byte("probe")})
+				if err == nil {
+					return errors.New("the append was acknowledged")
+				}
+				if errors.Is(err, expected) && errors.Is(err, client.ErrRefused) {
+					return nil
+				}
+				return err
+			})
 		})
 	}
 }

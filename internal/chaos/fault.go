@@ -24,6 +24,8 @@ type fault struct {
 	getConditions func(r *run, names []string) netfault.Conditions
 	// isDisabling means that an affected voter cannot help to commit a new append.
 	isDisabling bool
+	// endsProcess means that an affected member has a new process after healing.
+	endsProcess bool
 	// keepsMembersAlive means that gossip would be wrong to list an affected member as dead.
 	keepsMembersAlive bool
 	// onsetDelay is how long after its injection the fault may take to have its full effect.

@@ -9,8 +9,8 @@ import (
 
 // Healing restarts a member that one of these faults has stopped.
 var (
-	kill      = fault{name: "kill", start: callCluster((*localcluster.Cluster).Kill), stop: startStoppedMembers, isDisabling: true}
-	terminate = fault{name: "SIGTERM", start: callCluster((*localcluster.Cluster).Terminate), stop: startStoppedMembers, isDisabling: true}
+	kill      = fault{name: "kill", start: callCluster((*localcluster.Cluster).Kill), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
+	terminate = fault{name: "SIGTERM", start: callCluster((*localcluster.Cluster).Terminate), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
 	reboot    = newCrashFault("reboot", func(_ *run, member localcluster.Member) error { return emptyDirectory(member.RuntimeDirectory) })
 
 	pause = fault{
@@ -28,12 +28,13 @@ var (
 		start:       chainActions(permitExits, setFsyncMode(fsyncfault.Fail)),
 		stop:        chainActions(kill.start, setFsyncMode(fsyncfault.Pass), startStoppedMembers),
 		isDisabling: true,
+		endsProcess: true,
 	}
 )
 
 // newCrashFault returns a fault that kills members, and then calls damage on each.
 func newCrashFault(name string, damage func(*run, localcluster.Member) error) fault {
-	return fault{name: name, start: chainActions(kill.start, applyToEach(damage)), stop: startStoppedMembers, isDisabling: true}
+	return fault{name: name, start: chainActions(kill.start, applyToEach(damage)), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
 }
 
 func callCluster(method func(*localcluster.Cluster, ...string) error) memberAction {

@@ -84,24 +84,9 @@ type TargetResult struct {
 // measureFigures derives the figures for [startTime, endTime), and the run's timeline.
 func (r *run) measureFigures(startTime, endTime time.Time) error {
 	start, end := r.getElapsed(clock.FromTime(startTime)), r.getElapsed(clock.FromTime(endTime))
-	const minIntervalLength, maxIntervalCount = 100 * time.Millisecond, 1000
 	result, timeline := &r.result, r.result.Load.Timeline
-	result.Intervals = timeline.ListIntervals(max(minIntervalLength, timeline.Duration/maxIntervalCount))
-
-	var startTerm, endTerm Figure
-	for _, leadership := range r.load.ListLeaderships() {
-		elapsed := max(0, r.getElapsed(leadership.Time))
-		result.Leaders = append(result.Leaders, LeaderChange{StartSeconds: elapsed.Seconds(), Leader: leadership.Leader, Term: leadership.Term})
-		if elapsed <= start {
-			startTerm = Figure(leadership.Term)
-		}
-		if elapsed <= end {
-			endTerm = Figure(leadership.Term)
-		}
-	}
-	result.Figures[figureElections] = endTerm - startTerm
-	result.Figures[figureGap] = convertToMilliseconds(timeline.FindLongestGap(start, end).Length)
-	result.Figures[figureFailed] += Figure(result.Load.FailedCount)
+	r.addLoadFigures(window{start, end}, timeline.Duration)
+	result.Figures[figureElections] = Figure(result.findTerm(end) - result.findTerm(start))
 
 	changes, err := r.readViewChanges(startTime, endTime)
 	if err != nil {

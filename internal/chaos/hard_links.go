@@ -93,6 +93,8 @@ func countAllocatedBytes(directory string) (byteCount int64, err error) {
 	err = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			byteCount += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil // A running member has removed the file.
 		}
 		return err
 	})

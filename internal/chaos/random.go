@@ -36,15 +36,19 @@ var randomScenarios = []Scenario{{
 
 func injectRandomFaults(r *run) error {
 	for roundIndex, end := uint64(0), time.Now().Add(r.config.Duration); time.Now().Before(end); roundIndex++ {
-		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(min(roundDuration, time.Until(end)))}
-		if err := round.injectFaults(); err != nil {
-			return err
-		}
-		if err := chainSteps(healMembers(selectAllMembers), expectProgress)(r); err != nil {
+		if err := injectRandomRound(roundIndex, min(roundDuration, time.Until(end)))(r); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// injectRandomRound injects faults for duration, heals them all, and expects progress.
+func injectRandomRound(roundIndex uint64, duration time.Duration) step {
+	return chainSteps(func(r *run) error {
+		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(duration)}
+		return round.injectFaults()
+	}, healMembers(selectAllMembers), expectProgress)
 }
 
 // randomRound injects overlapping faults until end.
@@ -112,6 +116,9 @@ func (r *randomRound) injectOneFault() error {
 }
 
 func (r *randomRound) injectTemporarily(names []string, faults ...fault) error {
+	if r.scenario.longLivedMembers != nil && slices.ContainsFunc(faults, func(f fault) bool { return f.endsProcess }) {
+		names = subtractNames(names, r.scenario.longLivedMembers(r.run))
+	}
 	if len(names) == 0 {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/loadgen"
@@ -31,11 +32,14 @@ type Result struct {
 	VoterStatuses []service.Status  `json:"voter_statuses,omitempty"`
 	Figures       map[string]Figure `json:"figures"`
 	Targets       []TargetResult    `json:"targets,omitempty"`
-	// Load is nil if the load never started.
+	// DurationSeconds counts from the start of the first load to the end of the last.
+	DurationSeconds float64 `json:"duration_seconds"`
+	// Load is the last load, or nil if none started.
 	Load      *loadgen.Result    `json:"load"`
 	Faults    []FaultInterval    `json:"faults"`
 	Leaders   []LeaderChange     `json:"leaders"`
 	Intervals []loadgen.Interval `json:"intervals"`
+	Resources []ResourceSample   `json:"resources,omitempty"`
 }
 
 // LeaderChange records when a voter first reported a term's leader.
@@ -43,6 +47,16 @@ type LeaderChange struct {
 	StartSeconds float64    `json:"start_seconds"`
 	Leader       string     `json:"leader"`
 	Term         event.Term `json:"term"`
+}
+
+// findTerm returns the highest term that had a leader at elapsed.
+func (r *Result) findTerm(elapsed time.Duration) (term event.Term) {
+	for _, change := range r.Leaders {
+		if change.StartSeconds <= elapsed.Seconds() {
+			term = change.Term
+		}
+	}
+	return term
 }
 
 // AreTargetsMet reports whether every figure is within its target.

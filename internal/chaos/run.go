@@ -24,8 +24,6 @@ const (
 	// which is the reference for latency ratios.
 	warmUpDuration   = time.Second
 	baselineDuration = 2 * time.Second
-	// lostLogTimeout replaces the load's timeout when every later append is expected to fail.
-	lostLogTimeout = 6 * time.Second
 	// replayedFollowerCount bounds the followers whose whole log is read at the end.
 	replayedFollowerCount = 3
 )
@@ -72,6 +70,8 @@ type run struct {
 	load      *loadgen.Generator
 	network   netfault.Network
 	disks     map[string]*disk
+	// startTime is when the first load started.
+	startTime clock.Instant
 	// voterNames starts with the voter that led when the first step ran.
 	voterNames []string
 
@@ -117,19 +117,6 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	r.result.evaluateTargets(scenario.Targets)
 	r.result.IsPassed = len(r.result.Failures) == 0
 	return r.result, r.result.writeFiles(r.getOutputPrefix())
-}
-
-func startLoad(r *run) (err error) {
-	config := loadgen.Config{
-		Credentials: r.cluster.GetClientSource(),
-		Servers:     r.listVoterAddresses(), Rate: r.config.Rate, Payload: r.config.Payload, Seed: r.config.Seed,
-		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
-	}
-	if r.scenario.losesLog {
-		config.Timeout = lostLogTimeout
-	}
-	r.load, err = loadgen.Start(r.ctx, config)
-	return err
 }
 
 // executeScenario checks the record also after a failed step, but not after an interruption.
@@ -191,20 +178,6 @@ func expectRecovery(r *run) error {
 	return chainSteps(replayLog(selectNames(append(followers, selectRemainingVoters(r)...)...)), expectRepair(selectRemainingVoters))(r)
 }
 
-func (r *run) checkRecord() {
-	r.logf("check  the record")
-	result, err := r.load.Finish(r.outages...)
-	r.result.Load = &result
-	for _, violation := range result.Violations {
-		r.addFailure(errors.New(violation.String()))
-	}
-	if !r.scenario.losesLog {
-		r.addStepFailure(err)
-	} else if !errors.Is(err, loadgen.ErrNoLeaderRead) {
-		r.addFailure(errors.New("the cluster answered a leader read after the loss of a majority of its disks"))
-	}
-}
-
 func (r *run) addFailure(err error) {
 	if err != nil && !slices.Contains(r.result.Failures, err.Error()) {
 		r.result.Failures = append(r.result.Failures, err.Error())
@@ -227,8 +200,8 @@ func (r *run) addStepFailure(err error) {
 
 func (r *run) addCleanup(cleanup func() error) { r.cleanups = append(r.cleanups, cleanup) }
 
-// getElapsed converts instant to the time since the start of the load.
-func (r *run) getElapsed(instant clock.Instant) time.Duration { return instant.Sub(r.load.StartTime()) }
+// getElapsed converts instant to the time since the start of the first load.
+func (r *run) getElapsed(instant clock.Instant) time.Duration { return instant.Sub(r.startTime) }
 
 // logf prints the wall time too, for comparison with the members' logs.
 func (r *run) logf(format string, arguments ...any) {

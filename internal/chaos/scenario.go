@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"path"
 	"slices"
+
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // Scenario is a named schedule of faults, with the figures that it should achieve.
@@ -22,8 +24,8 @@ type Scenario struct {
 	setupSteps []step
 	// finalSteps run after the cluster has recovered and the load has stopped.
 	finalSteps []step
-	// hasDefaultIndexMemory gives voters the --index-memory of `serve`, and not the smaller one of `dev`.
-	hasDefaultIndexMemory bool
+	// memberFlags are further flags of `serve` for each role.
+	memberFlags map[service.Role][]string
 	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.
 	maxRate int
 	// logsViews has every member log each change of its member list, and not only its own accusations.
@@ -40,15 +42,17 @@ type Scenario struct {
 	usesRelays bool
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
 	hasMemoryDisks bool
-	// hasArchive turns archiving on, with a small window unless Config.WindowBytes is set.
-	hasArchive bool
+	// windowBytes, unless 0, turns archiving on. It is the local window unless Config.WindowBytes is set.
+	windowBytes int64
+	// longLivedMembers, unless nil, get no random fault that ends their process.
+	longLivedMembers selector
 	// losesLog means that the cluster must never again answer a leader read.
 	losesLog bool
 }
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, kafkaScenarios, randomScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

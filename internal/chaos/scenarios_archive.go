@@ -37,7 +37,7 @@ var archiveScenarios = []Scenario{{
 	Name:        "archive-replacement",
 	Description: "Two voters lose their disks while the archive is down. They start from checkpoints, and every majority then needs them.",
 	Targets:     []Target{noFailedAppend},
-	hasArchive:  true,
+	windowBytes: smallWindowBytes,
 	steps: []step{
 		expectRemoval(allVoters), injectFault(unmountArchive, selectNames(clientsName)), expectStatus(warnsOfArchive, allVoters),
 		injectFor(0, wipeDisk, selectVoters("AB")), expectStatus(isReadyFromCheckpoint, selectVoters("AB")),
@@ -48,7 +48,7 @@ var archiveScenarios = []Scenario{{
 	Name:        "archive-far-behind",
 	Description: "One voter is paused and another rolled back, until the others have removed what they lack.",
 	Targets:     []Target{noFailedAppend, noElection},
-	hasArchive:  true,
+	windowBytes: smallWindowBytes,
 	steps: []step{
 		saveImages(selectVoters("C")), injectFault(pause, selectVoters("B")), expectRemoval(selectVoters("ACDE")),
 		injectFor(0, rollBackDisk, selectVoters("C")), healMembers(selectVoters("B")), expectRemoval(allVoters),
@@ -57,7 +57,7 @@ var archiveScenarios = []Scenario{{
 	Name:        "archive-leader-changes",
 	Description: "The leader and the uploader are killed in turn, while segments are uploaded and removed.",
 	Targets:     []Target{noFailedAppend},
-	hasArchive:  true,
+	windowBytes: smallWindowBytes,
 	steps: []step{
 		expectRemoval(allVoters),
 		repeatSteps(3, injectFor(time.Second, kill, selectLeader), injectFor(time.Second, reboot, selectUploader), expectReadyCluster),
@@ -66,7 +66,7 @@ var archiveScenarios = []Scenario{{
 }, {
 	Name:           "archive-outage-fills-disks",
 	Description:    "The disks fill while the archive is down, and appends are refused. The archive's return alone ends that.",
-	hasArchive:     true,
+	windowBytes:    smallWindowBytes,
 	hasMemoryDisks: true,
 	maxRate:        2000,
 	steps: []step{
@@ -87,10 +87,11 @@ func shrinkToReserve(_ *run, member localcluster.Member) error {
 func (r *run) getArchivePath() string { return filepath.Join(r.directory, "archive") }
 
 func (r *run) planArchive() archive.Options {
-	if !r.scenario.hasArchive && r.config.WindowBytes == 0 {
+	windowBytes := cmp.Or(r.config.WindowBytes, r.scenario.windowBytes)
+	if windowBytes == 0 {
 		return archive.Options{}
 	}
-	return archive.Options{Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: cmp.Or(r.config.WindowBytes, smallWindowBytes), Interval: time.Second}
+	return archive.Options{Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: windowBytes, Interval: time.Second}
 }
 
 // selectUploader names the leader if no voter reports an uploader.

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
@@ -50,7 +51,9 @@ func (s Scenario) AddFillerLog() Scenario {
 	if s.Name == emptyLogScenarioName {
 		return s
 	}
-	s.hasHistory, s.hasDefaultIndexMemory = true, true
+	s.hasHistory = true
+	// This is the default of `serve`, and not the smaller one of `dev`.
+	s.memberFlags = map[service.Role][]string{service.RoleVoter: {"--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes)}}
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
 	s.finalSteps = []step{expectOldDuplicates, measurePeakMemory}
@@ -84,22 +87,19 @@ func evictIndexPages(r *run) error {
 // expectOldDuplicates resends the oldest append, and others from all over the filler log.
 func expectOldDuplicates(r *run) error {
 	const sampleCount = 200
-	producer, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: progressTimeout})
-	if err != nil {
-		return err
-	}
-	defer producer.Close()
-	for offset, end := event.Offset(0), r.config.History.tip.EndOffset; offset < end; offset += end/sampleCount + 1 {
-		receipt, err := producer.Append(r.ctx, string(appendFillerID(nil, offset)), client.Event{})
-		if err != nil {
-			return fmt.Errorf("resend the append at offset %d: %w", offset, err)
+	return r.useClient(progressTimeout, func(producer *client.Client) error {
+		for offset, end := event.Offset(0), r.config.History.tip.EndOffset; offset < end; offset += end/sampleCount + 1 {
+			receipt, err := producer.Append(r.ctx, string(appendFillerID(nil, offset)), client.Event{})
+			if err != nil {
+				return fmt.Errorf("resend the append at offset %d: %w", offset, err)
+			}
+			if !receipt.Duplicate || receipt.Offset != offset {
+				return fmt.Errorf("resending the append at offset %d gave %+v", offset, receipt)
+			}
 		}
-		if !receipt.Duplicate || receipt.Offset != offset {
-			return fmt.Errorf("resending the append at offset %d gave %+v", offset, receipt)
-		}
-	}
-	r.logf("saw    the oldest request ID as a duplicate")
-	return nil
+		r.logf("saw    the oldest request ID as a duplicate")
+		return nil
+	})
 }
 
 // measureSteadyLoad counts all of the leader's reads, 10 MB/s of which are the scrubber's.

@@ -79,7 +79,8 @@ func runUnderKafkaLoad(buildSteps func(*kafkaload.Load) []step) step {
 		ctx, cancel := context.WithTimeout(r.ctx, kafkaProgressTimeout)
 		defer cancel()
 		result, err := load.Finish(ctx)
-		r.result.Figures[figureKafkaAcknowledged], r.result.Figures[figureKafkaRedelivered] = Figure(result.AcknowledgedCount), Figure(result.RedeliveryCount)
+		r.result.Figures[figureKafkaAcknowledged] += Figure(result.AcknowledgedCount)
+		r.result.Figures[figureKafkaRedelivered] += Figure(result.RedeliveryCount)
 		return err
 	}
 }

@@ -109,19 +109,16 @@ func appendSegment(r *run) error { return r.appendBytes(segment.DefaultSegmentBy
 
 func (r *run) appendBytes(byteCount int) error {
 	r.logf("append %d bytes", byteCount)
-	connection, err := client.New(client.Config{Servers: r.listVoterAddresses(), Credentials: r.cluster.GetClientSource(), Timeout: progressTimeout})
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	data := make([]byte, client.MaxEventBytes)
-	for range byteCount / len(data) {
-		_, _ = rand.Read(data) // It never fails.
-		if _, err := connection.Append(r.ctx, rand.Text(), client.Event{Data: data}); err != nil {
-			return fmt.Errorf("append an event of %d bytes: %w", len(data), err)
+	return r.useClient(progressTimeout, func(connection *client.Client) error {
+		data := make([]byte, client.MaxEventBytes)
+		for range byteCount / len(data) {
+			_, _ = rand.Read(data) // It never fails.
+			if _, err := connection.Append(r.ctx, rand.Text(), client.Event{Data: data}); err != nil {
+				return fmt.Errorf("append an event of %d bytes: %w", len(data), err)
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // runCommand runs a client command of the quorlog binary, which must succeed.

@@ -99,7 +99,7 @@ func (l *Load) startGroupConsumer(shared *readHistory, index int) error {
 
 // startPolling ignores the errors that franz-go reports, because it retries after each of them.
 func (l *Load) startPolling(history *readHistory, current *position, clientID string, commit func(*kgo.Client, context.Context, ...*kgo.Record) error, options ...kgo.Opt) error {
-	connection, err := l.newClient(clientID, append(options, kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumeResetOffset(kgo.NewOffset().At(l.startOffset)))...)
+	connection, err := l.addClient(clientID, append(options, kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumeResetOffset(kgo.NewOffset().At(l.startOffset)))...)
 	if err != nil {
 		return err
 	}

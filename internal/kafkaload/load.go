@@ -66,7 +66,8 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		err = cmp.Or(err, l.startConsumer(l.addHistory(fmt.Sprint("consumer-", index))))
 	}
 	for index := range groupCount {
-		shared := l.addHistory(fmt.Sprint("group-", index))
+		// A group of an earlier Load would resume before startOffset.
+		shared := l.addHistory(fmt.Sprint("group-", index, "-from-", l.startOffset))
 		for consumerIndex := range consumersPerGroup {
 			err = cmp.Or(err, l.startGroupConsumer(shared, consumerIndex))
 		}
@@ -78,10 +79,19 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	return l, nil
 }
 
-func (l *Load) newClient(clientID string, options ...kgo.Opt) (*kgo.Client, error) {
-	options = append(options, kgo.SeedBrokers(l.config.Seeds...), kgo.ClientID(clientID), kgo.WithHooks(requestHook{&l.addressByAPI}), kgo.WithContext(l.ctx),
+// addClient returns a client that Close closes.
+func (l *Load) addClient(clientID string, options ...kgo.Opt) (*kgo.Client, error) {
+	created, err := l.config.newClient(l.ctx, clientID, append(options, kgo.WithHooks(requestHook{&l.addressByAPI}))...)
+	if err == nil {
+		l.clients = append(l.clients, created)
+	}
+	return created, err
+}
+
+func (c Config) newClient(ctx context.Context, clientID string, options ...kgo.Opt) (*kgo.Client, error) {
+	options = append(options, kgo.SeedBrokers(c.Seeds...), kgo.ClientID(clientID), kgo.WithContext(ctx),
 		kgo.RequestTimeoutOverhead(requestTimeout), kgo.DialTimeout(requestTimeout), kgo.MetadataMinAge(250*time.Millisecond), kgo.FetchMaxWait(500*time.Millisecond))
-	secrets, err := credentials.LoadClient(l.config.Credentials)
+	secrets, err := credentials.LoadClient(c.Credentials)
 	if err != nil {
 		return nil, err
 	}
@@ -89,11 +99,7 @@ func (l *Load) newClient(clientID string, options ...kgo.Opt) (*kgo.Client, erro
 		tlsConfig, token := secrets.PrepareDial()
 		options = append(options, kgo.DialTLSConfig(tlsConfig), kgo.SASL(plain.Auth{User: clientID, Pass: token}.AsMechanism()))
 	}
-	created, err := kgo.NewClient(options...)
-	if err == nil {
-		l.clients = append(l.clients, created)
-	}
-	return created, err
+	return kgo.NewClient(options...)
 }
 
 // WaitForProgress waits until every producer has an acknowledgement of all that it sent before the

@@ -32,7 +32,7 @@ type producer struct {
 
 func (l *Load) startProducer(index int) error {
 	p := &producer{name: fmt.Sprint("kafka-producer-", index), stopped: make(chan struct{})}
-	connection, err := l.newClient(p.name, kgo.DefaultProduceTopic(kafkaapi.Topic), kgo.ProducerBatchCompression(codecs[index%len(codecs)]),
+	connection, err := l.addClient(p.name, kgo.DefaultProduceTopic(kafkaapi.Topic), kgo.ProducerBatchCompression(codecs[index%len(codecs)]),
 		kgo.ProducerLinger(0), kgo.ProduceRequestTimeout(requestTimeout), kgo.StopProducerOnDataLossDetected())
 	if err != nil {
 		return err

@@ -61,8 +61,8 @@ func (m Member) GetClientSource() credentials.ClientSource {
 // GetClientSource is Member.GetClientSource, which is the same for all members.
 func (c *Cluster) GetClientSource() credentials.ClientSource { return c.planned[0].GetClientSource() }
 
-// sendRequest adds the administrator's credentials, if the cluster has any.
-func (m Member) sendRequest(request *http.Request) (*http.Response, error) {
+// sendAsAdministrator adds the administrator's credentials, if the cluster has any.
+func (m Member) sendAsAdministrator(request *http.Request) (*http.Response, error) {
 	administrator, err := credentials.LoadClient(m.GetClientSource())
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -20,20 +21,29 @@ const (
 	requestTimeout     = 2 * time.Second
 )
 
-func (m Member) fetchJSON(ctx context.Context, path string, result any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.HTTPURL+path, nil)
+// SendRequest returns the body of the member's HTTP response. A status other than 200 is an error.
+func (m Member) SendRequest(ctx context.Context, method, path string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, m.HTTPURL+path, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	response, err := m.sendRequest(request)
+	response, err := m.sendAsAdministrator(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status %s", request.URL, response.Status)
+		return nil, fmt.Errorf("%s %s: status %s", method, request.URL, response.Status)
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return io.ReadAll(response.Body)
+}
+
+func (m Member) fetchJSON(ctx context.Context, path string, result any) error {
+	body, err := m.SendRequest(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, result)
 }
 
 // FetchStatus asks the member for its status.

@@ -1,0 +1,66 @@
+package chaos
+
+import (
+	"math"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// resource is something that a member could leak.
+type resource struct {
+	name, metricName string
+	// divisor converts the metric to the unit in name.
+	divisor Figure
+	// maxGrowth is the target for each role.
+	maxGrowth map[service.Role]Figure
+}
+
+var resources = []resource{
+	{"heap_mb", "go_memstats_heap_alloc_bytes", megabyte, map[service.Role]Figure{service.RoleVoter: 16, service.RoleFollower: 4, service.RoleGateway: 2}},
+	{"resident_mb", "process_resident_memory_bytes", megabyte, map[service.Role]Figure{service.RoleVoter: 128, service.RoleFollower: 32, service.RoleGateway: 16}},
+	{"goroutines", "go_goroutines", 1, map[service.Role]Figure{service.RoleVoter: 8, service.RoleFollower: 4, service.RoleGateway: 4}},
+	{"descriptors", "process_open_fds", 1, map[service.Role]Figure{service.RoleVoter: 8, service.RoleFollower: 4, service.RoleGateway: 4}},
+}
+
+func (r resource) formatFigureName(role service.Role) string {
+	return string(role) + "_growth_" + r.name
+}
+
+func listGrowthTargets() (targets []Target) {
+	for _, measured := range resources {
+		for _, role := range service.Roles {
+			targets = append(targets, targetAtMost(measured.formatFigureName(role), measured.maxGrowth[role]))
+		}
+	}
+	return targets
+}
+
+// addGrowthFigures adds, for each role and resource, the highest growth among the named members.
+func addGrowthFigures(figures map[string]Figure, samples []ResourceSample, names []string) {
+	for _, name := range names {
+		memberSamples := slices.DeleteFunc(slices.Clone(samples), func(sample ResourceSample) bool { return sample.Member != name })
+		for _, measured := range resources {
+			figureName, growth := measured.formatFigureName(memberSamples[0].Role), measured.measureGrowth(memberSamples)
+			if highest, exists := figures[figureName]; !exists || growth > highest {
+				figures[figureName] = growth
+			}
+		}
+	}
+}
+
+// measureGrowth returns the minimum of the last quarter of samples minus that of the second, or NaN
+// for fewer than four. The first quarter is the warm-up. A leak raises the minimum, while
+// leadership and the backlog of a fault raise only some samples.
+func (r resource) measureGrowth(samples []ResourceSample) Figure {
+	quarterCount := len(samples) / 4
+	return r.findMinimum(samples[len(samples)-quarterCount:]) - r.findMinimum(samples[quarterCount:2*quarterCount])
+}
+
+func (r resource) findMinimum(samples []ResourceSample) Figure {
+	minimum := Figure(math.Inf(1))
+	for _, sample := range samples {
+		minimum = min(minimum, sample.Values[r.name])
+	}
+	return minimum
+}
