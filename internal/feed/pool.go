@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	// poolIdleTimeout closes the history connections of a member that no longer reads history.
+	// poolIdleTimeout applies to each connection. With one timer for the pool, a member that keeps
+	// reading history would keep its connections to every source that has ever left.
 	poolIdleTimeout        = 10 * time.Second
 	maxIdleConnsPerAddress = 32
 )
@@ -50,21 +52,24 @@ func logSourceError(logger *slog.Logger, source service.Endpoint, err error) {
 type connectionPool struct {
 	dialer transport.Dialer
 
-	mutex         sync.Mutex
-	idleByAddress map[string][]*transport.Conn
-	idleTimer     *time.Timer
+	mutex sync.Mutex
+	// idleByAddress holds non-empty lists, with the most recently used connection last.
+	idleByAddress map[string][]*idleConn
+}
+
+type idleConn struct {
+	conn        *transport.Conn
+	expiryTimer *time.Timer
 }
 
 // takeIdle returns nil if there is no idle connection to address.
 func (p *connectionPool) takeIdle(address string) *transport.Conn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	idle := p.idleByAddress[address]
-	if len(idle) == 0 {
-		return nil
+	if count := len(p.idleByAddress[address]); count > 0 {
+		return p.removeIdleLocked(address, count-1)
 	}
-	p.idleByAddress[address] = idle[:len(idle)-1]
-	return idle[len(idle)-1]
+	return nil
 }
 
 func (p *connectionPool) putIdle(address string, conn *transport.Conn) {
@@ -75,20 +80,37 @@ func (p *connectionPool) putIdle(address string, conn *transport.Conn) {
 		return
 	}
 	if p.idleByAddress == nil {
-		p.idleByAddress = make(map[string][]*transport.Conn)
-		p.idleTimer = time.AfterFunc(poolIdleTimeout, p.closeIdle)
+		p.idleByAddress = make(map[string][]*idleConn)
 	}
-	p.idleByAddress[address] = append(p.idleByAddress[address], conn)
-	p.idleTimer.Reset(poolIdleTimeout)
+	added := &idleConn{conn: conn}
+	added.expiryTimer = time.AfterFunc(poolIdleTimeout, func() { p.closeExpired(address, added) })
+	p.idleByAddress[address] = append(p.idleByAddress[address], added)
+}
+
+func (p *connectionPool) closeExpired(address string, expired *idleConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.idleByAddress[address], expired); index >= 0 {
+		p.removeIdleLocked(address, index).Close()
+	}
 }
 
 func (p *connectionPool) closeIdle() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, idle := range p.idleByAddress {
-		for _, conn := range idle {
-			conn.Close()
+	for address, idle := range p.idleByAddress {
+		for range len(idle) {
+			p.removeIdleLocked(address, 0).Close()
 		}
 	}
-	clear(p.idleByAddress)
+}
+
+func (p *connectionPool) removeIdleLocked(address string, index int) *transport.Conn {
+	idle := p.idleByAddress[address]
+	removed := idle[index]
+	removed.expiryTimer.Stop()
+	if p.idleByAddress[address] = slices.Delete(idle, index, index+1); len(idle) == 1 {
+		delete(p.idleByAddress, address)
+	}
+	return removed.conn
 }

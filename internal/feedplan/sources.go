@@ -1,6 +1,7 @@
 package feedplan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 
 	minSourceBackoff = time.Second
 	maxSourceBackoff = 16 * time.Second
+	// backoffRetention is how long after its end a backoff is kept. A departed source never succeeds.
+	backoffRetention = time.Minute
 )
 
 // Source is a member to request history from.
@@ -90,6 +93,7 @@ func (s *SourceSelector) ObserveFailure(now clock.Instant, name string) {
 	if s.backoffs == nil {
 		s.backoffs = make(map[string]sourceBackoff)
 	}
+	maps.DeleteFunc(s.backoffs, func(_ string, backoff sourceBackoff) bool { return now.Sub(backoff.endTime) > backoffRetention })
 	duration := min(max(2*s.backoffs[name].duration, minSourceBackoff), maxSourceBackoff)
 	s.backoffs[name] = sourceBackoff{duration: duration, endTime: now.Add(duration)}
 }
