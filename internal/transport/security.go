@@ -28,8 +28,7 @@ type Security struct {
 
 	// handshakeTimes has a time.Time for each open *Conn between this member and another.
 	handshakeTimes sync.Map
-	// expiryTimes maps the name of each member to the time.Time at which its latest certificate expires.
-	expiryTimes sync.Map
+	peerExpiries   peerExpiryTable
 }
 
 func (s *Security) getRole() service.Role {
@@ -64,9 +63,12 @@ func (s *Security) dialTLS(conn *Conn) (token string, err error) {
 
 // trackMember records a connection whose peer was verified at handshakeTime.
 func (s *Security) trackMember(conn *Conn, handshakeTime time.Time) {
-	s.expiryTimes.Store(conn.peer.Name, conn.peerChain[0].NotAfter)
+	s.peerExpiries.addConnection(conn.peer.Name, conn.peerChain[0].NotAfter)
 	s.handshakeTimes.Store(conn, handshakeTime)
-	context.AfterFunc(conn.ctx, func() { s.handshakeTimes.Delete(conn) })
+	context.AfterFunc(conn.ctx, func() {
+		s.handshakeTimes.Delete(conn)
+		s.peerExpiries.removeConnection(conn.peer.Name)
+	})
 	// CloseUntrusted misses a handshake that spans the reload.
 	if s.Member.GetLoadTime().After(handshakeTime) && !s.Member.IsStillTrusted(conn.peerChain, handshakeTime) {
 		conn.Abort()
@@ -83,15 +85,8 @@ func (s *Security) CloseUntrusted() {
 }
 
 // ListPeersExpiringBefore returns the sorted names of the connected members whose latest certificate expires before limit.
-func (s *Security) ListPeersExpiringBefore(limit time.Time) (names []string) {
-	for key := range s.handshakeTimes.Range {
-		name := key.(*Conn).peer.Name
-		if expiry, _ := s.expiryTimes.Load(name); expiry.(time.Time).Before(limit) && name != s.Member.Subject().Name {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
+func (s *Security) ListPeersExpiringBefore(limit time.Time) []string {
+	return slices.DeleteFunc(s.peerExpiries.listExpiringBefore(limit), func(name string) bool { return name == s.Member.Subject().Name })
 }
 
 // Grant returns what the dialing side of an accepted connection may request. It is nil without TLS.
