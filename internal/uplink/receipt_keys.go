@@ -1,13 +1,19 @@
 package uplink
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 )
+
+// receiptKeyRetention is the least time for which a key outlasts its connection.
+const receiptKeyRetention = 24 * time.Hour
 
 func generateReceiptKey() (key forward.ReceiptKey) {
 	_, _ = rand.Read(key[:]) // It never fails.
@@ -22,17 +28,32 @@ type receiptKeyTable struct {
 }
 
 type sharedAuthenticator struct {
+	// expiryTime is nil while the connection that sent the key is open.
+	expiryTime atomic.Pointer[time.Time]
+
 	mutex sync.Mutex
 	*forward.Authenticator
 }
 
-// storeKey takes the payload of a kindReceiptKey frame from member.
-func (t *receiptKeyTable) storeKey(member string, payload []byte) error {
+// storeKey takes the payload of a kindReceiptKey frame from member, whose connection ends with ctx.
+func (t *receiptKeyTable) storeKey(ctx context.Context, member string, payload []byte) error {
 	if expected := len(forward.ReceiptKey{}); len(payload) != expected {
 		return fmt.Errorf("the receipt key has %d bytes, expected %d", len(payload), expected)
 	}
-	t.byMember.Store(member, &sharedAuthenticator{Authenticator: forward.NewAuthenticator(forward.ReceiptKey(payload))})
+	stored := &sharedAuthenticator{Authenticator: forward.NewAuthenticator(forward.ReceiptKey(payload))}
+	context.AfterFunc(ctx, func() { stored.expiryTime.Store(new(time.Now().Add(receiptKeyRetention))) })
+	if _, isKnown := t.byMember.Swap(member, stored); !isKnown {
+		t.removeExpiredKeys()
+	}
 	return nil
+}
+
+func (t *receiptKeyTable) removeExpiredKeys() {
+	for member, stored := range t.byMember.Range {
+		if expiryTime := stored.(*sharedAuthenticator).expiryTime.Load(); expiryTime != nil && time.Now().After(*expiryTime) {
+			t.byMember.CompareAndDelete(member, stored)
+		}
+	}
 }
 
 // prepareTagger returns nil if operation took no relay, or its origin has sent no key. In the

@@ -114,7 +114,7 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		return nil
 	}
 	if frame.Kind == kindReceiptKey {
-		return s.receiptKeys.storeKey(conn.Peer().Name, frame.Payload)
+		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
 	}
 	if frame.Kind != kindRequest {
 		return fmt.Errorf("unexpected frame kind %d", frame.Kind)
