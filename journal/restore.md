@@ -39,3 +39,17 @@ left it the only reader whose default skipped events silently.
 | **Remember the ranges that the cluster returned** | Exact for 4,096 ranges (64 KiB); beyond that, neighbors merge, so a valid offset is never refused |
 
 An offset is a number, so a stored one that equals one from the new cluster still passes. Only `Config.ClusterID` excludes that.
+
+## Readers that miss two restores
+
+The ID first held only the latest restore point. With restores at offsets 4 and 8, a reader of the first cluster resumed at 6 through
+every API, and skipped two events. `TestReadersThatMissedTwoRestoresCannotContinue` showed it, and also that
+`GET /v1/events/{offset}` did not check its offset at all, although with `wait` it is a way to follow the log.
+
+| Option | Result |
+|---|---|
+| **The ID keeps the lowest restore point of its ancestors** | No format changes, because a restored directory already names its source, whose ID has that point. A bare offset cannot be judged more precisely. |
+| All restore points in the replicated state | Refuses the same offsets. It would only let a running franz-go consumer return to the latest point instead of the first. |
+| The lowest point of all clusters in the archive | Also covers abandoned branches, but only those that uploaded an object. A rehearsal would lower the point, and voters that restore at different times could disagree. |
+
+An abandoned branch remains a documented limit: its readers are protected only by their cluster ID.

@@ -73,7 +73,7 @@ func printHistory(output io.Writer, voters []voterReport) {
 		}
 	}
 	if restoreOffset, isRestored := event.ClusterID(clusterID).GetRestoreOffset(); isRestored {
-		fmt.Fprintf(output, "\nThe cluster ID is %s. It was restored at offset %d.\n", &clusterID, restoreOffset)
+		fmt.Fprintf(output, "\nThe cluster ID is %s. Its log was first restored at offset %d.\n", &clusterID, restoreOffset)
 	} else if clusterID.String() != "" {
 		fmt.Fprintf(output, "\nThe cluster ID is %s.\n", &clusterID)
 	}

@@ -3,16 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/spf13/cobra"
 )
 
 // readOptions are the flags that `read` and `tail` share.
@@ -55,7 +55,7 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 	if !command.Flags().Changed("limit") {
 		o.limit = math.MaxUint64
 	} else if o.limit == 0 {
-		return fmt.Errorf("--limit is 0; use at least 1, or omit it for no limit")
+		return errors.New("--limit is 0; use at least 1, or omit it for no limit")
 	}
 	cluster, err := o.connection.newClient(service.RoleFollower)
 	if err != nil {
@@ -66,7 +66,9 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
-	if err = printEvents(command.Context(), cluster, start, printer); err != nil && printer.nextOffset > 0 {
+	err = printEvents(command.Context(), cluster, start, printer)
+	// In another history, resuming at nextOffset could skip events.
+	if err != nil && printer.nextOffset > 0 && !errors.Is(err, client.ErrHistoryMismatch) {
 		return fmt.Errorf("%w\nTo resume, pass --from %d", err, printer.nextOffset)
 	}
 	return err

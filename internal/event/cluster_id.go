@@ -25,7 +25,7 @@ func DecodeClusterID(decoder *wire.Decoder) (id ClusterID) {
 	return id
 }
 
-// A ClusterID holds the point at which its cluster was restored, so that every member and client
+// A ClusterID holds the offset at which its log was first restored, so that every member and client
 // knows it without a request:
 //
 //	hash 10 bytes | 0, or the restore offset plus 1, big-endian in 6 bytes
@@ -42,7 +42,20 @@ func NewClusterID(hash [16]byte, start Tip) ClusterID {
 	return hash
 }
 
-// GetRestoreOffset returns the first offset at which a restored cluster may differ from its source.
+// DeriveSuccessor is NewClusterID for founders that were restored from the archive of cluster id,
+// which is zero if they were not. The successor keeps the offset of an earlier restore:
+//
+//  1. A reader stops at offset 6 of cluster A.
+//  2. B is restored from A at offset 4, and C from B at offset 8.
+//  3. If C admitted every offset up to 8, the reader would skip B's events 4 and 5.
+func (id ClusterID) DeriveSuccessor(hash [16]byte, start Tip) ClusterID {
+	if offset, isRestored := id.GetRestoreOffset(); isRestored {
+		start.EndOffset = min(start.EndOffset, offset)
+	}
+	return NewClusterID(hash, start)
+}
+
+// GetRestoreOffset returns the first offset at which a restored cluster may differ from any of its ancestors.
 func (id ClusterID) GetRestoreOffset() (offset Offset, isRestored bool) {
 	stored := binary.BigEndian.Uint64(id[8:]) & restoreOffsetMask
 	return Offset(max(stored, 1) - 1), stored > 0

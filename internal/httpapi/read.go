@@ -20,7 +20,11 @@ const shutdownDetail = "this member is shutting down; retry through another memb
 
 var errReadInterrupted = &problem.Error{Code: problem.Lagging, Detail: shutdownDetail}
 
-func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, request service.ReadRequest) (service.Page, error) {
+func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, query url.Values, request service.ReadRequest) (service.Page, error) {
+	readerOffset := max(request.From, request.MinEndOffset)
+	if err := h.checkHistory(response, query, readerOffset); err != nil {
+		return service.Page{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+request.Wait)
 	defer cancel()
 	if request.Wait > 0 {
@@ -31,7 +35,7 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, re
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted
 	}
-	return page, err
+	return page, cmp.Or(h.checkHistory(response, query, readerOffset), err)
 }
 
 func (h *handler) servePage(response http.ResponseWriter, request *http.Request, query url.Values) error {
@@ -39,11 +43,8 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
-	if err := h.checkHistory(response, query, max(read.From, read.MinEndOffset)); err != nil {
-		return err
-	}
-	page, err := h.readPage(request.Context(), response, read)
-	if err = cmp.Or(h.checkHistory(response, query, max(read.From, read.MinEndOffset)), err); err != nil {
+	page, err := h.readPage(request.Context(), response, query, read)
+	if err != nil {
 		return err
 	}
 	memory := newMemoryReservation(request.Context())
@@ -86,8 +87,8 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 	if read.From, err = parseOffset("offset", strings.TrimPrefix(request.URL.Path, eventPathPrefix)); err != nil {
 		return err
 	}
-	page, err := h.readPage(request.Context(), response, read)
-	if err = cmp.Or(h.checkHistory(response, query, read.MinEndOffset), err); err != nil {
+	page, err := h.readPage(request.Context(), response, query, read)
+	if err != nil {
 		return err
 	}
 	memory := newMemoryReservation(request.Context())

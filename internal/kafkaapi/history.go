@@ -76,6 +76,7 @@ func (s *server) findEpochEnd(ctx context.Context, query kmsg.OffsetForLeaderEpo
 	if query.LeaderEpoch == epoch {
 		return s.fetchEndOffset(ctx)
 	}
+	// Every ancestor shares the log below this offset.
 	restoreOffset, _ := s.Backend.HistoryGuard.FindClusterID().GetRestoreOffset()
 	return int64(restoreOffset), nil
 }

@@ -116,7 +116,7 @@ func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
 	b.founders.encode(&encoder)
 	start.Encode(&encoder)
 	digest := sha256.Sum256(encoder.Buffer)
-	return event.NewClusterID([16]byte(digest[:]), start)
+	return b.restoredFrom.DeriveSuccessor([16]byte(digest[:]), start)
 }
 
 func (r *Replica) advanceBootstrap() {

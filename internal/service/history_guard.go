@@ -43,7 +43,8 @@ func (g HistoryGuard) CheckPosition(nextOffset event.Offset, pinned event.Cluste
 		return nil
 	}
 	if isRestored {
-		cause += fmt.Sprintf("; this cluster was restored from an archive that ends at offset %d, so a reader that was beyond it must go back there", restoreOffset)
+		cause += fmt.Sprintf("; this log was first restored from an archive that ends at offset %d, and a reader must go back to "+
+			"the end offset of the earliest restore that it missed, if it was beyond that", restoreOffset)
 	}
 	return problem.Errorf(problem.HistoryMismatch, "%s; for a position in this cluster's log, pass %s=%s", cause, parameter, actual)
 }
