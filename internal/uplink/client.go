@@ -173,7 +173,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
-	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
+	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.fairShare.getFlushInterval(now)), work)
 	c.queueRelayEffects(now, &effects, work)
 	pingKind := kindPing
 	if effects.ArePingsUrgent {

@@ -18,6 +18,10 @@ const (
 	minFairWindowCopies   = 16
 	rateSmoothingInterval = 500 * time.Millisecond
 	baseLatencyWindow     = 5 * time.Second
+
+	// In an overload, a member writes flushesPerQueueingDelay times within the queueing delay.
+	flushesPerQueueingDelay  = 4
+	maxOverloadFlushInterval = 100 * time.Millisecond
 )
 
 // fairWindow is this member's share of an overloaded leader's queue. Hundreds of members can
@@ -29,7 +33,7 @@ type fairWindow struct {
 	overloadedUntil clock.Instant
 	minLatency      clock.RecentMinimum
 	// baseLatency never rises in an overload, or the window would add its own queue to itself.
-	baseLatency time.Duration
+	baseLatency, lastLatency time.Duration
 
 	replyRate, submissionRate rateMeter
 }
@@ -39,6 +43,7 @@ func (w *fairWindow) observeOverload(now clock.Instant) { w.overloadedUntil = no
 
 // observeLatency takes the latency of an append that has passed through the leader's whole queue.
 func (w *fairWindow) observeLatency(now clock.Instant, latency time.Duration) {
+	w.lastLatency = latency
 	if now < w.overloadedUntil {
 		w.baseLatency = min(w.baseLatency, latency)
 	} else {
@@ -58,6 +63,14 @@ func (w *fairWindow) isFull(now clock.Instant, unansweredCount int) bool {
 	}
 	submissionRate := min(w.submissionRate.perSecond, maxOverloadFactor*w.replyRate.perSecond)
 	return float64(unansweredCount) >= w.replyRate.perSecond*(w.baseLatency+replyInterval).Seconds()+submissionRate*submissionInterval.Seconds()
+}
+
+// getFlushInterval moves a part of the queue from the leader to this member, where it saves the leader system calls.
+func (w *fairWindow) getFlushInterval(now clock.Instant) time.Duration {
+	if now >= w.overloadedUntil {
+		return 0
+	}
+	return min((w.lastLatency-w.baseLatency)/flushesPerQueueingDelay, maxOverloadFlushInterval)
 }
 
 // rateMeter is a moving average over about rateSmoothingInterval.
