@@ -219,3 +219,15 @@ func TestInspectionAddressesOneMember(t *testing.T) {
 	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestTakeover), nil)
 	expectError(t, cluster.Attest(t.Context(), waiting.address, client.AttestNotRestored), client.ErrInvalidRequest)
 }
+
+func TestAppendLeavesAGatewayThatStaysOverloaded(t *testing.T) {
+	t.Parallel()
+	log := servicetest.NewLog()
+	overloaded := replaceAppender(log, func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		callback(event.Receipt{}, problem.Overloaded)
+	})
+	cluster := newClient(t, client.Config{}, startServer(t, advertiseServer(overloaded, startServer(t, log.NewBackend()))).address)
+	_, err := cluster.Append(t.Context(), "a", scan)
+	expectError(t, err, nil)
+	expectRequestIDs(t, log, "a")
+}

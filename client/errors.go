@@ -81,7 +81,7 @@ func isServerFailure(err error) bool {
 	return errors.Is(err, ErrUnreachable) || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrLagging) || errors.Is(err, ErrOutcomeUnknown)
 }
 
-// isRetryable adds overload, which is retried on the same connection: reconnecting would add load.
+// isRetryable adds overload, which is first retried on the same connection: reconnecting would add load.
 func isRetryable(err error) bool {
 	return isServerFailure(err) && !errors.Is(err, errNeverConnected) || errors.Is(err, ErrOverloaded)
 }

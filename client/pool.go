@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -84,7 +86,8 @@ func (p *sessionPool) releaseReadSession(used *session, err error) {
 
 // reportError directs later calls to another server if err is a failure of the one behind used.
 func (p *sessionPool) reportError(used *session, err error) {
-	if isServerFailure(err) {
+	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()
+	if isServerFailure(err) || isAppendOverload && p.servers.recordOverload(used.address, time.Now()) {
 		p.servers.recordFailure(used.address)
 		used.retire()
 	}

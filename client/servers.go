@@ -58,9 +58,11 @@ type serverSet struct {
 
 	mutex sync.Mutex
 	// servers holds the configured servers in order, then the discovered ones, newest first.
-	servers         []server
-	configuredCount int
-	hasConnected    bool
+	servers          []server
+	configuredCount  int
+	hasConnected     bool
+	refusals         refusalSeries
+	overloadMoveTime time.Time
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
