@@ -58,7 +58,7 @@ func IsPrefaultingPeak() bool { return isPrefaultingPeak.Load() }
 //
 //go:noinline
 func adviseHugePages(byteCount int) uintptr {
-	heap := make([]byte, byteCount)
+	heap := alignToPage(make([]byte, byteCount), os.Getpagesize())
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Advisory: a kernel may lack huge pages.
 	return uintptr(unsafe.Pointer(&heap[0]))
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 
@@ -78,6 +79,10 @@ func pinProcess(list string) error {
 			}
 			isPinned[threadID] = true
 		}
+	}
+	// The runtime notices the affinity a second or more later, when limits have been derived from GOMAXPROCS.
+	if set.Count() < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(set.Count())
 	}
 	return nil
 }

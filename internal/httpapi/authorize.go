@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"strings"
 
@@ -61,5 +60,5 @@ func (h *handler) authorizeHeader(authorization string, required auth.Scope) (*a
 
 // closeWithGrant ends a tail or an upload when its token ends, unless stop is called first.
 func closeWithGrant(request *http.Request, grant *auth.Grant) (stop func() bool) {
-	return context.AfterFunc(grant.Context(), func() { request.Context().Value(connKey{}).(net.Conn).Close() })
+	return context.AfterFunc(grant.Context(), func() { closeRequestConn(request.Context()) })
 }

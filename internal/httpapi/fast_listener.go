@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // fastListener serves each connection as a fastConn, and returns it from Accept only once it has
@@ -27,8 +28,9 @@ func startFastListener(listener net.Listener, h *handler) *fastListener {
 	l := &fastListener{Listener: listener, handler: h, accepted: make(chan acceptResult)}
 	l.goroutines.Go(func() {
 		for h.serving.Err() == nil {
-			if conn, err := listener.Accept(); err != nil {
-				l.deliverResult(acceptResult{err: err}) // net/http retries after a delay, or stops.
+			// net/http would stop serving after errors such as ENOBUFS, and the member would exit.
+			if conn, err := transport.AcceptConn(listener); err != nil {
+				l.deliverResult(acceptResult{err: err})
 			} else {
 				l.goroutines.Go(func() { l.serveConn(conn) })
 			}

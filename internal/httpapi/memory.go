@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"net"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/service"
@@ -11,12 +10,9 @@ import (
 // recordOverheadBytes approximates an event's JSON without its data.
 const recordOverheadBytes = 128
 
-// connKey is the context key of a request's net.Conn.
-type connKey struct{}
-
 // newMemoryReservation returns a reservation whose eviction closes the connection of a request.
 func newMemoryReservation(requestCtx context.Context) budget.Reservation {
-	return budget.ClientMemory.NewReservation(func() { requestCtx.Value(connKey{}).(net.Conn).Close() })
+	return budget.ClientMemory.NewReservation(func() { closeRequestConn(requestCtx) })
 }
 
 // estimateResponseBytes covers page, and a chunkWriter's buffer with one chunk and one more event.

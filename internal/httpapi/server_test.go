@@ -32,6 +32,10 @@ func startServer(t testing.TB, backend service.Backend) *testServer {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveListener(t, listener, backend)
+}
+
+func serveListener(t testing.TB, listener net.Listener, backend service.Backend) *testServer {
 	ctx, stop := context.WithCancel(t.Context())
 	server := &testServer{t: t, address: listener.Addr().String(), stop: stop}
 	server.serving.Go(func() {

@@ -4,23 +4,19 @@ package kafkaapi
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/kafkagroup"
 	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // Topic is the name of the only topic. Its only partition is 0.
 const Topic = "events"
-
-// acceptRetryDelay follows errors such as descriptor exhaustion, which end when connections close.
-const acceptRetryDelay = 20 * time.Millisecond
 
 // Config holds the parameters of Serve.
 type Config struct {
@@ -52,12 +48,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
-		socket, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		socket, err := transport.AcceptConn(listener)
+		if err != nil {
 			return
-		} else if err != nil {
-			time.Sleep(acceptRetryDelay)
-			continue
 		}
 		descriptor := budget.ClientDescriptors.NewReservation(nil)
 		if !descriptor.Resize(1) {

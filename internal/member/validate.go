@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -84,6 +85,9 @@ func validateDestination(parameter, address string) error {
 	host, port, err := splitAddress(parameter, address)
 	if err == nil && (isWildcard(host) || port == 0) {
 		return fmt.Errorf("%s is %q, which no member can connect to; use a specific host and a port other than 0", parameter, address)
+	}
+	if strings.Contains(host, "%") {
+		return fmt.Errorf("%s is %q, whose IPv6 zone names an interface of only one host; use an address that is not link-local", parameter, address)
 	}
 	return err
 }

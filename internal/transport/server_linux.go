@@ -11,11 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-const (
-	handshakeTimeout = 10 * time.Second
-	// acceptRetryDelay follows errors such as descriptor exhaustion, which closing connections cure.
-	acceptRetryDelay = 20 * time.Millisecond
-)
+const handshakeTimeout = 10 * time.Second
 
 // Handler serves one accepted connection, which is closed when it returns.
 type Handler func(conn *Conn)
@@ -37,13 +33,9 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 	})
 	admission := newAdmission(identity)
 	for {
-		socket, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+		socket, err := AcceptConn(listener)
 		if err != nil {
-			time.Sleep(acceptRetryDelay)
-			continue
+			return
 		}
 		accepted := reserveDescriptor(socket.(*net.TCPConn))
 		goroutines.Go(func() { accepted.serve(ctx, admission, handlers) })
