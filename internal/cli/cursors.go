@@ -62,8 +62,10 @@ func setCursor(command *cobra.Command, cluster *client.Client, arguments []strin
 	parsed, err := strconv.ParseUint(position, 10, 64)
 	nextOffset := client.Offset(parsed)
 	if err != nil {
-		since, err := time.Parse(time.RFC3339, position)
-		if err != nil && position != "end" {
+		since, err := parseStartTime(position)
+		if position == "end" {
+			since = time.Time{}
+		} else if err != nil {
 			return fmt.Errorf("the position is %q; use an offset, an RFC 3339 time such as 2027-01-31T08:00:00Z, or end", position)
 		}
 		if nextOffset, err = findTailStart(command.Context(), cluster, since); err != nil {

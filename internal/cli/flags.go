@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -93,4 +94,14 @@ func registerChoiceCompletions(command *cobra.Command) {
 	for _, subcommand := range command.Commands() {
 		registerChoiceCompletions(subcommand)
 	}
+}
+
+// parseStartTime parses an RFC 3339 position in the log. It never returns the zero time, which
+// stands for an absent position and would start a tail at the end of the log.
+func parseStartTime(text string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if parsed.IsZero() {
+		parsed = time.Unix(0, 0)
+	}
+	return parsed, err
 }

@@ -48,7 +48,7 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	if command.Flags().Changed("since") {
-		if start.Since, err = time.Parse(time.RFC3339, o.since); err != nil {
+		if start.Since, err = parseStartTime(o.since); err != nil {
 			return fmt.Errorf("--since is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", o.since)
 		}
 	}
