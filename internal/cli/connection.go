@@ -101,3 +101,18 @@ func (f *connectionFlags) selectCredentials() (client.Credentials, error) {
 	}
 	return source, nil
 }
+
+// clientAction is the body of a command that uses a client.
+type clientAction func(command *cobra.Command, cluster *client.Client, arguments []string) error
+
+// bindVoterClient returns a cobra RunE that calls action with a client that prefers voters.
+func (f *connectionFlags) bindVoterClient(action clientAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := f.newClient(service.RoleVoter)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return action(command, cluster, arguments)
+	}
+}

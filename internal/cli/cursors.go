@@ -9,11 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/service"
 )
-
-// cursorAction is the body of `cursors` or of a subcommand.
-type cursorAction func(command *cobra.Command, cluster *client.Client, arguments []string) error
 
 func newCursorsCommand() *cobra.Command {
 	var isJSON bool
@@ -36,7 +32,7 @@ func newCursorsCommand() *cobra.Command {
 	return command
 }
 
-func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs, action cursorAction) *cobra.Command {
+func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs, action clientAction) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary}
 	connection := addConnectionFlags(command)
 	command.Flags().Var(&connection.clusterID, "cluster-id", "fail on any other cluster; a restored cluster needs it for an OFFSET beyond the end of its archive")
@@ -46,14 +42,7 @@ func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		}
 		return nil
 	}
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := connection.newClient(service.RoleVoter)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
-		return action(command, cluster, arguments)
-	}
+	command.RunE = connection.bindVoterClient(action)
 	return command
 }
 
@@ -99,21 +88,4 @@ func printCursors(output io.Writer, cursors []client.CursorStatus) error {
 		rows = append(rows, []string{cursor.Name, fmt.Sprint(cursor.NextOffset), fmt.Sprint(cursor.Lag)})
 	}
 	return printTable(output, rows)
-}
-
-// extractCursors removes the cursors from the voters' statuses, and returns those of the leader,
-// or without one, those of the voter with the longest log.
-func extractCursors(report *clusterReport) []client.CursorStatus {
-	cursors := []client.CursorStatus{}
-	hasLeaderView := false
-	for _, voter := range report.Voters {
-		if voter.Status == nil {
-			continue
-		}
-		if isLeader := report.Leader != nil && *report.Leader == voter.Name; isLeader || !hasLeaderView && voter.EndOffset == report.EndOffset {
-			cursors, hasLeaderView = append(cursors[:0], voter.Cursors...), isLeader
-		}
-		voter.Cursors = nil
-	}
-	return cursors
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -22,12 +23,7 @@ GAP is the time from the last commit of the old term to the first of the new one
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
-	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := connection.newClient(service.RoleVoter)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		report, err := cluster.ListElections(command.Context(), "")
 		if err != nil {
 			return err
@@ -40,7 +36,7 @@ GAP is the time from the last commit of the old term to the first of the new one
 			printWarnings(command.OutOrStdout(), name+" did not answer, so its events are missing")
 		}
 		return err
-	}
+	})
 	return command
 }
 

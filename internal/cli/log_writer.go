@@ -48,7 +48,7 @@ func (w *logWriter) drainQueue() {
 	}
 }
 
-// takeRecords empties the queue. An empty result ends the caller's turn as the writer.
+// takeRecords empties the queue. After an empty result, the calling goroutine must exit.
 func (w *logWriter) takeRecords() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -23,12 +24,7 @@ PHI is the failure detector's suspicion level, for the members that this server 
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
-	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := connection.newClient(service.RoleVoter)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		members, err := cluster.ListMembers(command.Context(), "")
 		if err != nil {
 			return err
@@ -37,7 +33,7 @@ PHI is the failure detector's suspicion level, for the members that this server 
 			return printJSON(command.OutOrStdout(), map[string]any{"members": members})
 		}
 		return printMembers(command.OutOrStdout(), members)
-	}
+	})
 	return command
 }
 

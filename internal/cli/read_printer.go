@@ -42,3 +42,13 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 	p.nextOffset = records[len(records)-1].Offset + 1
 	return nil
 }
+
+// printPage accepts a filtered page without records. isDone is true once --limit is reached.
+func (p *recordPrinter) printPage(page client.Page) (isDone bool, err error) {
+	if len(page.Records) == 0 {
+		p.nextOffset = page.NextOffset
+		return false, nil
+	}
+	err = p.printRecords(page.Records)
+	return p.remainingCount == 0, err
+}

@@ -38,22 +38,17 @@ A voter waits when it cannot prove that its disk is current. Starting the missin
 is always safe. If that is impossible, an attestation replaces the proof, and a false
 attestation can lose acknowledged events.`,
 		Args: cobra.NoArgs,
-		RunE: options.run,
 	}
 	options.connection = addConnectionFlags(command)
+	command.RunE = options.connection.bindVoterClient(options.run)
 	command.Flags().BoolVar(&options.isNotRestored, "attest-not-restored", false, "attest that no waiting voter's disk was restored from an image")
 	command.Flags().StringVar(&options.takeOverName, "take-over", "", "attest that the previous machine of voter `NAME` is permanently lost")
 	markAlternatives(command, "attest-not-restored", "take-over")
 	return command
 }
 
-func (o *recoverOptions) run(command *cobra.Command, _ []string) error {
+func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ []string) error {
 	ctx, output := command.Context(), command.OutOrStdout()
-	cluster, err := o.connection.newClient(service.RoleVoter)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
 	report, err := fetchReport(ctx, cluster, o.connection.timeout)
 	if err != nil {
 		return err

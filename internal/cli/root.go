@@ -76,3 +76,10 @@ QUORLOG_DATA_DIR sets --data-dir, and so on.`,
 	registerChoiceCompletions(root)
 	return root
 }
+
+// newCommandGroup returns a command that only has subcommands, and fails on an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group.AddCommand(subcommands...)
+	return group
+}

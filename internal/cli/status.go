@@ -10,6 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -25,12 +27,7 @@ func newStatusCommand() *cobra.Command {
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of tables")
-	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := connection.newClient(service.RoleVoter)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		report, err := fetchReport(command.Context(), cluster, connection.timeout)
 		if err != nil {
 			return err
@@ -44,7 +41,7 @@ func newStatusCommand() *cobra.Command {
 			return errNoQuorum
 		}
 		return err
-	}
+	})
 	return command
 }
 
@@ -110,4 +107,27 @@ func formatCatchUp(progress *service.CatchUpProgress) string {
 		text += fmt.Sprintf(", %s/s, %s left", humanize.Bytes(uint64(progress.BytesPerSecond)), time.Duration(progress.RemainingSeconds)*time.Second)
 	}
 	return text
+}
+
+// printHistory prints the cluster's identity, and the archive as the most current voter knows it.
+func printHistory(output io.Writer, voters []voterReport) {
+	var clusterID clusterIDFlag
+	var newest *service.ArchiveStatus
+	for _, voter := range voters {
+		if voter.Status == nil || !voter.HasQuorum || clusterID.Set(voter.ClusterID) != nil {
+			continue
+		}
+		if voter.Archive != nil && (newest == nil || voter.Archive.ObjectCount > newest.ObjectCount) {
+			newest = voter.Archive
+		}
+	}
+	if restoreOffset, isRestored := event.ClusterID(clusterID).GetRestoreOffset(); isRestored {
+		fmt.Fprintf(output, "\nThe cluster ID is %s. Its log was first restored at offset %d.\n", &clusterID, restoreOffset)
+	} else if clusterID.String() != "" {
+		fmt.Fprintf(output, "\nThe cluster ID is %s.\n", &clusterID)
+	}
+	if newest != nil {
+		fmt.Fprintf(output, "The archive %s ends at offset %d, %.0f s behind, and holds %s.\n",
+			escapeText(newest.Location), newest.EndOffset, newest.LagSeconds, humanize.Bytes(uint64(newest.TotalBytes)))
+	}
 }

@@ -163,3 +163,20 @@ func listSharedHostWarnings(voters []voterReport) (warnings []string) {
 	}
 	return warnings
 }
+
+// extractCursors removes the cursors from the voters' statuses, and returns those of the leader,
+// or without one, those of the voter with the longest log.
+func extractCursors(report *clusterReport) []client.CursorStatus {
+	cursors := []client.CursorStatus{}
+	hasLeaderView := false
+	for _, voter := range report.Voters {
+		if voter.Status == nil {
+			continue
+		}
+		if isLeader := report.Leader != nil && *report.Leader == voter.Name; isLeader || !hasLeaderView && voter.EndOffset == report.EndOffset {
+			cursors, hasLeaderView = append(cursors[:0], voter.Cursors...), isLeader
+		}
+		voter.Cursors = nil
+	}
+	return cursors
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,65 +15,11 @@ import (
 	"github.com/quorlog/quorlog/internal/authority"
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/member"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/tokenstore"
-	"github.com/quorlog/quorlog/internal/transport"
 )
 
 func newTokenCommand() *cobra.Command {
 	return newCommandGroup("token", "Create, list and revoke clients' tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
-}
-
-// tokenSession is an administrator's access to the cluster's list of tokens.
-type tokenSession struct {
-	tokenstore.Admin
-	ownClaims auth.Claims
-	source    credentials.ClientSource
-}
-
-// runTokenSession calls run with a context that --timeout bounds.
-func runTokenSession(ctx context.Context, connection *connectionFlags, run func(context.Context, tokenSession) error) error {
-	cluster, err := connection.newClient(service.RoleVoter)
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	session, err := loadTokenSession(connection)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, connection.timeout)
-	defer cancel()
-	members, err := cluster.ListMembers(ctx, "")
-	if err != nil {
-		return err
-	}
-	for _, listed := range members {
-		if listed.Role == service.RoleVoter && listed.State != service.Dead {
-			session.VoterAddresses = append(session.VoterAddresses, listed.Address)
-		}
-	}
-	// `quorlog init` signs the admin token before the cluster exists, so it enters the list here.
-	// A full list must not prevent a revocation.
-	if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) {
-		return err
-	}
-	return run(ctx, session)
-}
-
-func loadTokenSession(connection *connectionFlags) (session tokenSession, err error) {
-	if session.source, err = connection.selectCredentials(); err != nil {
-		return session, err
-	}
-	identity := &transport.Identity{}
-	if identity.Client, err = credentials.LoadClient(session.source); err != nil || identity.Client == nil {
-		return session, cmp.Or(err, errors.New("token commands need --credentials with the admin directory from `quorlog init`"))
-	}
-	session.Dialer.Identity = identity
-	_, token := identity.Client.PrepareDial()
-	session.ownClaims, err = auth.ReadClaims(token)
-	return session, err
 }
 
 type tokenCreateOptions struct {
@@ -134,20 +79,6 @@ func (o tokenCreateOptions) buildClaims() (claims auth.Claims, err error) {
 	return claims, member.ValidateName("--name", o.name)
 }
 
-// createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked.
-func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPath string) (string, error) {
-	key, err := credentials.ReadTokenKey(cmp.Or(keyPath, filepath.Join(filepath.Dir(s.source.CAFile), credentials.TokenKeyFileName)))
-	if err != nil {
-		return "", fmt.Errorf("creating a token needs the signing key in the admin directory from `quorlog init`: %w", err)
-	}
-	claims.Cluster = s.ownClaims.Cluster
-	token := auth.SignToken(claims, key)
-	if claims, err = auth.ReadClaims(token); err != nil {
-		return "", err
-	}
-	return token, s.PutRecord(ctx, tokenstore.Record{Claims: claims})
-}
-
 func newTokenListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the IDs, names and scopes of tokens", Args: cobra.NoArgs}
 	connection := addConnectionFlags(command)
@@ -190,8 +121,8 @@ func formatTokenRow(record tokenstore.Record) []string {
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke ID|NAME",
-		Short: "Revoke a token on every member, for ever",
-		Long:  "Revoke a token for ever. Within seconds every member rejects it and closes its connections.",
+		Short: "Revoke a token permanently, on every member",
+		Long:  "Revoke a token permanently. Within seconds every member rejects it and closes its connections.",
 		Args:  cobra.ExactArgs(1),
 	}
 	connection := addConnectionFlags(command)
@@ -213,15 +144,4 @@ func newTokenRevokeCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-// findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
-func (s tokenSession) findRecord(ctx context.Context, idOrName string) (tokenstore.Record, error) {
-	records, err := s.ListRecords(ctx)
-	records = slices.DeleteFunc(records, func(record tokenstore.Record) bool { return record.ID.String() != idOrName && record.Name != idOrName })
-	unrevoked := slices.DeleteFunc(slices.Clone(records), func(record tokenstore.Record) bool { return record.IsRevoked })
-	if len(records) == 0 || len(unrevoked) > 1 {
-		return tokenstore.Record{}, cmp.Or(err, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records)))
-	}
-	return append(unrevoked, records...)[0], nil
 }

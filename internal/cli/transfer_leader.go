@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/client"
 )
 
 func newTransferLeaderCommand() *cobra.Command {
@@ -18,12 +18,7 @@ func newTransferLeaderCommand() *cobra.Command {
 	}
 	connection := addConnectionFlags(command)
 	successor := command.Flags().String("to", "", "`NAME` of the next leader (default the voter with the most complete log)")
-	command.RunE = func(*cobra.Command, []string) error {
-		cluster, err := connection.newClient(service.RoleVoter)
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
+	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		report, err := fetchReport(command.Context(), cluster, connection.timeout)
 		if err != nil {
 			return err
@@ -37,6 +32,6 @@ func newTransferLeaderCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "%s is the leader.\n", escapeText(leader))
 		}
 		return err
-	}
+	})
 	return command
 }

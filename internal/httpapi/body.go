@@ -21,7 +21,7 @@ const (
 )
 
 // pacedBody fails a body that arrives too slowly, without bounding the time of a long upload.
-// Only time spent in Read counts, so back-pressure from the log is not held against the client.
+// Only time spent in Read counts, so back-pressure from the log does not count toward the timeout.
 type pacedBody struct {
 	body       io.Reader
 	controller *http.ResponseController

@@ -35,7 +35,7 @@ type lineReader struct {
 }
 
 // readLine returns the next line that is not blank, valid until the next call, or nil once the
-// body has ended. A line above maxLineBytes is cut short, but stays above that length. A line
+// body has ended. A line above maxLineBytes is truncated, but stays above that length. A line
 // that an error interrupts is dropped, even if what arrived of it is valid.
 func (r *lineReader) readLine() []byte {
 	for r.line = r.line[:0]; r.err == nil; {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/dashboard"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 const profilePathPrefix = "/debug/pprof/"
@@ -15,10 +14,6 @@ const profilePathPrefix = "/debug/pprof/"
 func (h *handler) serveMetrics(response http.ResponseWriter, request *http.Request, _ url.Values) error {
 	h.metrics.ServeHTTP(response, request)
 	return nil
-}
-
-func (h *handler) serveReplicas(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, map[string][]service.Replica{"replicas": h.backend.ListReplicas()})
 }
 
 func (h *handler) serveDashboard(response http.ResponseWriter, request *http.Request, _ url.Values) error {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
@@ -16,8 +14,6 @@ import (
 const (
 	retryAfterSeconds  = "1"
 	problemContentType = "application/problem+json"
-	// chunkBytes is the size from which a large response is written out.
-	chunkBytes = 128 << 10
 )
 
 // jsonContentType is shared by all responses, to save an allocation for each append.
@@ -91,43 +87,4 @@ func writeDocument(response http.ResponseWriter, document any) error {
 func extendWriteDeadline(response http.ResponseWriter) {
 	// This fails only on a closed connection, which the next write reports.
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(writeTimeout))
-}
-
-// chunkWriter sends a response of any size through a pooled buffer. Callers append to buffer.
-type chunkWriter struct {
-	response http.ResponseWriter
-	buffer   []byte
-}
-
-var chunkWriterPool = sync.Pool{New: func() any { return new(chunkWriter) }}
-
-// writeChunks calls produce, and sends what it left in the buffer.
-func writeChunks(response http.ResponseWriter, produce func(*chunkWriter) error) error {
-	writer := chunkWriterPool.Get().(*chunkWriter)
-	writer.response = response
-	err := produce(writer)
-	if err == nil {
-		err = writer.writeBuffer()
-	}
-	writer.response, writer.buffer = nil, writer.buffer[:0]
-	chunkWriterPool.Put(writer)
-	return err
-}
-
-func (w *chunkWriter) writeBufferIfFull() error {
-	if len(w.buffer) < chunkBytes {
-		return nil
-	}
-	return w.writeBuffer()
-}
-
-func (w *chunkWriter) writeBuffer() error {
-	for chunk := range slices.Chunk(w.buffer, 2*chunkBytes) {
-		extendWriteDeadline(w.response)
-		if _, err := w.response.Write(chunk); err != nil {
-			return err
-		}
-	}
-	w.buffer = w.buffer[:0]
-	return nil
 }

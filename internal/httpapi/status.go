@@ -35,3 +35,7 @@ func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, 
 	}
 	return problem.Errorf(code, "member %q is not ready: state is %s and has_quorum is %t; see /v1/status", status.Name, status.State, status.HasQuorum)
 }
+
+func (h *handler) serveReplicas(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, map[string][]service.Replica{"replicas": h.backend.ListReplicas()})
+}

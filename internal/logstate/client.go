@@ -17,13 +17,15 @@ type Uplink interface {
 	service.CommitConfirmer
 }
 
-// Client implements service.StateStore on any member. Each call takes at most service.DefaultTimeout.
+// Client reads and writes the replicated state from any member. Each call is linearizable, and
+// takes at most service.DefaultTimeout.
 type Client struct{ uplink Uplink }
 
 // NewClient returns a Client, which is safe for concurrent use.
 func NewClient(uplink Uplink) *Client { return &Client{uplink: uplink} }
 
-// PutState implements service.StateStore.
+// PutState deletes the key if value is nil. After any error but problem.OutcomeUnknown, the write
+// never takes effect.
 func (c *Client) PutState(ctx context.Context, key string, value []byte) error {
 	_, err := c.WriteState(ctx, service.StateWrite{Key: key, Value: value})
 	return err
@@ -76,7 +78,7 @@ func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (e
 	}
 }
 
-// GetState implements service.StateStore.
+// GetState returns problem.NotFound for an absent key.
 func (c *Client) GetState(ctx context.Context, key string) ([]byte, error) {
 	entry, err := c.GetEntry(ctx, key)
 	return entry.Value, err
@@ -93,7 +95,7 @@ func (c *Client) GetEntry(ctx context.Context, key string) (service.StateEntry, 
 	return entries[0], nil
 }
 
-// ListState implements service.StateStore.
+// ListState returns the entries whose keys start with prefix, sorted by key.
 func (c *Client) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
 	return c.readEntries(ctx, operationList, prefix)
 }

@@ -30,8 +30,8 @@ func loadIdentity(config Config) (identity *transport.Identity, err error) {
 	return identity, nil
 }
 
-// WrapListener adds TLS to the listener of an API, if this member has credentials.
-func (h *Host) WrapListener(listener net.Listener) net.Listener {
+// wrapListener adds TLS to the listener of an API, if this member has credentials.
+func (h *Host) wrapListener(listener net.Listener) net.Listener {
 	if h.Identity.Member == nil {
 		return listener
 	}

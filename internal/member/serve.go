@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,11 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/chain"
-	"github.com/quorlog/quorlog/internal/cursor"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/nativeapi"
-	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -62,7 +58,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 
 	apis, serving := errgroup.WithContext(ctx)
 	apis.Go(func() error {
-		return httpapi.Serve(serving, h.WrapListener(h.sockets.http), backend, h.Metrics.NewHandler(), h.Config.Logger)
+		return httpapi.Serve(serving, h.wrapListener(h.sockets.http), backend, h.Metrics.NewHandler(), h.Config.Logger)
 	})
 	apis.Go(func() error {
 		h.serveKafka(serving, backend)
@@ -95,47 +91,4 @@ func StartComponent(run func(context.Context)) (stop func()) {
 		cancel()
 		group.Wait()
 	}
-}
-
-func (h *Host) newBackend(role Role) service.Backend {
-	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
-	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
-	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
-	backend.StateStore = h.State
-	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
-	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
-	backend.Authenticator = h.Identity.Authenticator
-	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
-	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
-	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
-	if h.Config.Role == service.RoleFollower {
-		backend.Appender = adapter
-	}
-	if role.Recoverer == nil {
-		backend.Recoverer = adapter
-	}
-	return backend
-}
-
-// roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
-type roleAdapter struct {
-	host      *Host
-	getStatus func() service.Status
-}
-
-func (a roleAdapter) GetStatus() service.Status { return a.host.addSecurityStatus(a.getStatus()) }
-
-func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }
-
-func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.AppendCallback) {
-	callback(event.Receipt{}, problem.Errorf(problem.InvalidRequest,
-		"%s is a follower and serves only reads; send appends to a gateway or a voter, whose addresses `quorlog members` and GET /v1/members list", a.host.Config.Name))
-}
-
-func (a roleAdapter) Attest(service.Attestation) error {
-	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
-}
-
-func (a roleAdapter) TransferLeadership(context.Context, string) (string, error) {
-	return "", problem.Errorf(problem.InvalidRequest, "%s is a %s; send the transfer to the leader", a.host.Config.Name, a.host.Config.Role)
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -144,4 +145,11 @@ func resolveSymlinks(path string) string {
 		return resolved
 	}
 	return filepath.Join(resolveSymlinks(filepath.Dir(path)), filepath.Base(path))
+}
+
+func (c Config) validateArchive() error {
+	if c.Role != service.RoleVoter && c.Archive != (archive.Options{}) {
+		return fmt.Errorf("the archive flags do not apply to a %s, which reads archived events through the voters; remove them", c.Role)
+	}
+	return c.Archive.Validate()
 }

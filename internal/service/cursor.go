@@ -28,7 +28,7 @@ type CursorWrite struct {
 	IsDeletion bool
 	// ExpectedVersion, unless nil, must be the cursor's Version, or 0 if it does not exist.
 	ExpectedVersion *event.Index
-	// Fence is a condition on another key of the StateStore, such as a consumer group's
+	// Fence is a condition on another key of the replicated state, such as a consumer group's
 	// generation. It applies only if ExpectedVersion is nil. Clients cannot set it.
 	Fence event.StateCondition
 	// Ticket, unless zero, is from IssueTicket and makes repetitions take effect once. The

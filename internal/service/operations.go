@@ -1,40 +1,6 @@
 package service
 
-import (
-	"context"
-	"runtime/debug"
-	"sync"
-)
-
-// Roles and LivenessStates list all values, in the order of tables.
-var (
-	Roles          = []Role{RoleVoter, RoleFollower, RoleGateway}
-	LivenessStates = []Liveness{Alive, Suspect, Dead, Left}
-)
-
-// CountMembers counts members by role and state.
-func CountMembers(members []Member) map[Role]map[Liveness]int {
-	counts := map[Role]map[Liveness]int{}
-	for _, member := range members {
-		if counts[member.Role] == nil {
-			counts[member.Role] = map[Liveness]int{}
-		}
-		counts[member.Role][member.State]++
-	}
-	return counts
-}
-
-// GetVersion returns the version of this binary, which the Go toolchain derives from the commit.
-var GetVersion = sync.OnceValue(func() string {
-	build, _ := debug.ReadBuildInfo() // Every module build has it.
-	return build.Main.Version
-})
-
-// LatencySummary describes recent durations.
-type LatencySummary struct {
-	P50Milliseconds float64 `json:"p50_ms"`
-	P99Milliseconds float64 `json:"p99_ms"`
-}
+import "context"
 
 // Replica is one element of GET /v1/replicas.
 type Replica struct {

@@ -9,6 +9,20 @@ import (
 // decodeBytes bounds what Page.Records decompresses at once. One batch may exceed it.
 const decodeBytes = 2 << 20
 
+// Page holds the committed events with offsets in [From, NextOffset).
+type Page struct {
+	// Batches are consecutive and cover the page. The first and last may hold other events too.
+	Batches []event.Batch
+	// Selection replaces Batches in a filtered page, and is otherwise nil.
+	Selection  *event.Selection
+	From       event.Offset
+	NextOffset event.Offset
+	// EndOffset is the exclusive end of the committed log as the member knows it.
+	EndOffset event.Offset
+	// IsLeaderRead is true when the read had ConsistencyLeader.
+	IsLeaderRead bool
+}
+
 // CountBytes returns the total size of the page's batches, or of its selection.
 func (p Page) CountBytes() (byteCount int) {
 	if p.Selection != nil {

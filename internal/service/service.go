@@ -18,7 +18,6 @@ type Backend struct {
 	Appender
 	Reader
 	RequestFinder
-	StateStore
 	CursorStore
 	Inspector
 	ElectionReporter
@@ -54,49 +53,6 @@ type CommitConfirmer interface {
 	ConfirmCommit(ctx context.Context) (event.Tip, error)
 }
 
-// Consistency selects how current a read must be.
-type Consistency uint8
-
-// The consistency levels.
-const (
-	// ConsistencyDefault is ConsistencyFollower on followers and ConsistencyLeader elsewhere.
-	ConsistencyDefault Consistency = iota
-	// ConsistencyLeader includes every append acknowledged before the read began.
-	ConsistencyLeader
-	// ConsistencyFollower may lag.
-	ConsistencyFollower
-)
-
-// ReadRequest selects a page of events.
-type ReadRequest struct {
-	From event.Offset
-	// Since, unless zero, replaces From with the first offset whose timestamp is not before it.
-	Since time.Time
-	// Limit is the maximum event count, at least 1. A page is also bounded in bytes.
-	Limit int
-	// Wait is how long to wait for the first event before returning an empty page.
-	Wait        time.Duration
-	Consistency Consistency
-	// MinEndOffset delays the answer until the member's committed log reaches it.
-	MinEndOffset event.Offset
-	// Filter selects events on the server. Package readfilter applies it; a Reader ignores it.
-	Filter event.Filter
-}
-
-// Page holds the committed events with offsets in [From, NextOffset).
-type Page struct {
-	// Batches are consecutive and cover the page. The first and last may hold other events too.
-	Batches []event.Batch
-	// Selection replaces Batches in a filtered page, and is otherwise nil.
-	Selection  *event.Selection
-	From       event.Offset
-	NextOffset event.Offset
-	// EndOffset is the exclusive end of the committed log as the member knows it.
-	EndOffset event.Offset
-	// IsLeaderRead is true when the read had ConsistencyLeader.
-	IsLeaderRead bool
-}
-
 // Reader serves committed events.
 type Reader interface {
 	// Read returns an empty page only after confirming the end of the log with the leader.
@@ -104,7 +60,7 @@ type Reader interface {
 	Read(ctx context.Context, request ReadRequest) (Page, error)
 	// Tail calls deliver with consecutive pages that start at from, and with an empty page
 	// about once a second while the log is idle. It returns deliver's error, ctx's error, or
-	// problem.Lagging once the member has been cut off from the leader for 5 s.
+	// problem.Lagging once the member has been partitioned from the leader for 5 s.
 	Tail(ctx context.Context, from event.Offset, deliver func(Page) error) error
 }
 

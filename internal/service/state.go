@@ -1,10 +1,6 @@
 package service
 
-import (
-	"context"
-
-	"github.com/quorlog/quorlog/internal/event"
-)
+import "github.com/quorlog/quorlog/internal/event"
 
 // StateEntry is one key of the replicated state.
 type StateEntry struct {
@@ -17,15 +13,3 @@ type StateEntry struct {
 
 // StateWrite changes one key, if its condition holds.
 type StateWrite = event.StateWrite
-
-// StateStore is the replicated key-value map that holds everything but events. All its
-// operations are linearizable. Package logstate defines the valid keys.
-type StateStore interface {
-	// PutState deletes the key if value is nil. After any error but problem.OutcomeUnknown,
-	// the write never takes effect.
-	PutState(ctx context.Context, key string, value []byte) error
-	// GetState returns problem.NotFound for an absent key.
-	GetState(ctx context.Context, key string) ([]byte, error)
-	// ListState returns the entries whose keys start with prefix, sorted by key.
-	ListState(ctx context.Context, prefix string) ([]StateEntry, error)
-}

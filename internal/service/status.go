@@ -72,45 +72,6 @@ type CatchUpProgress struct {
 	RemainingSeconds float64      `json:"remaining_seconds"`
 }
 
-// Liveness is gossip's verdict on a member.
-type Liveness string
-
-// The verdicts.
-const (
-	Alive   Liveness = "alive"
-	Suspect Liveness = "suspect"
-	Dead    Liveness = "dead"
-	Left    Liveness = "left"
-)
-
-// Member is one element of GET /v1/members.
-type Member struct {
-	Name  string   `json:"name"`
-	Role  Role     `json:"role"`
-	State Liveness `json:"state"`
-	// Phi is nil unless the reporting member observes this one.
-	Phi *float64 `json:"phi"`
-	// Address is the advertised host:port of the native protocol (TCP) and of gossip (UDP).
-	Address string `json:"address"`
-	HTTPURL string `json:"http_url"`
-	// KafkaAddress is empty unless the member serves Kafka clients.
-	KafkaAddress string `json:"kafka_address,omitempty"`
-	// Accusations explain a Suspect or Dead state.
-	Accusations []Accusation `json:"accusations,omitempty"`
-}
-
-// Accusation is one member's evidence against another.
-type Accusation struct {
-	Accuser string `json:"accuser"`
-	Reason  string `json:"reason"`
-}
-
-// Endpoint is a member's name and advertised address.
-type Endpoint struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-}
-
 // Leadership is what a member knows of the leader.
 type Leadership struct {
 	Term event.Term
@@ -120,4 +81,10 @@ type Leadership struct {
 	HasQuorum bool
 	// Commit is a recent committed tip. It is a hint that may be stale.
 	Commit event.Tip
+}
+
+// LatencySummary describes recent durations.
+type LatencySummary struct {
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
 }

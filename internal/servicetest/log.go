@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -32,13 +33,13 @@ type Log struct {
 	batches  []event.Batch
 	tip      event.Tip
 	requests map[string]storedRequest
-	// extended is closed and replaced on each commit.
-	extended chan struct{}
+	// extended is notified on each commit.
+	extended notify.Broadcast
 }
 
 // NewLog returns an empty Log.
 func NewLog() *Log {
-	return &Log{PageBytes: 1 << 20, requests: make(map[string]storedRequest), extended: make(chan struct{})}
+	return &Log{PageBytes: 1 << 20, requests: make(map[string]storedRequest)}
 }
 
 // Append implements service.Appender.
@@ -77,8 +78,7 @@ func (l *Log) commitLocked(appends []event.Append) {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
 	}
 	l.batches, l.tip = append(l.batches, batch), batch.Tip()
-	close(l.extended)
-	l.extended = make(chan struct{})
+	l.extended.Notify()
 }
 
 // ListRequestIDs returns the stored request IDs in log order.
@@ -144,7 +144,7 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 			break
 		}
 	}
-	return page, l.extended
+	return page, l.extended.Subscribe()
 }
 
 // Tail implements service.Reader.

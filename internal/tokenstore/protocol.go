@@ -53,9 +53,7 @@ func (r Record) encode() []byte {
 func decodeRecords(payload []byte) ([]Record, error) {
 	decoder, records := wire.NewDecoder(payload), []Record{}
 	for decoder.Len() > 0 {
-		if version := decoder.ReadUint8(); version != recordVersion {
-			decoder.Failf("token record version is %d, expected %d", version, recordVersion)
-		}
+		decoder.ReadVersion("token record", recordVersion)
 		records = append(records, Record{IsRevoked: decoder.ReadBool(), Claims: auth.DecodeClaims(decoder)})
 	}
 	return records, decoder.Finish()

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// clusterIDFlag is a flag value, which is zero until it is set.
+type clusterIDFlag event.ClusterID
+
+func (f *clusterIDFlag) Set(text string) error {
+	id, err := event.ParseClusterID(text)
+	*f = clusterIDFlag(id)
+	return err
+}
+
+func (f *clusterIDFlag) String() string {
+	if id := event.ClusterID(*f); !id.IsZero() {
+		return id.String()
+	}
+	return ""
+}
+
+func (*clusterIDFlag) Type() string { return "ID" }
+
+// checkOffsetArgument applies the service.HistoryGuard, so that a refusal names --cluster-id. With
+// that flag, the client itself refuses any other cluster.
+func checkOffsetArgument(command *cobra.Command, cluster *client.Client, offset event.Offset) error {
+	if offset == 0 || command.Flag("cluster-id").Value.String() != "" {
+		return nil
+	}
+	text, err := cluster.GetClusterID(command.Context())
+	if err != nil {
+		return err
+	}
+	actual, err := event.ParseClusterID(text)
+	guard := service.HistoryGuard{GetClusterID: func() event.ClusterID { return actual }}
+	return cmp.Or(err, guard.CheckPosition(offset, event.ClusterID{}, "--cluster-id"))
+}

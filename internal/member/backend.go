@@ -1,0 +1,55 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/chain"
+	"github.com/quorlog/quorlog/internal/cursor"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func (h *Host) newBackend(role Role) service.Backend {
+	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
+	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
+	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
+	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
+	backend.Authenticator = h.Identity.Authenticator
+	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
+	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
+	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
+	if h.Config.Role == service.RoleFollower {
+		backend.Appender = adapter
+	}
+	if role.Recoverer == nil {
+		backend.Recoverer = adapter
+	}
+	return backend
+}
+
+// roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
+type roleAdapter struct {
+	host      *Host
+	getStatus func() service.Status
+}
+
+func (a roleAdapter) GetStatus() service.Status { return a.host.addSecurityStatus(a.getStatus()) }
+
+func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }
+
+func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.AppendCallback) {
+	callback(event.Receipt{}, problem.Errorf(problem.InvalidRequest,
+		"%s is a follower and serves only reads; send appends to a gateway or a voter, whose addresses `quorlog members` and GET /v1/members list", a.host.Config.Name))
+}
+
+func (a roleAdapter) Attest(service.Attestation) error {
+	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) TransferLeadership(context.Context, string) (string, error) {
+	return "", problem.Errorf(problem.InvalidRequest, "%s is a %s; send the transfer to the leader", a.host.Config.Name, a.host.Config.Role)
+}

@@ -1,0 +1,60 @@
+package service
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+// Consistency selects how current a read must be.
+type Consistency uint8
+
+// The consistency levels.
+const (
+	// ConsistencyDefault is ConsistencyFollower on followers and ConsistencyLeader elsewhere.
+	ConsistencyDefault Consistency = iota
+	// ConsistencyLeader includes every append acknowledged before the read began.
+	ConsistencyLeader
+	// ConsistencyFollower may lag.
+	ConsistencyFollower
+)
+
+// ReadRequest selects a page of events.
+type ReadRequest struct {
+	From event.Offset
+	// Since, unless zero, replaces From with the first offset whose timestamp is not before it.
+	Since time.Time
+	// Limit is the maximum event count, at least 1. A page is also bounded in bytes.
+	Limit int
+	// Wait is how long to wait for the first event before returning an empty page.
+	Wait        time.Duration
+	Consistency Consistency
+	// MinEndOffset delays the answer until the member's committed log reaches it.
+	MinEndOffset event.Offset
+	// Filter selects events on the server. Package readfilter applies it; a Reader ignores it.
+	Filter event.Filter
+}
+
+// Normalize validates a user's request, and brings Limit and Since into the ranges that a
+// Reader accepts. Its errors are *problem.Error.
+func (r ReadRequest) Normalize() (ReadRequest, error) {
+	switch {
+	case r.Limit < 1:
+		return r, problem.Errorf(problem.InvalidRequest, "limit is %d; use at least 1", r.Limit)
+	case r.Wait < 0 || r.Wait > MaxWait:
+		return r, problem.Errorf(problem.InvalidRequest, "wait is %s; use 0s to %s", r.Wait, MaxWait)
+	case r.Consistency > ConsistencyFollower:
+		return r, problem.Errorf(problem.InvalidRequest, "consistency is %d; use default (0), leader (1) or follower (2)", r.Consistency)
+	}
+	r.Limit = min(r.Limit, MaxPageEvents)
+	// Outside this range UnixNano overflows, and a time in the year 9999 would select old events.
+	earliest, latest := time.Unix(0, 0), time.Unix(0, math.MaxInt64)
+	if r.Since.After(latest) {
+		r.Since = latest
+	} else if !r.Since.IsZero() && r.Since.Before(earliest) {
+		r.Since = earliest
+	}
+	return r, r.Filter.Validate()
+}
