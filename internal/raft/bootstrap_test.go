@@ -26,3 +26,14 @@ func TestProvisionalIDIsALossOnlyBesideAClusterWithBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAdoptingAClusterIDIsALossOnlyForAnEmptyDisk(t *testing.T) {
+	config := Config{VoterCount: 5, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
+	for storedID, expected := range map[event.ClusterID]bool{{}: true, {1}: false} {
+		replica := NewReplica(config, 0, DiskImage{State: HardState{ClusterID: storedID}})
+		replica.Step(0, &Message{Kind: KindPresence, From: 1, Nonce: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2}, Flags: FlagEstablished})
+		if replica.state.ClusterID != (event.ClusterID{2}) || replica.state.HasLostData != expected {
+			t.Errorf("with the stored ID %s the state becomes %+v, expected the sender's ID and HasLostData = %t", storedID, replica.state, expected)
+		}
+	}
+}

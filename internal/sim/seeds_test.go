@@ -72,12 +72,3 @@ func TestEqualSeedsGiveEqualRuns(t *testing.T) {
 		}
 	}
 }
-
-// These seeds once reported an intact disk as lost.
-func TestSeedsThatFailedBefore(t *testing.T) {
-	for _, seed := range []uint64{22753, 92560} {
-		if _, err := RunSeed(seed, nil); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
