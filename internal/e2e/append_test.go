@@ -7,16 +7,11 @@ import (
 	"testing"
 )
 
-func startClientCommand(t *testing.T, cluster testCluster, arguments ...string) *testProcess {
-	return startProcess(t, append([]string{"quorlog"}, arguments...),
-		"QUORLOG_CLUSTER_FILE="+cluster.ManifestPath(), "QUORLOG_TIMEOUT="+waitTimeout.String())
-}
-
 func TestAppendStoresLinesAsTheyArriveAndResumesAfterASignal(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	tail := startClientCommand(t, cluster, "tail", "--from", "0")
-	interrupted := startClientCommand(t, cluster, "append", "--request-id", "pipe")
+	tail := cluster.startCommand("tail", "--from", "0")
+	interrupted := cluster.startCommand("append", "--request-id", "pipe")
 	interrupted.writeInput("first\nsec")
 	tail.waitForOutput("first\n")
 	interrupted.writeInput("ond\nthi")
@@ -24,7 +19,7 @@ func TestAppendStoresLinesAsTheyArriveAndResumesAfterASignal(t *testing.T) {
 	interrupted.sendSignal(syscall.SIGINT)
 	interrupted.waitForExit(1, "again with --request-id pipe")
 
-	resumed := startClientCommand(t, cluster, "append", "--request-id", "pipe")
+	resumed := cluster.startCommand("append", "--request-id", "pipe")
 	resumed.writeInput("first\nsecond\nthird\n")
 	resumed.stdin.Close()
 	resumed.waitForExit(0, "3 events stored at offsets 0 to 2 (1 new, 2 duplicates)")
@@ -37,7 +32,7 @@ func TestAppendReportsAFailureWhileItsPipeIsIdle(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-1"), "used"), 201)
-	conflicting := startClientCommand(t, cluster, "append", "--request-id", "used")
+	conflicting := cluster.startCommand("append", "--request-id", "used")
 	conflicting.writeInput("other data\n")
 	conflicting.waitForExit(1, "request_id_conflict")
 }
@@ -51,14 +46,14 @@ func TestAppendKeepsLineOrderThroughAFailover(t *testing.T) {
 	}
 	input := strings.Join(lines, "\n") + "\n"
 	leader, _ := cluster.findLeader()
-	appender := startClientCommand(t, cluster, "append")
+	appender := cluster.startCommand("append")
 	appender.writeInput(input[:len(input)/2])
 	requireNoError(t, cluster.Restart(leader, "gateway-1", "gateway-2"))
 	appender.writeInput(input[len(input)/2:])
 	appender.stdin.Close()
 	appender.waitForExit(0, "30000 events stored at offsets 0 to 29999")
 
-	reader := startClientCommand(t, cluster, "read")
+	reader := cluster.startCommand("read")
 	reader.waitForExit(0, "")
 	if output := reader.readOutput(); output != input {
 		t.Errorf("read printed %d bytes that differ from the %d bytes of the input", len(output), len(input))

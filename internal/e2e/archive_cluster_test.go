@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -23,38 +22,23 @@ const (
 	windowEventCount = 32
 )
 
-// archiveCluster has a local window of 1 MiB.
-type archiveCluster struct {
-	testCluster
-	t *testing.T
-}
-
-// planArchiveCluster describes 3 voters, a follower and a gateway, which keep almost nothing in memory or caches.
+// planArchiveCluster describes 3 voters, a follower and a gateway. The local window, tails and caches hold 1 MiB each.
 func planArchiveCluster(t *testing.T, store objectstore.Config) localcluster.Config {
-	executable, err := exec.LookPath("quorlog")
-	requireNoError(t, err)
-	config := localcluster.Config{
-		Executable: executable, Directory: createClusterDirectory(t), VoterCount: 3, FollowerCount: 1, GatewayCount: 1,
+	return planCluster(t, localcluster.Config{
+		VoterCount: 3, FollowerCount: 1, GatewayCount: 1,
 		Archive: archive.Options{Config: store, WindowBytes: 1 << 20, Interval: 200 * time.Millisecond},
 		WrapCommand: func(member localcluster.Member) []string {
 			return append(member.Command, "--tail-size", "1MiB", "--cache-size", "1MiB")
 		},
-	}
-	config.BasePort = reserveBasePort(t, config.CountMembers())
-	return config
+	})
 }
 
 func newArchiveDirectory(t *testing.T) objectstore.Config {
 	return objectstore.Config{Location: filepath.Join(t.TempDir(), "archive")}
 }
 
-func startArchiveCluster(t *testing.T, config localcluster.Config) archiveCluster {
-	t.Helper()
-	return archiveCluster{startPlannedCluster(t, config), t}
-}
-
 // appendFiller appends incompressible events, and returns the end of the log.
-func (c archiveCluster) appendFiller(eventCount int) (endOffset client.Offset) {
+func (c testCluster) appendFiller(eventCount int) (endOffset client.Offset) {
 	c.t.Helper()
 	producer, data := connectToMember(c.t, c.GetMember("gateway-1")), make([]byte, fillerEventBytes)
 	for range eventCount {
@@ -69,7 +53,7 @@ func (c archiveCluster) appendFiller(eventCount int) (endOffset client.Offset) {
 }
 
 // waitForStatus waits until each named voter, or else each running one, meets a condition. It returns the last status.
-func (c archiveCluster) waitForStatus(isMet func(service.Status) bool, names ...string) (status service.Status) {
+func (c testCluster) waitForStatus(isMet func(service.Status) bool, names ...string) (status service.Status) {
 	c.t.Helper()
 	if names == nil {
 		names = c.ListMembers().FilterByRole(service.RoleVoter).ListNames()
@@ -103,7 +87,7 @@ func hasWarning(text string) func(service.Status) bool {
 }
 
 // archiveEvent appends requestID, and waits until it is only in the archive. It returns its offset.
-func (c archiveCluster) archiveEvent(requestID string) client.Offset {
+func (c testCluster) archiveEvent(requestID string) client.Offset {
 	c.t.Helper()
 	receipt, err := connectToMember(c.t, c.GetMember("gateway-1")).Append(c.t.Context(), requestID, client.Event{Data: []byte(requestID)})
 	requireNoError(c.t, err)
@@ -113,14 +97,14 @@ func (c archiveCluster) archiveEvent(requestID string) client.Offset {
 }
 
 // restartAll empties every cache in memory.
-func (c archiveCluster) restartAll() {
+func (c testCluster) restartAll() {
 	c.t.Helper()
 	requireNoError(c.t, c.Restart(c.ListMembers().ListNames()...))
 	c.waitUntilReady()
 }
 
 // requireDuplicate retries as a producer would.
-func (c archiveCluster) requireDuplicate(requestID string, expected client.Offset) {
+func (c testCluster) requireDuplicate(requestID string, expected client.Offset) {
 	c.t.Helper()
 	receipt, err := connectToMember(c.t, c.GetMember("gateway-1")).Append(c.t.Context(), requestID, client.Event{Data: []byte(requestID)})
 	if err != nil || !receipt.Duplicate || receipt.Offset != expected {
@@ -129,7 +113,7 @@ func (c archiveCluster) requireDuplicate(requestID string, expected client.Offse
 }
 
 // requireEqualLogs returns the log, which every member must serve from offset 0.
-func (c archiveCluster) requireEqualLogs() []client.Record {
+func (c testCluster) requireEqualLogs() []client.Record {
 	c.t.Helper()
 	expected := readLog(c.t, c.GetMember("gateway-1"))
 	for _, member := range c.ListMembers() {
@@ -141,7 +125,7 @@ func (c archiveCluster) requireEqualLogs() []client.Record {
 }
 
 // requireIntactDisks stops the cluster.
-func (c archiveCluster) requireIntactDisks() {
+func (c testCluster) requireIntactDisks() {
 	c.t.Helper()
 	requireNoError(c.t, c.Stop())
 	for _, voter := range c.ListMembers().FilterByRole(service.RoleVoter) {
@@ -153,4 +137,11 @@ func listObjectPaths(t *testing.T, store objectstore.Config) []string {
 	paths, err := filepath.Glob(filepath.Join(store.Location, "*", "objects", "*", "*-????????????????"))
 	requireNoError(t, err)
 	return paths
+}
+
+func (c testCluster) requireCursor(name string, expected client.Offset) {
+	c.t.Helper()
+	if cursor, err := connectToMember(c.t, c.GetMember("gateway-1")).GetCursor(c.t.Context(), name); err != nil || cursor.NextOffset != expected {
+		c.t.Errorf("GetCursor(%q) returned %+v and %v, expected offset %d", name, cursor, err, expected)
+	}
 }

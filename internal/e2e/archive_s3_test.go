@@ -71,7 +71,7 @@ func TestS3Outages(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			proxy := startS3Proxy(t)
-			testArchiveOutage(startArchiveCluster(t, planArchiveCluster(t, proxy.Config)), func(isDown bool) {
+			testArchiveOutage(startPlannedCluster(t, planArchiveCluster(t, proxy.Config)), func(isDown bool) {
 				proxy.setInterceptor(func(request *http.Request) bool { return isDown && intercept(request) })
 			})
 		})
@@ -99,13 +99,13 @@ func TestS3WithSlowAndPagedRepliesServesReadsAndARestore(t *testing.T) {
 		return false
 	})
 	config := planArchiveCluster(t, proxy.Config)
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	offset := cluster.archiveEvent("archived")
 	cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
 	expected := cluster.requireEqualLogs()
 	cluster.loseAllDisks()
 	startRestore(t, config).waitForExit(0, fmt.Sprintf("The archive ends at offset %d,", len(expected)))
-	cluster = startArchiveCluster(t, config)
+	cluster = startPlannedCluster(t, config)
 	cluster.requireDuplicate("archived", offset)
 	if !reflect.DeepEqual(readLog(t, cluster.GetMember("follower-1")), expected) || !hasContinued.Load() {
 		t.Errorf("the restored log differs, or no listing had a second page (%t)", hasContinued.Load())
@@ -118,7 +118,7 @@ func TestS3UploadSurvivesTheLossOfTheLeaderAndOfTheUploader(t *testing.T) {
 	config := planArchiveCluster(t, proxy.Config)
 	config.VoterCount = 5
 	config.BasePort = reserveBasePort(t, config.CountMembers())
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	load := cluster.startLoad()
 	killDuringUpload := func(name string) {
 		started, released := make(chan struct{}), make(chan struct{})
@@ -151,7 +151,7 @@ func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	t.Parallel()
 	proxy, secret := startS3Proxy(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	proxy.writeSecret(t, secret+"-wrong")
-	cluster := startArchiveCluster(t, planArchiveCluster(t, proxy.Config))
+	cluster := startPlannedCluster(t, planArchiveCluster(t, proxy.Config))
 	refused := cluster.waitForStatus(hasWarning("signature"))
 	proxy.writeSecret(t, secret)
 	store, err := objectstore.Open(proxy.Config)

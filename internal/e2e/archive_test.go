@@ -18,7 +18,7 @@ import (
 func TestArchivedEventsStayReadableAndUnique(t *testing.T) {
 	t.Parallel()
 	store := newArchiveDirectory(t)
-	cluster := startArchiveCluster(t, planArchiveCluster(t, store))
+	cluster := startPlannedCluster(t, planArchiveCluster(t, store))
 	cluster.appendFiller(7)
 	offset := cluster.archiveEvent("archived")
 	cluster.restartAll()
@@ -34,18 +34,18 @@ func TestArchivedEventsStayReadableAndUnique(t *testing.T) {
 	requireStatusCode(t, sendHTTP(t, http.MethodPost, gateway.HTTPURL+"/v1/events", log[0].RequestID, "other data"), http.StatusUnprocessableEntity)
 	requireStatusCode(t, sendHTTP(t, http.MethodGet, gateway.HTTPURL+"/v1/requests/"+log[3].RequestID, "", ""), http.StatusOK)
 
-	// A quiet log reaches the archive, and the record of that causes no further upload.
-	quiet := cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
+	// An idle log reaches the archive, and the record of that causes no further upload.
+	idle := cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
 	time.Sleep(time.Second)
 	cluster.waitForStatus(func(s service.Status) bool {
-		return s.Archive.ObjectCount == quiet.Archive.ObjectCount && s.Archive.LagSeconds == 0
+		return s.Archive.ObjectCount == idle.Archive.ObjectCount && s.Archive.LagSeconds == 0
 	})
-	startProcess(t, []string{"quorlog", "status", "--cluster-file", cluster.ManifestPath()}).waitForExit(0, "The archive "+store.Location+" ends at offset 41")
+	cluster.startCommand("status").waitForExit(0, "The archive "+store.Location+" ends at offset 41")
 	cluster.requireIntactDisks()
 }
 
 // testArchiveOutage replaces a voter while setDown makes the archive unavailable.
-func testArchiveOutage(cluster archiveCluster, setDown func(isDown bool)) {
+func testArchiveOutage(cluster testCluster, setDown func(isDown bool)) {
 	t, gateway := cluster.t, cluster.GetMember("gateway-1")
 	offset := cluster.archiveEvent("archived")
 	setDown(true)
@@ -78,12 +78,12 @@ func TestVotersKeepEverythingAndAreReplacedWhileTheArchiveIsUnmounted(t *testing
 	t.Parallel()
 	store := newArchiveDirectory(t)
 	paths := map[bool]string{false: store.Location, true: store.Location + ".unmounted"}
-	testArchiveOutage(startArchiveCluster(t, planArchiveCluster(t, store)), func(isDown bool) { requireNoError(t, os.Rename(paths[!isDown], paths[isDown])) })
+	testArchiveOutage(startPlannedCluster(t, planArchiveCluster(t, store)), func(isDown bool) { requireNoError(t, os.Rename(paths[!isDown], paths[isDown])) })
 }
 
 func TestPausedVoterContinuesFromACheckpointUnderLoad(t *testing.T) {
 	t.Parallel()
-	cluster := startArchiveCluster(t, planArchiveCluster(t, newArchiveDirectory(t)))
+	cluster := startPlannedCluster(t, planArchiveCluster(t, newArchiveDirectory(t)))
 	load := cluster.startLoad()
 	_, replicas := cluster.findLeader()
 	requireNoError(t, cluster.Pause(replicas[1]))
@@ -114,7 +114,7 @@ func TestVoterWithAnotherArchiveNeitherUploadsNorRemoves(t *testing.T) {
 		}
 		return member.Command
 	}
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	cluster.appendFiller(2 * windowEventCount)
 	cluster.waitForStatus(hasRemoved(windowEventCount), "voter-1", "voter-3")
 	status := cluster.waitForStatus(hasWarning("is mounted and is the other voters' --archive"), "voter-2")
@@ -132,7 +132,7 @@ func TestDirectoriesLocalToEachHostAreNoArchive(t *testing.T) {
 		}
 		return member.Command
 	}
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	cluster.appendFiller(windowEventCount)
 	cluster.waitForStatus(hasWarning("give every voter the same --archive"))
 	cluster.waitForStatus(func(s service.Status) bool { return s.Archive.ObjectCount == 0 && s.Archive.LocalStartOffset == 0 })
@@ -141,7 +141,7 @@ func TestDirectoriesLocalToEachHostAreNoArchive(t *testing.T) {
 func TestDamagedObjectsAreWrittenAgainBeforeTheLastCopyIsRemoved(t *testing.T) {
 	t.Parallel()
 	store := newArchiveDirectory(t)
-	cluster := startArchiveCluster(t, planArchiveCluster(t, store))
+	cluster := startPlannedCluster(t, planArchiveCluster(t, store))
 	for range 4 {
 		cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
 	}
@@ -159,7 +159,7 @@ func TestSingleVoterRebuildsItsIndexAndStateFromTheArchive(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
 	config.VoterCount = 1
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	voter := cluster.GetMember("voter-1")
 	_, err := connectToMember(t, voter).SaveCursor(t.Context(), "billing", cluster.appendFiller(2))
 	requireNoError(t, err)
@@ -171,11 +171,4 @@ func TestSingleVoterRebuildsItsIndexAndStateFromTheArchive(t *testing.T) {
 	cluster.restartAll()
 	cluster.requireDuplicate("archived", offset)
 	cluster.requireCursor("billing", 2)
-}
-
-func (c archiveCluster) requireCursor(name string, expected client.Offset) {
-	c.t.Helper()
-	if cursor, err := connectToMember(c.t, c.GetMember("gateway-1")).GetCursor(c.t.Context(), name); err != nil || cursor.NextOffset != expected {
-		c.t.Errorf("GetCursor(%q) returned %+v and %v, expected offset %d", name, cursor, err, expected)
-	}
 }

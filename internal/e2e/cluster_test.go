@@ -2,54 +2,16 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/rogpeppe/go-internal/testscript"
-
-	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/cli"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-// waitTimeout bounds every wait for progress. It detects hangs, and is not a speed target.
-const waitTimeout = 60 * time.Second
-
-func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"quorlog": func() { os.Exit(cli.Run(os.Args[1:])) }})
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func newWaitContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-// waitUntil polls check until it returns nil.
-func waitUntil(t testing.TB, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
 
 func reserveBasePort(t testing.TB, memberCount int) int {
 	t.Helper()
@@ -86,17 +48,23 @@ func checkLogs(t testing.TB, directory string) {
 // testCluster is a cluster whose methods fail the test instead of returning errors.
 type testCluster struct {
 	*localcluster.Cluster
-	t testing.TB
+	t      testing.TB
+	config localcluster.Config
+}
+
+// planCluster adds the executable, a directory and reserved ports to config.
+func planCluster(t testing.TB, config localcluster.Config) localcluster.Config {
+	t.Helper()
+	executable, err := exec.LookPath("quorlog")
+	requireNoError(t, err)
+	config.Executable, config.Directory, config.BasePort = executable, createClusterDirectory(t), reserveBasePort(t, config.CountMembers())
+	return config
 }
 
 // startCluster runs 5 voters, 2 followers and 2 gateways until the test ends.
 func startCluster(t testing.TB) testCluster {
 	t.Helper()
-	executable, err := exec.LookPath("quorlog")
-	requireNoError(t, err)
-	config := localcluster.Config{Executable: executable, Directory: createClusterDirectory(t), VoterCount: 5, FollowerCount: 2, GatewayCount: 2}
-	config.BasePort = reserveBasePort(t, config.CountMembers())
-	return startPlannedCluster(t, config)
+	return startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 2, GatewayCount: 2}))
 }
 
 func startPlannedCluster(t testing.TB, config localcluster.Config) testCluster {
@@ -111,7 +79,7 @@ func startPlannedCluster(t testing.TB, config localcluster.Config) testCluster {
 			t.Error(<-cluster.UnexpectedExits())
 		}
 	})
-	return testCluster{cluster, t}
+	return testCluster{cluster, t, config}
 }
 
 func (c testCluster) waitUntilReady() {
@@ -128,37 +96,15 @@ func (c testCluster) findLeader() (leader string, replicas []string) {
 	return status.Name, slices.DeleteFunc(voters, func(name string) bool { return name == status.Name })
 }
 
-// connectToMember returns a client that uses only that member.
-func connectToMember(t testing.TB, member localcluster.Member) *client.Client {
-	t.Helper()
-	connected, err := client.New(client.Config{Servers: []string{member.Address}, Timeout: waitTimeout, DisableDiscovery: true})
-	requireNoError(t, err)
-	t.Cleanup(func() { connected.Close() })
-	return connected
+// startCommand runs quorlog as the cluster's administrator.
+func (c testCluster) startCommand(arguments ...string) *testProcess {
+	return startProcess(c.t, append([]string{c.config.Executable}, arguments...), "GORACE=atexit_sleep_ms=0",
+		"QUORLOG_CLUSTER_FILE="+c.ManifestPath(), "QUORLOG_DIR="+c.config.GetAuthorityDirectory(), "QUORLOG_TIMEOUT="+waitTimeout.String())
 }
 
-// readLog reads until an empty page, so the log must be idle.
-func readLog(t testing.TB, member localcluster.Member) (records []client.Record) {
-	t.Helper()
-	reader := connectToMember(t, member)
-	for {
-		page, err := reader.Read(t.Context(), client.ReadRequest{From: client.Offset(len(records))})
-		requireNoError(t, err)
-		if len(page.Records) == 0 {
-			return records
-		}
-		records = append(records, page.Records...)
-	}
-}
-
-func requireLogData(t testing.TB, member localcluster.Member, expected ...string) {
-	t.Helper()
-	var actual []string
-	for _, record := range readLog(t, member) {
-		actual = append(actual, string(record.Data))
-	}
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("%s has %d events that start with %.40q, expected %d that start with %.40q",
-			member.Name, len(actual), actual[:min(len(actual), 5)], len(expected), expected[:min(len(expected), 5)])
-	}
+func (c testCluster) runCommand(arguments ...string) (output string) {
+	c.t.Helper()
+	process := c.startCommand(arguments...)
+	process.waitForExit(0, "")
+	return process.readOutput()
 }

@@ -1,36 +1,15 @@
 package e2e
 
 import (
-	"bufio"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
 )
-
-// requireHTTPText reads the response until it has seen expected, so it also suits streams.
-func requireHTTPText(t *testing.T, method, url, body string, expectedCode int, expected string) {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
-	response, err := httpClient.Do(request)
-	requireNoError(t, err)
-	defer response.Body.Close()
-	text := ""
-	for lines := bufio.NewScanner(response.Body); !strings.Contains(text, expected) && lines.Scan(); {
-		text += lines.Text() + "\n"
-	}
-	if response.StatusCode != expectedCode || !strings.Contains(text, expected) {
-		t.Fatalf("%s %s returned %d and %q, expected %d and %q", method, url, response.StatusCode, text, expectedCode, expected)
-	}
-}
 
 func TestCursorsAndFiltersOverHTTP(t *testing.T) {
 	t.Parallel()
@@ -102,32 +81,6 @@ func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
 		cursor, err := connected.GetCursor(t.Context(), name)
 		if expected := client.Offset((byteCount + remainingBytes) / lineBytes); err != nil || cursor.NextOffset != expected {
 			t.Errorf("the cursor is %+v (%v), expected next offset %d", cursor, err, expected)
-		}
-	}
-}
-
-func TestExamples(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", directory, "../../examples/...").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	address := startCluster(t).GetMember("gateway-1").Address
-	backlog, err := os.ReadFile("../../examples/depot/backlog.jsonl")
-	requireNoError(t, err)
-	for _, run := range []struct{ addedScans, summary, charges string }{
-		{"", "4 new, 0 already stored", "charge DE-1001 (offset 2)\n"},
-		{`{"id": "5", "parcel": "FR-2002", "status": "delivered"}`, "1 new, 4 already stored", "charge FR-2002 (offset 4)\n"},
-	} {
-		depot := startProcess(t, []string{filepath.Join(directory, "depot"), "-servers", address})
-		depot.writeInput(string(backlog) + run.addedScans)
-		depot.stdin.Close()
-		depot.waitForExit(0, run.summary)
-		billing := startProcess(t, []string{filepath.Join(directory, "billing"), "-servers", address})
-		billing.waitForOutput(run.charges)
-		billing.sendSignal(syscall.SIGINT)
-		if billing.waitForExit(0, ""); billing.readOutput() != run.charges {
-			t.Fatalf("billing printed %q, expected %q", billing.readOutput(), run.charges)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func TestElectionsAreExplainedWithoutQuorum(t *testing.T) {
 	for _, name := range []string{"follower-1", "gateway-1", replicas[1]} {
 		requireStatusCode(t, sendHTTP(t, http.MethodGet, cluster.GetMember(name).HTTPURL+"/v1/elections", "", ""), http.StatusOK)
 	}
-	table := startProcess(t, []string{"quorlog", "elections", "--cluster-file", cluster.ManifestPath()})
+	table := cluster.startCommand("elections")
 	for _, expected := range []string{"tolerated a pause of", "suspected " + leader, "kernel refusing", winner + " did not answer"} {
 		table.waitForExit(0, expected)
 	}

@@ -68,19 +68,11 @@ func (f *fixture) startCluster(serveFlags ...string) kafkaCluster {
 	return connectToKafka(startPlannedCluster(f.t, config))
 }
 
-func runClientCommand(t *testing.T, cluster kafkaCluster, arguments ...string) (output string) {
-	t.Helper()
-	process := startProcess(t, append([]string{"quorlog"}, arguments...), "GORACE=atexit_sleep_ms=0",
-		"QUORLOG_CLUSTER_FILE="+cluster.ManifestPath(), "QUORLOG_TIMEOUT="+waitTimeout.String())
-	process.waitForExit(0, "")
-	return process.readOutput()
-}
-
 func (f *fixture) saveOutputs(cluster kafkaCluster, outputDirectory string) {
 	directory := filepath.Join(f.config.Directory, outputDirectory)
 	requireNoError(f.t, os.Mkdir(directory, 0o755))
 	for name, arguments := range fixtureCommands {
-		requireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(runClientCommand(f.t, cluster, arguments...)), 0o644))
+		requireNoError(f.t, os.WriteFile(filepath.Join(directory, name), []byte(cluster.runCommand(arguments...)), 0o644))
 	}
 }
 
@@ -89,7 +81,7 @@ func (f *fixture) requireSavedOutputs(cluster kafkaCluster, outputDirectory stri
 	for name, arguments := range fixtureCommands {
 		expected, err := os.ReadFile(filepath.Join(f.config.Directory, outputDirectory, name))
 		requireNoError(f.t, err)
-		actual := runClientCommand(f.t, cluster, arguments...)
+		actual := cluster.runCommand(arguments...)
 		if len(expected) == 0 || !includesJSON(decodeJSONValues(f.t, actual), decodeJSONValues(f.t, string(expected))) {
 			f.t.Fatalf("quorlog %s printed\n%.3000s\nexpected\n%.3000s", arguments, actual, expected)
 		}

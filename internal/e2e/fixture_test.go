@@ -48,9 +48,8 @@ func (f *fixture) requireStoredData(outputDirectory string) {
 	receipt, err := cluster.native.Append(t.Context(), "new", client.Event{})
 	requireNoError(t, err)
 	requireDuplicatesBefore(t, cluster.native, receipt.Offset)
-	voters := archiveCluster{cluster.testCluster, t}
-	voters.waitForStatus(hasArchived(receipt.Offset + 1))
-	voters.requireIntactDisks()
+	cluster.waitForStatus(hasArchived(receipt.Offset + 1))
+	cluster.requireIntactDisks()
 }
 
 // requireDuplicatesBefore repeats every append before endOffset.

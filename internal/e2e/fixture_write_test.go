@@ -48,8 +48,8 @@ func writeFixture(t *testing.T) (directory string) {
 		requireNoError(t, err)
 		receipts = append(receipts, receipt)
 	}
-	archiveCluster{cluster.testCluster, t}.waitForStatus(hasRemoved(receipts[0].Offset))
-	archiveCluster{cluster.testCluster, t}.waitForStatus(hasArchived(receipts[len(receipts)-1].Offset + 1))
+	cluster.waitForStatus(hasRemoved(receipts[0].Offset))
+	cluster.waitForStatus(hasArchived(receipts[len(receipts)-1].Offset + 1))
 	fixture.saveOutputs(cluster, archiveOutputs)
 	requireNoError(t, cluster.Stop())
 
@@ -87,9 +87,9 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 	requireNoError(t, cluster.native.DeleteCursor(ctx, name+"-deleted"))
 
 	for _, token := range []string{name + "-kept", name + "-revoked"} {
-		runClientCommand(t, cluster, "token", "create", "--name", token, "--scope", "read", "--output", filepath.Join(t.TempDir(), "token"))
+		cluster.runCommand("token", "create", "--name", token, "--scope", "read", "--output", filepath.Join(t.TempDir(), "token"))
 	}
-	runClientCommand(t, cluster, "token", "revoke", name+"-revoked")
+	cluster.runCommand("token", "revoke", name+"-revoked")
 
 	kafka := cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup(name+"-group"), kgo.DisableAutoCommit())
 	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("key", "kafka")).FirstErr())

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bufio"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -46,4 +49,43 @@ func requireStatusCode(t testing.TB, reply httpReply, expected int) {
 	if reply.StatusCode != expected {
 		t.Fatalf("reply = %+v, expected status code %d", reply, expected)
 	}
+}
+
+// requireHTTPText reads the response until it has seen expected, so it also suits streams.
+func requireHTTPText(t *testing.T, method, url, body string, expectedCode int, expected string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	requireNoError(t, err)
+	response, err := httpClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	text := ""
+	for lines := bufio.NewScanner(response.Body); !strings.Contains(text, expected) && lines.Scan(); {
+		text += lines.Text() + "\n"
+	}
+	if response.StatusCode != expectedCode || !strings.Contains(text, expected) {
+		t.Fatalf("%s %s returned %d and %q, expected %d and %q", method, url, response.StatusCode, text, expectedCode, expected)
+	}
+}
+
+// waitForBody polls url until its body contains every expected string.
+func waitForBody(t *testing.T, url string, expected ...string) {
+	t.Helper()
+	waitUntil(t, func() error {
+		response, err := httpClient.Get(url)
+		requireNoError(t, err)
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		requireNoError(t, err)
+		return checkContains(string(content), expected...)
+	})
+}
+
+func checkContains(text string, expected ...string) error {
+	for _, substring := range expected {
+		if !strings.Contains(text, substring) {
+			return fmt.Errorf("expected %q in:\n%s", substring, text)
+		}
+	}
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -116,13 +115,9 @@ func TestKafkaDescribesAndDeletesACursorAsAGroup(t *testing.T) {
 func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {
 	t.Parallel()
 	cluster := startKafkaCluster(t, true)
-	runTokenCommand := func(arguments ...string) {
-		startProcess(t, append([]string{"quorlog", "token"}, arguments...), "QUORLOG_CLUSTER_FILE="+cluster.ManifestPath()).waitForExit(0, "")
-	}
 	useNewToken := func(scope string) kafkaCluster {
-		path, limited := filepath.Join(t.TempDir(), "token"), cluster
-		runTokenCommand("create", "--name", scope, "--scope", scope, "--output", path)
-		token, err := os.ReadFile(path)
+		limited := cluster
+		token, err := os.ReadFile(cluster.createToken(scope))
 		requireNoError(t, err)
 		limited.token = string(token)
 		return limited
@@ -145,7 +140,7 @@ func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {
 	if anonymous.Ping(newWaitContext(t)) == nil {
 		t.Error("a client without SASL got metadata")
 	}
-	runTokenCommand("revoke", "read")
+	cluster.runCommand("token", "revoke", "read")
 	waitUntil(t, func() error {
 		if err := consumer.Ping(t.Context()); !errors.Is(err, kerr.SaslAuthenticationFailed) {
 			return fmt.Errorf("a connected client with a revoked token got the error %w", err)
@@ -158,16 +153,16 @@ func TestKafkaConsumersDoNotContinueSilentlyAfterARestore(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
 	config.Archive.Interval = time.Hour
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	// Four filler events fill one object, and the one that follows is never archived.
 	cluster.waitForStatus(hasArchived(cluster.appendFiller(4)))
-	kafka := connectToKafka(cluster.testCluster)
+	kafka := connectToKafka(cluster)
 	running := kafka.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.MetadataMinAge(kafkaInterval))
 	requireNoError(t, running.ProduceSync(newWaitContext(t), kgo.StringRecord("lost")).FirstErr())
 	pollRecords(t, running, 5)
 	cluster.loseAllDisks()
 	startRestore(t, config).waitForExit(0, "The archive ends at offset 4,")
-	cluster = startArchiveCluster(t, config)
+	cluster = startPlannedCluster(t, config)
 	cluster.appendFiller(3)
 
 	err := running.PollFetches(newWaitContext(t)).Err()

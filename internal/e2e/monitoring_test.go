@@ -2,33 +2,9 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"testing"
 )
-
-// waitForBody polls url until its body contains every expected string.
-func waitForBody(t *testing.T, url string, expected ...string) {
-	t.Helper()
-	waitUntil(t, func() error {
-		response, err := httpClient.Get(url)
-		requireNoError(t, err)
-		defer response.Body.Close()
-		content, err := io.ReadAll(response.Body)
-		requireNoError(t, err)
-		return checkContains(string(content), expected...)
-	})
-}
-
-func checkContains(text string, expected ...string) error {
-	for _, substring := range expected {
-		if !strings.Contains(text, substring) {
-			return fmt.Errorf("expected %q in:\n%s", substring, text)
-		}
-	}
-	return nil
-}
 
 func TestMetricsFollowAppendsAndTheLossOfQuorum(t *testing.T) {
 	t.Parallel()

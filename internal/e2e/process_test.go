@@ -14,7 +14,7 @@ import (
 
 // testProcess is a command that runs in the background, at most until the test ends.
 type testProcess struct {
-	t          *testing.T
+	t          testing.TB
 	command    *exec.Cmd
 	stdin      io.WriteCloser
 	outputPath string
@@ -22,7 +22,7 @@ type testProcess struct {
 }
 
 // startProcess runs arguments with only the given environment variables.
-func startProcess(t *testing.T, arguments []string, environment ...string) *testProcess {
+func startProcess(t testing.TB, arguments []string, environment ...string) *testProcess {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	requireNoError(t, err)

@@ -32,10 +32,8 @@ type filledCluster struct {
 }
 
 func startFilledCluster(b *testing.B, payload string) *filledCluster {
-	executable, err := exec.LookPath("quorlog")
-	requireNoError(b, err)
-	config := localcluster.Config{
-		Executable: executable, Directory: createClusterDirectory(b), VoterCount: 3, FollowerCount: 2, GatewayCount: 1,
+	config := planCluster(b, localcluster.Config{
+		VoterCount: 3, FollowerCount: 2, GatewayCount: 1,
 		DeferredNames: []string{"follower-2"},
 		WrapCommand: func(member localcluster.Member) []string {
 			if member.Role == service.RoleFollower {
@@ -46,12 +44,9 @@ func startFilledCluster(b *testing.B, payload string) *filledCluster {
 			}
 			return member.Command
 		},
-	}
-	config.BasePort = reserveBasePort(b, config.CountMembers())
-	cluster, err := localcluster.Start(newWaitContext(b), config)
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, cluster.Stop()) })
-	fill := exec.Command(executable, "bench", "--cluster-file", cluster.ManifestPath(), "--payload", payload,
+	})
+	cluster := startPlannedCluster(b, config)
+	fill := exec.Command(config.Executable, "bench", "--cluster-file", cluster.ManifestPath(), "--payload", payload,
 		"--rate", "70000", "--producers", "64", "--duration", fillDuration.String())
 	if output, err := fill.CombinedOutput(); err != nil {
 		b.Fatalf("%v: %s", err, output)

@@ -24,7 +24,7 @@ func startRestore(t *testing.T, config localcluster.Config, flags ...string) *te
 }
 
 // loseAllDisks leaves the runtime directories, as on hosts that did not reboot.
-func (c archiveCluster) loseAllDisks() {
+func (c testCluster) loseAllDisks() {
 	requireNoError(c.t, errors.Join(c.Kill(c.ListMembers().ListNames()...), c.Stop()))
 	for _, member := range c.ListMembers() {
 		requireNoError(c.t, os.RemoveAll(member.DataDirectory))
@@ -34,7 +34,7 @@ func (c archiveCluster) loseAllDisks() {
 func TestRestoredClusterKeepsItsHistoryAndCanBeRestoredAgain(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	var clusterIDs []string
 	var offsets []client.Offset
 	for generation := range 2 {
@@ -56,7 +56,7 @@ func TestRestoredClusterKeepsItsHistoryAndCanBeRestoredAgain(t *testing.T) {
 		startRestore(t, config, "--cluster-id", status.ClusterID).waitForExit(1, "is not empty")
 		cluster.requireIntactDisks()
 
-		cluster = startArchiveCluster(t, config)
+		cluster = startPlannedCluster(t, config)
 		cluster.waitForStatus(func(s service.Status) bool { return !slices.Contains(clusterIDs, s.ClusterID) })
 		cluster.restartAll()
 		requireNoError(t, cluster.Wipe("voter-2"))
@@ -76,7 +76,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
 	config.Archive.Interval = time.Hour
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	follower, gateway := cluster.GetMember("follower-1"), cluster.GetMember("gateway-1")
 	// Four filler events fill one object, and the two that follow are never archived.
 	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
@@ -90,7 +90,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	requireNoError(t, err)
 	cluster.loseAllDisks()
 	startRestore(t, config).waitForExit(0, "The archive ends at offset 4,")
-	cluster = startArchiveCluster(t, config)
+	cluster = startPlannedCluster(t, config)
 	cluster.appendFiller(4)
 	newID := cluster.waitForStatus(hasArchived(4)).ClusterID
 
@@ -145,7 +145,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
 	restored := filepath.Join(t.TempDir(), "restored")
 	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored, "--json"}).waitForExit(0, `"end_offset":4`)
@@ -174,7 +174,7 @@ func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 func TestRestoreNamesADamagedObject(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	cluster.waitForStatus(hasArchived(cluster.appendFiller(12)))
 	cluster.loseAllDisks()
 	path := listObjectPaths(t, config.Archive.Config)[1]
@@ -188,19 +188,16 @@ func TestRevokedTokenStaysRevokedAfterARestore(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
 	config.IsSecure = true
-	cluster, directory := startArchiveCluster(t, config), t.TempDir()
-	runCommand := func(arguments ...string) *testProcess {
-		return startProcess(t, slices.Concat([]string{"quorlog"}, arguments, []string{"--cluster-file", cluster.ManifestPath()}))
-	}
+	cluster, directory := startPlannedCluster(t, config), t.TempDir()
 	for _, name := range []string{"kept", "revoked"} {
-		runCommand("token", "create", "--name", name, "--scope", "read", "--output", filepath.Join(directory, name)).waitForExit(0, "")
+		cluster.runCommand("token", "create", "--name", name, "--scope", "read", "--output", filepath.Join(directory, name))
 	}
-	runCommand("token", "revoke", "revoked").waitForExit(0, "")
-	runCommand("append", "after the revocation").waitForExit(0, "")
+	cluster.runCommand("token", "revoke", "revoked")
+	cluster.runCommand("append", "after the revocation")
 	cluster.waitForStatus(hasArchived(1))
 	cluster.loseAllDisks()
 	startRestore(t, config).waitForExit(0, "")
-	cluster = startArchiveCluster(t, config)
-	runCommand("read", "--token-file", filepath.Join(directory, "revoked")).waitForExit(1, "unauthenticated")
-	runCommand("read", "--token-file", filepath.Join(directory, "kept")).waitForExit(0, "after the revocation")
+	cluster = startPlannedCluster(t, config)
+	cluster.startCommand("read", "--token-file", filepath.Join(directory, "revoked")).waitForExit(1, "unauthenticated")
+	cluster.startCommand("read", "--token-file", filepath.Join(directory, "kept")).waitForExit(0, "after the revocation")
 }

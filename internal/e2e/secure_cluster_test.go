@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -18,62 +17,38 @@ import (
 	"github.com/quorlog/quorlog/internal/localcluster"
 )
 
-// secureCluster is a cluster with credentials, which tests operate through the command line.
-type secureCluster struct {
-	testCluster
-	t      *testing.T
-	config localcluster.Config
-}
-
 // startSecureCluster runs 3 voters, a follower and 2 gateways until the test ends.
-func startSecureCluster(t *testing.T) secureCluster {
-	executable, err := exec.LookPath("quorlog")
-	requireNoError(t, err)
-	config := localcluster.Config{Executable: executable, Directory: createClusterDirectory(t), VoterCount: 3, FollowerCount: 1, GatewayCount: 2, IsSecure: true}
-	config.BasePort = reserveBasePort(t, config.CountMembers())
-	cluster, err := localcluster.Start(newWaitContext(t), config)
-	requireNoError(t, err)
-	t.Cleanup(func() {
-		requireNoError(t, cluster.Kill(cluster.ListMembers().ListNames()...))
-		requireNoError(t, cluster.Stop())
-		for range len(cluster.UnexpectedExits()) {
-			t.Error(<-cluster.UnexpectedExits())
-		}
-	})
-	return secureCluster{testCluster{cluster, t}, t, config}
-}
-
-func (c secureCluster) startCommand(arguments ...string) *testProcess {
-	return startProcess(c.t, append([]string{c.config.Executable}, arguments...), "GORACE=atexit_sleep_ms=0",
-		"QUORLOG_CLUSTER_FILE="+c.ManifestPath(), "QUORLOG_DIR="+c.config.GetAuthorityDirectory(), "QUORLOG_TIMEOUT="+waitTimeout.String())
-}
-
-func (c secureCluster) runCommand(arguments ...string) (output string) {
-	c.t.Helper()
-	process := c.startCommand(arguments...)
-	process.waitForExit(0, "")
-	return process.readOutput()
+func startSecureCluster(t *testing.T) testCluster {
+	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2, IsSecure: true}))
+	t.Cleanup(func() { requireNoError(t, cluster.Kill(cluster.ListMembers().ListNames()...)) })
+	return cluster
 }
 
 // createToken returns the path of a token whose name is its scope.
-func (c secureCluster) createToken(scope string) string {
+func (c testCluster) createToken(scope string) string {
 	path := filepath.Join(c.t.TempDir(), "token")
 	c.runCommand("token", "create", "--name", scope, "--scope", scope, "--output", path)
 	return path
 }
 
-func (c secureCluster) connectWithToken(memberName, tokenPath string) *client.Client {
-	connected, err := client.New(client.Config{
-		Servers: []string{c.GetMember(memberName).Address}, Timeout: waitTimeout, DisableDiscovery: true,
+func (c testCluster) connectWithToken(memberName, tokenPath string) *client.Client {
+	return connectClient(c.t, client.Config{
+		Servers: []string{c.GetMember(memberName).Address}, DisableDiscovery: true,
 		Credentials: client.Credentials{CAFile: c.GetClientSource().CAFile, TokenFile: tokenPath},
 	})
+}
+
+// loadTLSConfig returns the configuration of a third-party client that trusts the cluster's CA.
+func (c testCluster) loadTLSConfig() *tls.Config {
+	authorities, err := os.ReadFile(c.GetClientSource().CAFile)
 	requireNoError(c.t, err)
-	c.t.Cleanup(func() { connected.Close() })
-	return connected
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(authorities)
+	return config
 }
 
 // sendHTTPS verifies the host name as any HTTPS client does. An empty tokenPath sends no token.
-func (c secureCluster) sendHTTPS(memberName, methodAndPath, tokenPath string, headerPairs ...string) *http.Response {
+func (c testCluster) sendHTTPS(memberName, methodAndPath, tokenPath string, headerPairs ...string) *http.Response {
 	c.t.Helper()
 	method, path, _ := strings.Cut(methodAndPath, " ")
 	request, err := http.NewRequestWithContext(newWaitContext(c.t), method, c.GetMember(memberName).HTTPURL+path, nil)
@@ -86,18 +61,14 @@ func (c secureCluster) sendHTTPS(memberName, methodAndPath, tokenPath string, he
 		requireNoError(c.t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	caPEM, err := os.ReadFile(c.GetClientSource().CAFile)
-	requireNoError(c.t, err)
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AppendCertsFromPEM(caPEM)
-	response, err := (&http.Transport{TLSClientConfig: config}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: c.loadTLSConfig()}).RoundTrip(request)
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { response.Body.Close() })
 	return response
 }
 
 // reloadCredentials signals one member at a time, and waits until its status shows the new files.
-func (c secureCluster) reloadCredentials(names ...string) {
+func (c testCluster) reloadCredentials(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		member := c.GetMember(name)
