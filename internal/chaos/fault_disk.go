@@ -15,7 +15,7 @@ import (
 
 const memoryDiskSizeOption = "size=50%"
 
-// disk is what the run knows about the data directory of a voter or a follower.
+// disk is the fault state of the data directory of a voter or a follower.
 type disk struct {
 	injector *fsyncfault.Injector
 	// imageDirectory is empty until saveImage has run.

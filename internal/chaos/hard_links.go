@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/member"
@@ -85,18 +84,4 @@ func shareSegmentsDuring(inner step) step {
 		})()
 		return inner(r)
 	}
-}
-
-// countAllocatedBytes returns the disk space of the files under directory.
-func countAllocatedBytes(directory string) (byteCount int64, err error) {
-	const blockBytes = 512
-	err = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			byteCount += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return nil // A running member has removed the file.
-		}
-		return err
-	})
-	return byteCount, err
 }

@@ -148,7 +148,7 @@ func (l *PrebuiltLog) writeBatches(input <-chan []event.Batch) error {
 }
 
 func (l *PrebuiltLog) indexBatches(input <-chan []event.Batch) error {
-	index, err := dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), "index"), Hash: dedup.SipHash})
+	index, err := dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(l.getDataDirectory(), dedup.DirectoryName), Hash: dedup.SipHash})
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ var crashScenarios = []Scenario{{
 	},
 }, {
 	Name:        "two-voters-down",
-	Description: "The leader and another voter are down for good, and the other three carry the load.",
+	Description: "The leader and another voter are down permanently, and the other three carry the load.",
 	Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, 150)},
 	steps:       []step{killPermanently(selectVoters("AB")), sleepFor(15 * time.Second)},
 }, {
@@ -60,7 +60,7 @@ var crashScenarios = []Scenario{{
 	},
 }, {
 	Name:        "takeover-of-running-voter",
-	Description: "A new machine takes the name of a running voter, which retires and gives up the name in gossip too.",
+	Description: "A new machine takes the name of a running voter, which retires and releases the name in gossip too.",
 	Targets:     []Target{noFailedAppend, noElection},
 	steps: []step{
 		startReplacement(selectVoters("B")), expectReadyReplacement, expectStatus(needsOperator, selectVoters("B")),

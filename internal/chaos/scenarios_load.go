@@ -133,7 +133,7 @@ func (r *run) runBench(rate, connectionCount int, duration time.Duration, flags 
 	}, flags...)...)
 	var progress bytes.Buffer
 	command.Env, command.Stderr = localcluster.FilterEnvironment(command.Environ()), &progress
-	output, err := command.Output() // Failed appends also set the exit code, and are for the caller to judge.
+	output, err := command.Output() // Failed appends also set the exit code, and the caller evaluates them.
 	if json.Unmarshal(output, &result) != nil || !result.IsVerified {
 		return result, fmt.Errorf("%v: %w:\n%s", command.Args, err, &progress)
 	}

@@ -104,7 +104,7 @@ type Leadership struct {
 	Leader string
 }
 
-// Outage is an interval throughout which, as the injector of faults knows, no majority can commit.
+// Outage is an interval throughout which injected faults prevent every majority from committing.
 type Outage struct {
 	Start, End clock.Instant
 	// RequiresRefusals is true if no leader reaches a majority either. With stalled disks, for

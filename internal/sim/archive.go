@@ -104,7 +104,7 @@ func (v *voter) installCheckpoint(copied copiedCheckpoint, copyOperationCount, o
 		}
 	})
 	v.kill()
-	d.interruptAfter(openOperationCount, func() { _, _, _ = voterstore.Open(v.getStoreConfig()) }) // Nobody hears the result.
+	d.interruptAfter(openOperationCount, func() { _, _, _ = voterstore.Open(v.getStoreConfig()) }) // The process dies before it uses the result.
 	d.data.Kill()
 	d.runtime.Kill()
 	c.schedule(time.Millisecond, v.start)

@@ -63,7 +63,7 @@ func TestCheckpointKeepsAcknowledgedBatchesAfterItsBase(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.removeCommittedPrefix(s.voters...)
 		s.partitionVoters(s.d, s.e)
-		// C stores and acknowledges two batches, and never hears that either has committed.
+		// C stores and acknowledges two batches, and receives no commit index that covers either.
 		replies := s.holdMatching(func(sent envelope) bool { return sent.sender == s.c && sent.receiver == s.a })
 		s.proposeAppends(s.a, "on-three-disks", 2)
 		s.holdMatching(func(sent envelope) bool { return sent.receiver == s.c })

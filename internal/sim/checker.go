@@ -12,7 +12,7 @@ import (
 // violation is the panic value of a failed check. A safety check's text starts with the promise, P1 to P5.
 type violation struct{ error }
 
-// checker sees every process and disk, and keeps the one true history.
+// checker observes every process and disk, and records the committed history.
 type checker struct {
 	cluster *cluster
 	// log is every batch that any voter has committed.
@@ -76,7 +76,7 @@ func (k *checker) observeElection(leader *voter, term event.Term) {
 		k.failf("P4: %s and %s were both elected in term %d", previous, leader.name, term)
 	}
 	k.leaders[term] = leader.name
-	if len(k.log) > 0 && term > k.commitTerm && !leader.disk.holds(k.log[len(k.log)-1]) {
+	if len(k.log) > 0 && term > k.commitTerm && !leader.disk.containsBatch(k.log[len(k.log)-1]) {
 		k.failf("P1: %s was elected in term %d without committed batch %d", leader.name, term, len(k.log))
 	}
 }
@@ -104,7 +104,7 @@ func (k *checker) checkDurability() {
 	}
 	last := k.log[len(k.log)-1]
 	lackingCount := k.cluster.countVoters(func(v *voter) bool {
-		return !v.disk.holds(last) && (v.isVerified() || !v.hasLostDisk()) && (!v.isContested() || !v.predecessor.disk.holds(last))
+		return !v.disk.containsBatch(last) && (v.isVerified() || !v.hasLostDisk()) && (!v.isContested() || !v.predecessor.disk.containsBatch(last))
 	})
 	if lackingCount >= k.cluster.getMajority() {
 		k.failf("P1: %d voters that may vote lack committed batch %d on their disks", lackingCount, last.Index())

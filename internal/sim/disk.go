@@ -70,7 +70,7 @@ func (d *disk) recordBatches(batches []event.Batch) {
 	}
 }
 
-func (d *disk) holds(batch event.Batch) bool {
+func (d *disk) containsBatch(batch event.Batch) bool {
 	return int(batch.Index()) <= len(d.checksums) && d.checksums[batch.Index()-1] == batch.Checksum()
 }
 

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
@@ -23,7 +24,7 @@ func (v *voter) killAfter(operationCount int) {
 	c, d := v.cluster, &v.disk
 	c.tracef("%s is killed", v.name)
 	if len(d.queued) > 0 && !d.isStalled {
-		d.interruptAfter(operationCount, func() { _ = d.store.Apply(d.queued) }) // Nobody hears the result.
+		d.interruptAfter(operationCount, func() { _ = d.store.Apply(d.queued) }) // The process dies before it uses the result.
 	}
 	d.hasMarker = d.hasMarker && !slices.ContainsFunc(d.queued, func(write raft.DiskWrite) bool { return !write.IsVerified })
 	v.intake.index.Close()
@@ -84,7 +85,7 @@ func (v *voter) rollBackDisk() {
 // corruptDisk flips one bit of the state, the log or the request ID index.
 func (v *voter) corruptDisk() {
 	c, d := v.cluster, &v.disk
-	directory := path.Join(dataDirectory, drawElement(c.random, "", indexDirectoryName, voterstore.LogDirectoryName, voterstore.LogDirectoryName))
+	directory := path.Join(dataDirectory, drawElement(c.random, "", dedup.DirectoryName, voterstore.LogDirectoryName, voterstore.LogDirectoryName))
 	names, err := d.data.List(directory)
 	if err != nil || len(names) == 0 {
 		return

@@ -40,7 +40,7 @@ func TestFenceIsNotAnsweredBeforeItIsDurable(t *testing.T) {
 		s.b.restartWiped()
 		s.runFor(recoveryDelay)
 
-		// C forgets the fence, and completes a quorum with the earlier acknowledgement of B.
+		// C loses the fence, and completes a quorum with the earlier acknowledgement of B.
 		s.c.kill()
 		s.c.disk.isStalled = false
 		s.partitionVoters(s.a, s.c)
@@ -110,7 +110,7 @@ func TestCountedVoteOfWipedVoterIsCancelled(t *testing.T) {
 		s.waitUntil("C votes for B", func() bool { return s.c.hasVotedFor(s.b) })
 		s.runFor(settleDelay)
 
-		// C recovers from three voters that never heard of that term.
+		// C recovers from three voters that received no message of that term.
 		s.partitionVoters(s.b)
 		s.c.restartWiped()
 		s.waitForVerification(s.c)

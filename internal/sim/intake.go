@@ -14,8 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-const indexDirectoryName = "index"
-
 var notLeaderOutcome = forward.Outcome{Problem: problem.Convert(sequencer.ErrNotLeader, problem.NotLeader)}
 
 // intake is a voter process's request ID index, and its work as the leader.
@@ -36,7 +34,7 @@ type pendingRead struct {
 func (v *voter) openIndex() {
 	c := v.cluster
 	index, err := dedup.Open(dedup.Config{
-		FS: v.disk.data, Directory: path.Join(dataDirectory, indexDirectoryName), Key: dedup.Key{c.random.Uint64(), c.random.Uint64()},
+		FS: v.disk.data, Directory: path.Join(dataDirectory, dedup.DirectoryName), Key: dedup.Key{c.random.Uint64(), c.random.Uint64()},
 		Hash:        func(key dedup.Key, requestID []byte) uint64 { return dedup.SipHash(key, requestID) & c.indexHashMask },
 		MemoryBytes: 64 << 10, MaxTableEntries: c.indexTableEntries,
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
@@ -104,7 +105,7 @@ func TestRestartedVoterKeepsBatchWhoseCommitItNeverHeard(t *testing.T) {
 		s.holdMessages(raft.KindAppend, s.a, s.d, s.e)
 		s.holdMatching(func(sent envelope) bool { return sent.sender == s.a && sent.Commit != commit })
 		original := s.commitAppend("on-a-b-c")
-		s.expectTrue(s.b.summary.Commit == commit, "B has not heard of the commit")
+		s.expectTrue(s.b.summary.Commit == commit, "B has not received the commit index")
 		applyToEach((*voter).kill, s.a, s.c)
 		s.b.restartProcess()
 		s.electLeader(s.b)
@@ -137,10 +138,10 @@ func TestCorruptStateAndIndexFilesDeleteNoLogData(t *testing.T) {
 		s.partitionVoters(s.a, s.b)
 		for _, v := range []*voter{s.a, s.b} {
 			v.kill()
-			names, err := v.disk.data.List(path.Join(dataDirectory, indexDirectoryName))
+			names, err := v.disk.data.List(path.Join(dataDirectory, dedup.DirectoryName))
 			s.expectTrue(err == nil && len(names) > 0, "the index has files")
 			for _, name := range names {
-				v.flipBit(path.Join(dataDirectory, indexDirectoryName, name), 200)
+				v.flipBit(path.Join(dataDirectory, dedup.DirectoryName, name), 200)
 			}
 			v.flipBit(path.Join(dataDirectory, "state-1"), 200)
 			v.flipBit(path.Join(dataDirectory, "state-2"), 200)

@@ -6,8 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -44,7 +42,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 		}
 		c.runFor(faultDuration)
 		load.isStopped, faults.isStopped = true, true
-		c.heal()
+		c.healFaults()
 		c.requireProgress()
 	})
 	return Result{Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount}, err
@@ -83,64 +81,4 @@ func drawSettings(random *rand.Rand) settings {
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
 		maxDiskDelay: drawElement(random, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 	}
-}
-
-// heal ends all faults, but may leave a minority of voters down if the others need no recovery.
-func (c *cluster) heal() {
-	c.tracef("all faults end")
-	c.network.healCuts()
-	c.archive.isDown = false
-	c.network.networkConditions = healthyNetwork
-	for _, v := range c.machines {
-		v.disk.isStalled, v.disk.isRepairStalled = false, false
-		v.disk.data.SetCapacity(-1)
-	}
-	for _, current := range c.hosts {
-		current.resume()
-	}
-	c.startAll()
-	if c.drawChance(0.5) {
-		// A delayed fence from an earlier process could still send a voter back to recovery.
-		c.runFor(drawElement(c.random, 0, maxLongDelay))
-		if c.countVoters(func(v *voter) bool { return !v.isVerified() || v.hasLostDisk() || v.isContested() || !v.disk.hasMarker }) == 0 {
-			for range c.getMajority() - 1 {
-				drawElement(c.random, c.voters...).kill()
-			}
-		}
-	}
-}
-
-// requireProgress requires a new acknowledgement, and then that every running member has the whole log.
-func (c *cluster) requireProgress() {
-	request, isAcknowledged := c.buildAppend(fmt.Sprint("probe-", c.now), ""), false
-	for deadline := c.now.Add(healingTimeout); !isAcknowledged || !c.hasConverged(); c.runFor(200 * time.Millisecond) {
-		if c.now > deadline {
-			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
-		}
-		c.completeTakeovers()
-		if !isAcknowledged {
-			c.sendAttempt(request, func() { isAcknowledged = true })
-		}
-	}
-}
-
-func (c *cluster) hasConverged() bool {
-	commit := c.checker.getCommit()
-	return !slices.ContainsFunc(c.followers, func(f *follower) bool { return f.view.Tip() != commit }) &&
-		!slices.ContainsFunc(c.voters, func(v *voter) bool {
-			return v.isRunning && (!v.isVerified() || v.hasLostDisk() || v.summary.StoredIndex != commit.Index || v.intake.index.Tip() != commit)
-		})
-}
-
-func (c *cluster) describeMembers() string {
-	var description strings.Builder
-	for _, v := range c.machines {
-		obstacle, missing := v.replica.Diagnose()
-		fmt.Fprintf(&description, "%s: running %t, %+v, obstacle %d %v, indexed %d, damage %v\n",
-			v.name, v.isRunning, v.summary, obstacle, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())
-	}
-	for _, f := range c.followers {
-		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.Tip().Index)
-	}
-	return description.String()
 }

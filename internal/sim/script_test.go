@@ -60,7 +60,7 @@ func runScriptFromEmptyDisks(t *testing.T, schedule func(*script)) {
 			if err := c.runChecked(func() {
 				schedule(s)
 				c.interceptMessage, c.interceptRequest = nil, nil
-				c.heal()
+				c.healFaults()
 				c.requireProgress()
 				s.verifyStorage()
 			}); err != nil {
@@ -162,7 +162,7 @@ func (s *script) startElection(candidate *voter) {
 	s.accuseLeader()
 }
 
-// electLeader requires that a majority no longer hears the previous leader.
+// electLeader requires that a majority no longer receives messages from the previous leader.
 func (s *script) electLeader(candidate *voter) {
 	s.startElection(candidate)
 	s.waitUntil(candidate.name+" serves as the leader", func() bool { return candidate.summary.IsServing })

@@ -82,7 +82,7 @@ func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 	})
 }
 
-// readLeader asks every voter that believes that it leads, since a deposed one is the danger.
+// readLeader queries every voter in the leader role, because a deposed one could return a stale result.
 func (c *cluster) readLeader() {
 	for _, target := range c.machines {
 		if target.summary.Leader == target.id {

@@ -7,29 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/quorlog/quorlog/internal/service"
 )
-
-const figureGatewayMemory = "gateway_peak_memory_mb"
-
-// measurePeakMemory adds the highest resident memory that any running voter, and any gateway, has had.
-func measurePeakMemory(r *run) error {
-	for role, figure := range map[service.Role]string{service.RoleGateway: figureGatewayMemory, service.RoleVoter: figureVoterMemory} {
-		for _, name := range filterNames(r.listNames(role), r.cluster.IsRunning) {
-			process, err := procfs.NewProc(r.cluster.GetMember(name).PID)
-			if err != nil {
-				return err
-			}
-			status, err := process.NewStatus()
-			if err != nil {
-				return err
-			}
-			r.result.Figures[figure] = max(r.result.Figures[figure], Figure(status.VmHWM)/megabyte)
-		}
-	}
-	return nil
-}
 
 // restrictCPUs confines members to one CPU for each 300 of them, and moves the other members off those CPUs.
 func restrictCPUs(members selector) step {

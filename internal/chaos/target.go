@@ -1,0 +1,53 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+)
+
+// Target is the range in which a named figure should lie. An open end is infinite.
+type Target struct {
+	Name string `json:"figure"`
+	Min  Figure `json:"min"`
+	Max  Figure `json:"max"`
+}
+
+func targetAtMost(name string, limit Figure) Target {
+	return Target{Name: name, Min: Figure(math.Inf(-1)), Max: limit}
+}
+
+func targetAtLeast(name string, limit Figure) Target {
+	return Target{Name: name, Min: limit, Max: Figure(math.Inf(1))}
+}
+
+func targetExactly(name string, value Figure) Target {
+	return Target{Name: name, Min: value, Max: value}
+}
+
+func (t Target) String() string {
+	switch {
+	case t.Min == t.Max:
+		return fmt.Sprintf("= %v", t.Max)
+	case math.IsInf(float64(t.Min), -1):
+		return fmt.Sprintf("<= %v", t.Max)
+	case math.IsInf(float64(t.Max), 1):
+		return fmt.Sprintf(">= %v", t.Min)
+	default:
+		return fmt.Sprintf("%v to %v", t.Min, t.Max)
+	}
+}
+
+// measureExcess returns how far value lies outside the range. It is not positive inside it.
+func (t Target) measureExcess(value Figure) Figure {
+	if excess := max(t.Min-value, value-t.Max); !math.IsNaN(float64(excess)) {
+		return excess
+	}
+	return Figure(math.Inf(1))
+}
+
+// TargetResult is a Target beside its measured figure.
+type TargetResult struct {
+	Target
+	Measured Figure `json:"measured"`
+	IsMet    bool   `json:"met"`
+}
