@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,9 +20,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
 )
-
-// crashPattern matches the first lines of the Go runtime's reports, and of net/http's report of a recovered panic.
-var crashPattern = regexp.MustCompile(`(?m)(^panic: |^fatal error: |^WARNING: DATA RACE|panic serving)(.*\n){0,12}`)
 
 func startCluster(r *run) (err error) {
 	if r.directory, err = os.MkdirTemp(r.config.DataParent, "quorlog-chaos-"); err != nil {
@@ -155,7 +151,7 @@ func (r *run) findCrashReports() error {
 	names, err := fs.Glob(logs, "*.log")
 	for _, name := range names {
 		content, readErr := fs.ReadFile(logs, name)
-		if report := crashPattern.Find(content); report != nil {
+		if report := localcluster.CrashPattern.Find(content); report != nil {
 			readErr = fmt.Errorf("%s has a crash report:\n%s", name, report)
 		}
 		err = errors.Join(err, readErr)

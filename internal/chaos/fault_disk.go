@@ -28,12 +28,12 @@ type disk struct {
 var (
 	wipeDisk = newDiskLossFault("wipe disk", func(_ *run, lost *disk, directory string) error {
 		lost.corruptions = nil
-		return emptyDirectory(directory)
+		return localcluster.EmptyDirectory(directory)
 	})
 	// rollBackDisk restores what saveImages copied.
 	rollBackDisk = newDiskLossFault("roll back disk", func(_ *run, lost *disk, directory string) error {
 		lost.corruptions = nil
-		return errors.Join(emptyDirectory(directory), os.CopyFS(directory, os.DirFS(lost.imageDirectory)))
+		return errors.Join(localcluster.EmptyDirectory(directory), os.CopyFS(directory, os.DirFS(lost.imageDirectory)))
 	})
 	corruptDisk = newDiskLossFault("corrupt disk", func(r *run, lost *disk, directory string) error {
 		added, err := corruptSegment(directory, r.random)
@@ -73,15 +73,6 @@ func saveImages(members selector) step {
 	})
 	pauseAndSave := fault{name: "save image", start: chainActions(pause.start, saveImage), stop: pause.stop}
 	return repeatForEach(members, func(member selector) step { return injectFor(0, pauseAndSave, member) })
-}
-
-// emptyDirectory removes the content of directory, which itself may be a mount point.
-func emptyDirectory(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
 }
 
 func mountMemoryDisk(directory string, flags uintptr, sizeOption string) error {

@@ -11,7 +11,9 @@ import (
 var (
 	kill      = fault{name: "kill", start: callCluster((*localcluster.Cluster).Kill), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
 	terminate = fault{name: "SIGTERM", start: callCluster((*localcluster.Cluster).Terminate), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
-	reboot    = newCrashFault("reboot", func(_ *run, member localcluster.Member) error { return emptyDirectory(member.RuntimeDirectory) })
+	reboot    = newCrashFault("reboot", func(_ *run, member localcluster.Member) error {
+		return localcluster.EmptyDirectory(member.RuntimeDirectory)
+	})
 
 	pause = fault{
 		name:        "pause",

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -37,7 +36,7 @@ func checkLogs(t testing.TB, directory string) {
 	for _, path := range paths {
 		log, err := os.ReadFile(path)
 		requireNoError(t, err)
-		if match := regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`).FindIndex(log); match != nil {
+		if match := localcluster.CrashPattern.FindIndex(log); match != nil {
 			t.Errorf("%s:\n%.*s", filepath.Base(path), maxPrintedBytes, log[match[0]:])
 		} else if hasFailed {
 			t.Logf("%s:\n%s", filepath.Base(path), bytes.TrimSpace(log[max(0, len(log)-maxPrintedBytes):]))

@@ -54,8 +54,8 @@ func recordVoterCount(config Config) error {
 	return os.WriteFile(getVoterCountPath(config), fmt.Appendln(nil, config.VoterCount), 0o644)
 }
 
-// emptyDirectory removes the content of directory, which itself may be a mount point.
-func emptyDirectory(directory string) error {
+// EmptyDirectory removes the content of directory, which itself may be a mount point.
+func EmptyDirectory(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))

@@ -69,12 +69,12 @@ func (c *Cluster) Restart(names ...string) error {
 
 // Wipe imitates lost disks: it is Restart with emptied data directories.
 func (c *Cluster) Wipe(names ...string) error {
-	return c.restartAfter(names, func(member Member) error { return emptyDirectory(member.DataDirectory) })
+	return c.restartAfter(names, func(member Member) error { return EmptyDirectory(member.DataDirectory) })
 }
 
 // Reboot imitates rebooted hosts: it is Restart with emptied runtime directories.
 func (c *Cluster) Reboot(names ...string) error {
-	return c.restartAfter(names, func(member Member) error { return emptyDirectory(member.RuntimeDirectory) })
+	return c.restartAfter(names, func(member Member) error { return EmptyDirectory(member.RuntimeDirectory) })
 }
 
 func (c *Cluster) restartAfter(names []string, prepare func(Member) error) error {

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/internal/chaos"
+	"github.com/quorlog/quorlog/internal/loadgen"
+)
+
+const (
+	peakFollowerCount  = 30
+	peakGatewayCount   = 600
+	defaultHistorySize = "100MB"
+	peakHistorySize    = "30GB"
+)
+
+type runOptions struct {
+	config          chaos.Config
+	repeatCount     int
+	indexedIDCount  int
+	historySize     string
+	windowSize      string
+	isPeak          bool
+	enforcesTargets bool
+}
+
+func newRunCommand() *cobra.Command {
+	var options runOptions
+	command := &cobra.Command{
+		Use:   "run SCENARIO...",
+		Short: "Run scenarios, each on a new cluster of five voters",
+		Long: `Run scenarios, each on a new cluster of five voters in private network and mount namespaces.
+SCENARIO is a name, or a pattern such as 'leader-*'.
+
+A run fails if a promise is violated, if the cluster does not recover after healing, or if a
+member panics or exits by itself. Each run writes SCENARIO-SEED.json and SCENARIO-SEED.svg,
+and a failed one also the members' logs.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: options.runScenarios,
+	}
+	config, flags := &options.config, command.Flags()
+	flags.StringVar(&config.Executable, "quorlog", "", "`PATH` of the quorlog binary (default: beside this program)")
+	flags.StringVar(&config.DataParent, "data-dir", os.TempDir(), "`DIR` in which each cluster's data is created, and then deleted")
+	flags.StringVar(&config.OutputDirectory, "output-dir", "chaos-results", "`DIR` for results and timelines")
+	flags.IntVar(&config.FollowerCount, "followers", 2, "number of followers")
+	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
+	flags.IntVar(&config.Rate, "rate", 2000, "appends a second")
+	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
+	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
+	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
+	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
+	flags.IntVar(&options.indexedIDCount, "indexed-ids", 0, "start every scenario on a log with this many request IDs; each takes 40 bytes of disk, and 24 of memory to build")
+	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
+	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens")
+	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
+	flags.BoolVar(&options.enforcesTargets, "enforce-targets", false, "also fail a run that misses a target")
+	for _, name := range []string{"followers", "gateways", "rate"} {
+		command.MarkFlagsMutuallyExclusive("peak", name)
+	}
+	command.MarkFlagsMutuallyExclusive("indexed-ids", "history-size")
+	return command
+}
+
+func (o *runOptions) completeConfig() error {
+	config := &o.config
+	switch {
+	case config.FollowerCount < 0 || config.GatewayCount < 0:
+		return fmt.Errorf("--followers is %d and --gateways is %d; use 0 or more", config.FollowerCount, config.GatewayCount)
+	case config.Rate < 1:
+		return fmt.Errorf("--rate is %d; use at least 1", config.Rate)
+	case config.Duration <= 0:
+		return fmt.Errorf("--duration is %v; use a positive duration such as 1m", config.Duration)
+	case o.indexedIDCount < 0 || o.indexedIDCount > chaos.MaxFillerIDCount:
+		return fmt.Errorf("--indexed-ids is %d; use 0 to %d", o.indexedIDCount, chaos.MaxFillerIDCount)
+	case o.repeatCount < 1:
+		return fmt.Errorf("--repeat is %d; use at least 1", o.repeatCount)
+	}
+	if o.isPeak {
+		config.FollowerCount, config.GatewayCount, config.Rate = peakFollowerCount, peakGatewayCount, loadgen.PeakRate
+		o.historySize = cmp.Or(o.historySize, peakHistorySize)
+	}
+	historyBytes, err := humanize.ParseBytes(cmp.Or(o.historySize, defaultHistorySize))
+	if err != nil || int64(historyBytes) <= 0 {
+		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.historySize)
+	}
+	config.History = &chaos.PrebuiltLog{MinBytes: int64(historyBytes)}
+	if o.windowSize != "" {
+		windowBytes, err := humanize.ParseBytes(o.windowSize)
+		if config.WindowBytes = int64(windowBytes); err != nil || config.WindowBytes < humanize.MiByte {
+			return fmt.Errorf("--local-window is %q; use a size of at least 1MiB", o.windowSize)
+		}
+	}
+	if config.Seed == 0 {
+		config.Seed = 1 + rand.Uint64N(1e9)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if config.Executable == "" {
+		config.Executable = filepath.Join(filepath.Dir(self), "quorlog")
+	}
+	if config.Executable, err = filepath.Abs(config.Executable); err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(config.Executable); err != nil {
+		return fmt.Errorf("%w; build both programs with `go build -o bin/ ./cmd/...`, or pass --quorlog", err)
+	}
+	return nil
+}
