@@ -98,6 +98,10 @@ func (c *consensus) step(input func(now clock.Instant)) {
 		c.commitTimer.RecordCommit(now, c.summary.Commit)
 		c.elections.RecordCommit(now, c.summary.Commit.Term, c.summary.Term)
 	}
+	// The replica reuses these slices, which would keep the batches of its largest step reachable.
+	clear(effects.Messages)
+	clear(effects.Writes)
+	clear(effects.Committed)
 	c.mutex.Unlock()
 	for _, conn := range conns {
 		conn.Flush()
