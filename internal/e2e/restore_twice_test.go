@@ -18,7 +18,7 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
 	config.Archive.Interval = time.Hour
-	cluster := startArchiveCluster(t, config)
+	cluster := startPlannedCluster(t, config)
 	// Four filler events fill one object, and the first cluster never archives the two that follow.
 	// The restores are thus at offsets 4 and 8, and a reader of the first cluster stopped at 6.
 	config.Archive.Interval = 200 * time.Millisecond
@@ -29,7 +29,7 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 		}
 		cluster.loseAllDisks()
 		startRestore(t, config, "--cluster-id", sourceID).waitForExit(0, "The archive ends at offset")
-		cluster = startArchiveCluster(t, config)
+		cluster = startPlannedCluster(t, config)
 	}
 	newID, follower := cluster.waitForStatus(hasArchived(8)).ClusterID, cluster.GetMember("follower-1")
 
