@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,20 +11,11 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/vfs"
-	"github.com/quorlog/quorlog/internal/voterstore"
-	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	holdRenewalInterval = time.Second
-	// A copy has one chunk in flight, so it builds no queue. While commits are slow, it also pauses
-	// for slowCommitPauseFactor times the duration of each chunk.
-	slowCommitPauseFactor = 4
-	maxChunkPause         = 100 * time.Millisecond
-)
+const holdRenewalInterval = time.Second
 
 // errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
 // store opens, so a running voter never sees its log, index or state jump.
@@ -109,9 +99,9 @@ func (c *consensus) renewHolds(ctx context.Context) []peerRange {
 		}
 		requests.Go(func() {
 			_ = c.useCheckpointConn(ctx, id, func(conn *transport.Conn) error { // A voter that fails is left out.
-				reply, err := callSource(conn, frameHold, uint64(c.getSummary().Commit.Index))
-				if decoder := wire.NewDecoder(reply); err == nil {
-					peers[id] = peerRange{id: id, baseIndex: event.Index(decoder.ReadUvarint()), storedIndex: event.Index(decoder.ReadUvarint())}
+				baseIndex, storedIndex, err := requestHold(conn, c.getSummary().Commit.Index)
+				if err == nil {
+					peers[id] = peerRange{id: id, baseIndex: baseIndex, storedIndex: storedIndex}
 				}
 				return err
 			})
@@ -133,22 +123,6 @@ func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use 
 	return use(conn)
 }
 
-func callSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) ([]byte, error) {
-	var request wire.Encoder
-	for _, argument := range arguments {
-		request.PutUvarint(argument)
-	}
-	if err := conn.Send(kind, request.Buffer); err != nil {
-		return nil, err
-	}
-	conn.SetReceiveDeadline(time.Now().Add(checkpointRequestTimeout))
-	reply, err := conn.Receive()
-	if err == nil && (reply.Kind != kind || len(reply.Payload) == 0) {
-		err = fmt.Errorf("%w: unexpected reply of kind %d", wire.ErrMalformed, reply.Kind)
-	}
-	return reply.Payload, err
-}
-
 // stageCheckpoint stops the voter after a successful copy. It returns only then, because the holds
 // and the suspension of pulls must last while the requests in flight drain.
 func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) error {
@@ -162,22 +136,9 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		}
 	}()
 	err := c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
-		reply, err := callSource(conn, frameOpen)
+		download := checkpointDownload{conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary, progress: &c.history.checkpointProgress}
+		staged, err := download.copyCurrentCheckpoint(ctx)
 		if err != nil {
-			return err
-		}
-		checkpoint, err := voterstore.DecodeCheckpoint(reply)
-		if err != nil {
-			return err
-		}
-		staged, err := s.store.BeginCheckpointCopy(checkpoint)
-		if err != nil {
-			return err
-		}
-		_, remainingBytes := staged.GetNextPosition()
-		c.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
-			"source", c.names[source], "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
-		if err := c.copyChunks(ctx, conn, staged, checkpoint.Base); err != nil {
 			return err
 		}
 		return staged.Finish()
@@ -187,29 +148,4 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		<-ctx.Done()
 	}
 	return err
-}
-
-func (c *consensus) copyChunks(ctx context.Context, conn *transport.Conn, staged *voterstore.CheckpointCopy, base event.Tip) error {
-	progress, startTime := service.CatchUpProgress{TargetEndOffset: base.EndOffset}, time.Now()
-	for position, remainingBytes := staged.GetNextPosition(); remainingBytes > 0; position, remainingBytes = staged.GetNextPosition() {
-		requestTime := time.Now()
-		reply, err := callSource(conn, frameRead, uint64(position.FileIndex), uint64(position.Offset))
-		if err != nil {
-			return err
-		}
-		isCommitSlow, chunk, summary := reply[0] != 0, reply[1:], c.getSummary()
-		if err := staged.WriteChunk(chunk); err != nil {
-			return err
-		}
-		if progress.CopiedBytes += int64(len(chunk)); conn.Peer().Name == c.getName(summary.Leader) {
-			progress.BytesFromLeader += int64(len(chunk))
-		}
-		progress.EndOffset, progress.BytesPerSecond = summary.Commit.EndOffset, float64(progress.CopiedBytes)/time.Since(startTime).Seconds()
-		progress.RemainingSeconds = float64(remainingBytes) / progress.BytesPerSecond
-		c.history.checkpointProgress.Store(new(progress))
-		if isCommitSlow && summary.CatchUp != raft.CatchUpUrgent {
-			notify.Sleep(ctx, min(slowCommitPauseFactor*time.Since(requestTime), maxChunkPause))
-		}
-	}
-	return nil
 }

@@ -13,13 +13,13 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// transport.ChannelCheckpoint carries one request at a time. A reply has the kind of its request,
-// and a failure closes the connection.
+// transport.ChannelCheckpoint carries requests, which are answered in order. A reply has the kind
+// of its request, and a failure closes the connection.
 //
 //	kind        request                               reply
 //	frameHold   the receiver's commit index uvarint   base index uvarint | stored index uvarint
 //	frameOpen   empty                                 voterstore.Checkpoint
-//	frameRead   file index uvarint | offset uvarint   is commit slow bool | the file's next bytes
+//	frameRead   file index uvarint | offset uvarint   is commit slow bool | the file's next checkpointChunkBytes, or its rest
 const (
 	frameHold transport.Kind = iota + 1
 	frameOpen

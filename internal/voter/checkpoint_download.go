@@ -1,0 +1,140 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/wire"
+)
+
+const (
+	// maxChunksInFlight overlaps the source's reads, the round trip and this voter's writes.
+	// The chunks queue for at most 8 ms on a link of 1 Gbit/s.
+	maxChunksInFlight = 4
+	// While commits are slow, a download has one chunk in flight, and pauses for
+	// slowCommitPauseFactor times the duration of each.
+	slowCommitPauseFactor = 4
+	maxChunkPause         = 100 * time.Millisecond
+)
+
+// checkpointDownload is the receiving end of one connection on transport.ChannelCheckpoint.
+type checkpointDownload struct {
+	conn       *transport.Conn
+	store      *voterstore.Store
+	logger     *slog.Logger
+	source     raft.VoterID
+	getSummary func() raft.Summary
+	progress   *atomic.Pointer[service.CatchUpProgress]
+}
+
+// copyCurrentCheckpoint returns a complete copy of a checkpoint that the source's log continues.
+// A source that lacks disk space removes held segments. The download then continues with a newer
+// checkpoint, which shares most files; after an installation it would have to copy them all again.
+func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (*voterstore.CheckpointCopy, error) {
+	for {
+		reply, err := callSource(d.conn, frameOpen)
+		if err != nil {
+			return nil, err
+		}
+		checkpoint, err := voterstore.DecodeCheckpoint(reply)
+		if err != nil {
+			return nil, err
+		}
+		staged, err := d.store.BeginCheckpointCopy(checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		_, remainingBytes := staged.GetNextPosition()
+		d.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
+			"source", d.conn.Peer().Name, "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
+		if err := d.copyChunks(ctx, staged, checkpoint.Base); err != nil {
+			return nil, err
+		}
+		if baseIndex, _, err := requestHold(d.conn, d.getSummary().Commit.Index); err != nil || baseIndex <= checkpoint.Base.Index {
+			return staged, err
+		}
+	}
+}
+
+func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.CheckpointCopy, base event.Tip) error {
+	getNextChunk, stop := iter.Pull(staged.ListMissingChunks(checkpointChunkBytes))
+	defer stop()
+	progress, startTime := service.CatchUpProgress{TargetEndOffset: base.EndOffset}, time.Now()
+	_, totalBytes := staged.GetNextPosition()
+	for inFlightCount, inFlightLimit := 0, 1; progress.CopiedBytes < totalBytes; inFlightCount-- {
+		requestTime := time.Now()
+		for ; inFlightCount < inFlightLimit; inFlightCount++ {
+			position, exists := getNextChunk()
+			if !exists {
+				break
+			}
+			if err := sendToSource(d.conn, frameRead, uint64(position.FileIndex), uint64(position.Offset)); err != nil {
+				return err
+			}
+		}
+		reply, err := receiveFromSource(d.conn, frameRead)
+		if err != nil {
+			return err
+		}
+		isCommitSlow, chunk, summary := reply[0] != 0, reply[1:], d.getSummary()
+		if err := staged.WriteChunk(chunk); err != nil {
+			return err
+		}
+		if progress.CopiedBytes += int64(len(chunk)); d.source == summary.Leader {
+			progress.BytesFromLeader += int64(len(chunk))
+		}
+		progress.EndOffset, progress.BytesPerSecond = summary.Commit.EndOffset, float64(progress.CopiedBytes)/time.Since(startTime).Seconds()
+		progress.RemainingSeconds = float64(totalBytes-progress.CopiedBytes) / progress.BytesPerSecond
+		d.progress.Store(new(progress))
+		if inFlightLimit = min(inFlightLimit+1, maxChunksInFlight); isCommitSlow && summary.CatchUp != raft.CatchUpUrgent {
+			inFlightLimit = 1
+			notify.Sleep(ctx, min(slowCommitPauseFactor*time.Since(requestTime), maxChunkPause))
+		}
+	}
+	return nil
+}
+
+// requestHold asks the source to keep the batches after commitIndex, and returns the range that it has.
+func requestHold(conn *transport.Conn, commitIndex event.Index) (baseIndex, storedIndex event.Index, err error) {
+	reply, err := callSource(conn, frameHold, uint64(commitIndex))
+	if err != nil {
+		return 0, 0, err
+	}
+	decoder := wire.NewDecoder(reply)
+	baseIndex, storedIndex = event.Index(decoder.ReadUvarint()), event.Index(decoder.ReadUvarint())
+	return baseIndex, storedIndex, decoder.Finish()
+}
+
+func callSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) ([]byte, error) {
+	if err := sendToSource(conn, kind, arguments...); err != nil {
+		return nil, err
+	}
+	return receiveFromSource(conn, kind)
+}
+
+func sendToSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) error {
+	var request wire.Encoder
+	for _, argument := range arguments {
+		request.PutUvarint(argument)
+	}
+	return conn.Send(kind, request.Buffer)
+}
+
+func receiveFromSource(conn *transport.Conn, kind transport.Kind) ([]byte, error) {
+	conn.SetReceiveDeadline(time.Now().Add(checkpointRequestTimeout))
+	reply, err := conn.Receive()
+	if err == nil && (reply.Kind != kind || len(reply.Payload) == 0) {
+		err = fmt.Errorf("%w: unexpected reply of kind %d", wire.ErrMalformed, reply.Kind)
+	}
+	return reply.Payload, err
+}
