@@ -1,6 +1,6 @@
 # Following the operations guide
 
-Nobody had followed `docs/operations.md` as a whole, so it was run once, in order, by an operator who had not written it.
+`docs/operations.md` had never been followed as a whole, so a model that had not written it ran it once, in order.
 
 ## Setup
 

@@ -1,0 +1,89 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, what failed, and the choice. Models wrote the code and
+these entries. An entry's figures are those of its time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Replication and recovery
+
+- [raft-core](raft-core.md): Raft with incarnations, so that a voter can recover from a lost disk
+- [freshness-marker](freshness-marker.md): How a restarted voter proves that its disk was not rolled back
+- [replicated-state](replicated-state.md): Cursors, tokens and archive records in the log, without offsets
+- [batch-forwarding](batch-forwarding.md): Whether voters should forward the leader's batches
+
+## Appends
+
+- [roofline](roofline.md): The cost of an append, and the hardware's limits
+- [sequencer](sequencer.md): When a batch closes, and which goroutine orders it
+- [commit-path](commit-path.md): The leader's path from request to acknowledgement
+- [append-chains](append-chains.md): The order of pipelined appends, also around duplicates
+- [uplink](uplink.md): A member's route to the leader, and the outcome of an attempt
+- [relays](relays.md): Fewer packets at the leader, through relays and paced flushing
+- [overload](overload.md): Reconnect storms, and load above capacity
+- [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
+
+## Storage
+
+- [segment-format](segment-format.md): Torn writes, damage and start-up time
+- [disk-writes](disk-writes.md): Direct or buffered writes
+- [compression](compression.md): The codec of batches
+- [request-id-index](request-id-index.md): The first design of the request ID index
+- [index-at-scale](index-at-scale.md): That index at a billion IDs and beyond
+- [archive](archive.md): The archive's format and upload protocol
+- [restore](restore.md): A new cluster from an archive, and its readers
+
+## Reads
+
+- [feed-tree](feed-tree.md): How followers get batches, and what a reader may see
+- [history-pacing](history-pacing.md): The rate of catch-up and replays beside the live load
+- [read-throughput](read-throughput.md): The speed of replays
+- [read-filters](read-filters.md): Filtered pages and `tail --cursor`
+
+## Failure detection
+
+- [leader-witness](leader-witness.md): Distinguishing a paused leader from a dead one through its kernel
+- [failover-protections](failover-protections.md): What each failover protection gains by itself
+- [gossip-cost](gossip-cost.md): Gossip's traffic and convergence
+- [gossip-verdicts](gossip-verdicts.md): Which members may declare a death
+- [gossip-starvation](gossip-starvation.md): Members that are starved of CPU
+- [verdict-cost](verdict-cost.md): The cost of a voter's death to the other members
+
+## APIs and clients
+
+- [api-throughput](api-throughput.md): Throughput of the native and HTTP APIs
+- [http-appends](http-appends.md): The cost of an append over HTTP
+- [http-uploads](http-uploads.md): Order, memory and parsing of JSON Lines uploads
+- [client-failover](client-failover.md): When the Go client changes server
+- [append-command](append-command.md): Request IDs of `quorlog append`
+- [kafka-producers](kafka-producers.md): Idempotent Kafka producers on request IDs
+- [kafka-routing](kafka-routing.md): Which member serves a Kafka client
+- [kafka-speed](kafka-speed.md): Latency and throughput of the Kafka API
+
+## Security
+
+- [tls-transport](tls-transport.md): TLS on non-blocking sockets
+- [tls-latency](tls-latency.md): The p99 with TLS at peak load
+- [gossip-authentication](gossip-authentication.md): Forged and replayed gossip
+- [tokens](tokens.md): Clients' tokens and their revocation
+
+## Operations
+
+- [local-cluster](local-cluster.md): 635 processes from `quorlog dev`
+- [dashboard](dashboard.md): The dashboard and metrics
+- [operations](operations.md): A run of the operations guide on virtual machines
+
+## Measurement
+
+- [load-generator](load-generator.md): Open-loop load and its verification
+- [peak-load](peak-load.md): The baseline, and steady peak load on one machine
+- [huge-page-faults](huge-page-faults.md): Stalls from page faults on huge pages
+- [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
+
+## Verification
+
+- [simulator](simulator.md): The deterministic simulator
+- [planted-bugs](planted-bugs.md): Whether the simulator detects a removed safety rule
+- [fault-injection](fault-injection.md): Faults in an unmodified binary
+- [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
+- [audit](audit.md): Checks of the promises with an independent client
+- [assumptions-storage](assumptions-storage.md): Assumptions about Linux, S3 and libraries, compared with their sources
+- [assumptions-kafka](assumptions-kafka.md): Assumptions about Kafka, compared with its source
