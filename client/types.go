@@ -10,11 +10,12 @@ type (
 	Offset = event.Offset
 	// Timestamp is nanoseconds since the Unix epoch. Its Time method returns a time.Time.
 	Timestamp = event.Timestamp
-	// Event is what a producer stores: Data, which may be null, and an optional Key, Headers and ProducerTime.
+	// Event is what a producer stores: Data, and an optional Key, Headers and ProducerTime.
+	// Nil Data is stored as empty; IsDataNull makes it a tombstone. A nil Key is none.
 	Event = event.Event
 	// ProducerTime is the time that a producer states for an event. The zero value is none.
 	ProducerTime = event.ProducerTime
-	// Header is a Name and a Value, which may be null. Names may repeat.
+	// Header is a Name and a Value, which is null if it is empty and IsValueNull is set. Names may repeat.
 	Header = event.Header
 	// Record is a committed Event with its Offset, RequestID and Timestamp.
 	Record = event.Record
@@ -23,6 +24,7 @@ type (
 	Receipt = event.Receipt
 
 	// ReadRequest selects a page by From or Since, Limit, Wait, Consistency, MinEndOffset and Filter.
+	// A Limit of zero selects [DefaultReadLimit].
 	ReadRequest = service.ReadRequest
 	// Filter selects events by KeyPrefix and by all of Headers, where a nil Value matches any value.
 	Filter = event.Filter

@@ -87,3 +87,4 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [audit](audit.md): Checks of the promises with an independent client
 - [assumptions-storage](assumptions-storage.md): Assumptions about Linux, S3 and libraries, compared with their sources
 - [assumptions-kafka](assumptions-kafka.md): Assumptions about Kafka, compared with its source
+- [assumptions-network](assumptions-network.md): Assumptions about TCP, Linux and libraries, compared with their sources

@@ -24,7 +24,7 @@ append that has not succeeded after --timeout fails, and counts as infinitely sl
 Producers connect to the gateways, or to the leader if there are none.
 Several instances can run at once. The exit code is 0 only if the log was verified and no
 append failed.`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	var config loadgen.Config
 	connection, flags := addConnectionFlags(command), command.Flags()

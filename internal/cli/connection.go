@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -57,7 +58,7 @@ func (f *connectionFlags) listServers(preferredRole service.Role) ([]string, err
 	}
 	manifest, err := localcluster.ReadManifest(f.clusterFile)
 	if err != nil {
-		return nil, fmt.Errorf("--cluster-file: %w", err)
+		return nil, fmt.Errorf("--cluster-file: %w; name the cluster.json that a running `quorlog dev` keeps in its --data-dir", err)
 	}
 	servers := manifest.Members.FilterByRole(preferredRole).ListAddresses()
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
@@ -78,7 +79,11 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String(), Credentials: source})
+	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String(), Credentials: source})
+	if errors.Is(err, os.ErrNotExist) && f.caFile == "" && f.tokenFile == "" {
+		err = fmt.Errorf("%w; set --credentials to a directory with ca.pem and token, such as quorlog-credentials/admin", err)
+	}
+	return cluster, err
 }
 
 func (f *connectionFlags) selectCredentials() (client.Credentials, error) {

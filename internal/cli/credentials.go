@@ -36,7 +36,7 @@ func newInitCommand() *cobra.Command {
 		Short:   "Create the credentials of a new cluster",
 		Long:    "Create a CA, a directory of credentials for each member, and an admin token. It needs no running cluster.",
 		Example: "  quorlog init --voters a=10.0.0.1,b=10.0.0.2,c=10.0.0.3 --gateways g=gateway.example.com",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	directory, selection, readCA := addAuthorityFlag(command), addMemberFlags(command), addCAFlags(command)
 	validity := command.Flags().Duration("valid-for", authority.DefaultValidity, "lifetime of the members' certificates")
@@ -85,7 +85,7 @@ func newCredentialsCommand() *cobra.Command {
 }
 
 func newIssueCommand() *cobra.Command {
-	command := &cobra.Command{Use: "issue", Short: "Create the credentials of more members", Example: "  quorlog credentials issue --gateways g2=10.0.1.2", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "issue", Short: "Create the credentials of more members", Example: "  quorlog credentials issue --gateways g2=10.0.1.2", Args: rejectArguments}
 	directory, selection := addAuthorityFlag(command), addMemberFlags(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		members, memberError := selection.listMembers()

@@ -49,7 +49,7 @@ func (f *memberFlags) listMembers() (members []authority.Member, err error) {
 }
 
 func (f *memberFlags) parseEntry(role service.Role, entry string) (authority.Member, error) {
-	name, host, hasHost := strings.Cut(strings.TrimSpace(entry), "=")
+	name, host, hasHost := strings.Cut(entry, "=")
 	parsed := authority.Member{Name: name, Role: role, Hosts: slices.Clone(f.sharedHosts)}
 	// A port is ignored, so that the value of `serve --voters` works here too.
 	if withoutPort, _, err := net.SplitHostPort(host); err == nil {

@@ -12,8 +12,18 @@ import (
 )
 
 func newCursorsCommand() *cobra.Command {
+	command := newCursorListCommand("cursors", "List the named cursors with their lag, or set or delete one")
+	command.AddCommand(
+		newCursorListCommand("list", "List the named cursors with their lag"),
+		newCursorCommand("set NAME OFFSET|TIME|end", "Create or move a cursor", cobra.ExactArgs(2), setCursor),
+		newCursorCommand("delete NAME", "Delete a cursor", cobra.ExactArgs(1), deleteCursor),
+	)
+	return command
+}
+
+func newCursorListCommand(usage, summary string) *cobra.Command {
 	var isJSON bool
-	command := newCursorCommand("cursors", "List the named cursors with their lag, or set or delete one", cobra.NoArgs,
+	command := newCursorCommand(usage, summary, cobra.NoArgs,
 		func(command *cobra.Command, cluster *client.Client, _ []string) error {
 			switch cursors, err := cluster.ListCursors(command.Context(), ""); {
 			case err != nil:
@@ -25,10 +35,6 @@ func newCursorsCommand() *cobra.Command {
 			}
 		})
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON instead of a table")
-	command.AddCommand(
-		newCursorCommand("set NAME OFFSET|TIME|end", "Create or move a cursor", cobra.ExactArgs(2), setCursor),
-		newCursorCommand("delete NAME", "Delete a cursor", cobra.ExactArgs(1), deleteCursor),
-	)
 	return command
 }
 

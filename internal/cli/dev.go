@@ -25,7 +25,7 @@ func newDevCommand() *cobra.Command {
 
 The next run reopens the same data. Once every member is ready, DIR/cluster.json lists
 them, each with the command that restarts it. A member that dies is not restarted.`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, config, startTimeout) },
 	}
 	flags := command.Flags()
@@ -82,10 +82,11 @@ func printExamples(output io.Writer, config localcluster.Config, cluster *localc
 		connection = " --cluster-file " + quoteForShell(cluster.ManifestPath())
 	}
 	if gateways := members.FilterByRole(service.RoleGateway); len(gateways) > 0 {
-		fmt.Fprintf(output, "Kafka:   %s, topic events\n", gateways[0].KafkaAddress)
+		fmt.Fprintf(output, "Kafka:     %s, topic events\n", gateways[0].KafkaAddress)
 	}
-	fmt.Fprintf(output, `Members: %[1]s
-Logs:    %[2]s
+	fmt.Fprintf(output, `Dashboard: %[3]s
+Members:   %[1]s
+Logs:      %[2]s
 
 Try these in another terminal:
 

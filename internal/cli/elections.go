@@ -19,7 +19,7 @@ func newElectionsCommand() *cobra.Command {
 from the recent history in the reachable voters' memory. It works without a quorum.
 
 GAP is the time from the last commit of the old term to the first of the new one.`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")

@@ -38,7 +38,7 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		variable := "QUORLOG_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 		if value := os.Getenv(variable); value != "" {
 			if err := flags.Set(name, value); err != nil {
-				return fmt.Errorf("%s: %w", variable, err)
+				return fmt.Errorf("%s: %w", variable, explainFlagError(err))
 			}
 		}
 	}

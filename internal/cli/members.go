@@ -20,7 +20,7 @@ func newMembersCommand() *cobra.Command {
 		Long: `List the members as the first reachable server sees them. It works without a quorum.
 
 PHI is the failure detector's suspicion level, for the members that this server observes.`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")

@@ -78,7 +78,7 @@ func newReadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "read",
 		Short: "Print the log through its current end",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 	}
 	options := addReadFlags(command, "0")
 	consistency := choice{"leader", []string{"leader", "follower"}}

@@ -37,7 +37,7 @@ func newRecoverCommand() *cobra.Command {
 A voter waits when it cannot prove that its disk is current. Starting the missing voters
 is always safe. If that is impossible, an attestation replaces the proof, and a false
 attestation can lose acknowledged events.`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 	}
 	options.connection = addConnectionFlags(command)
 	command.RunE = options.connection.bindVoterClient(options.run)

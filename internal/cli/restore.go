@@ -38,7 +38,7 @@ DIR to the others. Then start the voters with the same --archive, where the even
 They form a cluster with a new ID, which old members and readers cannot mistake for the old.`,
 		Example: `  quorlog restore --archive /mnt/archive --data-dir /var/lib/quorlog
   quorlog restore --archive archive --data-dir restored --dev-voters 5`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 		RunE: options.run,
 	}
 	flags := command.Flags()

@@ -46,12 +46,19 @@ func newRootCommand() *cobra.Command {
 
 Start a local cluster with "quorlog dev". Every flag has an environment variable:
 QUORLOG_DATA_DIR sets --data-dir, and so on.`,
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		Version:       formatVersion(),
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command.Flags()); err != nil {
+				return err
+			}
+			return trimListFlags(command.Flags())
+		},
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+		return addHelpHint(command, explainFlagError(err))
 	})
 	root.AddCommand(
 		newDevCommand(),
@@ -73,6 +80,7 @@ QUORLOG_DATA_DIR sets --data-dir, and so on.`,
 		newBenchCommand(),
 		newVersionCommand(),
 	)
+	requireDecimalIntegers(root)
 	registerChoiceCompletions(root)
 	return root
 }

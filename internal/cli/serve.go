@@ -58,7 +58,7 @@ func newServeCommand() *cobra.Command {
 		Example: `  quorlog serve --role voter --name a --data-dir data/a --voters a=127.0.0.1:7400
   quorlog serve --role follower --name f --data-dir data/f --listen 127.0.0.1:7402 --join 127.0.0.1:7400
   quorlog serve --role gateway --name g --listen 127.0.0.1:7404 --join 127.0.0.1:7400`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 		RunE: options.run,
 	}
 	config, flags := &options.config, command.Flags()
@@ -131,7 +131,7 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 func (o *serveOptions) buildConfig() (config member.Config, err error) {
 	config = o.config
 	for _, entry := range o.voters {
-		name, address, hasSeparator := strings.Cut(strings.TrimSpace(entry), "=")
+		name, address, hasSeparator := strings.Cut(entry, "=")
 		if !hasSeparator {
 			return config, fmt.Errorf("--voters has the entry %q; use NAME=ADDRESS", entry)
 		}

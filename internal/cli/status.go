@@ -23,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show every voter's view of the cluster",
 		Long:  "Show every voter's view of the cluster. It works without a quorum, and then exits 3.",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of tables")

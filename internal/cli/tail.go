@@ -14,7 +14,7 @@ func newTailCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "tail",
 		Short: "Print events as they commit",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 	}
 	options := addReadFlags(command, "the end of the log")
 	cursorName := command.Flags().String("cursor", "", "resume at the cursor `NAME` and advance it; a new one starts at --from, --since or else 0")

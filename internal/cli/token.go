@@ -34,7 +34,7 @@ func newTokenCreateCommand() *cobra.Command {
 		Short:   "Create a token and print it",
 		Long:    "Create a token and print it. The cluster stores only its ID, name and scopes, so it cannot be shown again.",
 		Example: "  quorlog token create --credentials quorlog-credentials/admin --name depot-7 --scope append --output depot-7.token",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 	}
 	var options tokenCreateOptions
 	connection, flags := addConnectionFlags(command), command.Flags()
@@ -80,7 +80,7 @@ func (o tokenCreateOptions) buildClaims() (claims auth.Claims, err error) {
 }
 
 func newTokenListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the IDs, names and scopes of tokens", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List the IDs, names and scopes of tokens", Args: rejectArguments}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) error {

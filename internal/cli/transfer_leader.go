@@ -14,7 +14,7 @@ func newTransferLeaderCommand() *cobra.Command {
 		Use:   "transfer-leader",
 		Short: "Move leadership to another voter",
 		Long:  "Move leadership to another voter. No append fails. Appends wait for tens of milliseconds,\nor for 500 ms if the successor stops answering.",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 	}
 	connection := addConnectionFlags(command)
 	successor := command.Flags().String("to", "", "`NAME` of the next leader (default the voter with the most complete log)")

@@ -13,9 +13,13 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this binary",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "quorlog %s %s %s/%s\n", service.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintln(command.OutOrStdout(), formatVersion())
 		},
 	}
+}
+
+func formatVersion() string {
+	return fmt.Sprintf("quorlog %s %s %s/%s", service.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
