@@ -32,10 +32,10 @@ All six affected liveness. No violation of P1 to P5 was found.
 |---|---|---|
 | The first run, which hung | Bootstrap drew a new nonce whenever a delayed message brought back an abandoned proposal. Under reordering that caused an exponential message storm | A challenge for each peer: its nonce is replaced only by a message that repeats the challenge |
 | Seed 1758 | D announces incarnation 7, is rolled back, and recovers as 7 with a lower nonce. After a reboot the abandoned 7 arrives, and D records that its intact disk lost data. With two real losses the cluster stops for ever | Only a higher number counts as a loss |
-| Review | A short-lived leader truncates a restoring voter below its copy cursor. The source still has the cursor, so it answers for ever with batches that do not fit, and a bare majority elects nobody | A cursor that the log lacks is reset |
-| Review | All voters reboot, and the only holder of the restore target dies. The others reported "no majority", for which `quorlog recover` is refused | They report an unproven disk and name the dead voter |
-| Review | A leader whose request ID index was rebuilding kept leading, and ordered nothing until it had read the whole log | A leader that is unfit for 3 s transfers |
-| Review | A leader with a hung disk transferred only if a majority could lead. With one voter down and one unfit, it stayed, and its backlog would have stopped all appends | A majority must be able to vote, and one voter to lead |
+| A model's review | A short-lived leader truncates a restoring voter below its copy cursor. The source still has the cursor, so it answers for ever with batches that do not fit, and a bare majority elects nobody | A cursor that the log lacks is reset |
+| A model's review | All voters reboot, and the only holder of the restore target dies. The others reported "no majority", for which `quorlog recover` is refused | They report an unproven disk and name the dead voter |
+| A model's review | A leader whose request ID index was rebuilding kept leading, and ordered nothing until it had read the whole log | A leader that is unfit for 3 s transfers |
+| A model's review | A leader with a hung disk transferred only if a majority could lead. With one voter down and one unfit, it stayed, and its backlog would have stopped all appends | A majority must be able to vote, and one voter to lead |
 
 Each of the last five has a script that failed before its fix. The random seeds had passed with the four that review
 found, because healing ends every fault and restarts every voter before it requires progress.
