@@ -37,7 +37,7 @@ type Client struct {
 	source ClientSource
 
 	mutex    sync.Mutex
-	verifier verifier
+	chains   *chainCache
 	token    string
 	loadTime time.Time
 }
@@ -63,7 +63,7 @@ func (c *Client) PrepareDial() (config *tls.Config, token string) {
 	if time.Since(c.loadTime) > clientCacheLifetime {
 		_ = c.readSource() // A file that is being replaced is unreadable for a moment, and its last content applies.
 	}
-	return c.verifier.newDialConfig(), c.token
+	return newDialConfig(c.chains.verifyServer), c.token
 }
 
 func (c *Client) readSource() error {
@@ -77,10 +77,13 @@ func (c *Client) readSource() error {
 		return err
 	}
 	claims, err := auth.ReadClaims(token)
-	if err == nil {
-		c.verifier, c.token = verifier{roots: newCertificatePool(authorities), cluster: claims.Cluster}, token
+	if err != nil {
+		return err
 	}
-	return err
+	if c.token = token; c.chains == nil || !c.chains.hasSameTrust(authorities, claims.Cluster) {
+		c.chains = newChainCache(authorities, claims.Cluster)
+	}
+	return nil
 }
 
 func (s ClientSource) readAuthorities() ([]*x509.Certificate, error) {

@@ -56,3 +56,7 @@ func (v verifier) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage,
 	}
 	return err
 }
+
+func (v verifier) verifyServer(chain []*x509.Certificate, now time.Time) error {
+	return v.verifyChain(chain, x509.ExtKeyUsageServerAuth, now)
+}

@@ -12,14 +12,14 @@ func newNativeConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
 }
 
-func (v verifier) newDialConfig() *tls.Config {
+func newDialConfig(verifyServer func(chain []*x509.Certificate, now time.Time) error) *tls.Config {
 	config := newNativeConfig()
 	// P-256 is Go's cheapest key exchange, and the default adds ML-KEM to X25519; see journal/tls-storm.md.
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	// VerifyConnection replaces the default verification, which requires a host name.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return v.verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth, time.Now())
+		return verifyServer(state.PeerCertificates, time.Now())
 	}
 	return config
 }
@@ -27,7 +27,7 @@ func (v verifier) newDialConfig() *tls.Config {
 // NewDialConfig returns the configuration of a connection to another member.
 func (m *Member) NewDialConfig() *tls.Config {
 	files := m.current.Load()
-	config := files.newDialConfig()
+	config := newDialConfig(files.verifyServer)
 	config.Certificates = []tls.Certificate{files.certificate}
 	return config
 }

@@ -23,8 +23,10 @@ func (s handshakeSocket) Read(target []byte) (count int, err error) {
 }
 
 func (s handshakeSocket) Write(data []byte) (writtenBytes int, err error) {
-	for count := 0; writtenBytes < len(data) && err == nil; writtenBytes += count {
+	for writtenBytes < len(data) && err == nil {
+		var count int
 		count, err = s.owner.writeSocket([][]byte{data[writtenBytes:]}, true)
+		writtenBytes += count
 	}
 	return writtenBytes, err
 }

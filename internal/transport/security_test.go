@@ -221,7 +221,6 @@ func TestRotationKeepsAdjacentStepsConnectedAndExcludesOldCertificates(t *testin
 	requireError(t, err, syscall.ECONNRESET)
 }
 
-// BenchmarkHandshake reports the time and the retained memory of both ends together.
 func TestAlertInTheSameReadAsAFrameEndsTheConnection(t *testing.T) {
 	cluster := authoritytest.NewCluster(t, nil)
 	address := startEchoServer(t, issueIdentity(cluster, service.RoleGateway, "g"))
@@ -238,6 +237,7 @@ func TestAlertInTheSameReadAsAFrameEndsTheConnection(t *testing.T) {
 	requireError(t, err, io.EOF)
 }
 
+// BenchmarkHandshake reports the time and the retained memory of both ends together.
 func BenchmarkHandshake(b *testing.B) {
 	cluster := authoritytest.NewCluster(b, nil)
 	member := issueIdentity(cluster, service.RoleVoter, "v")
