@@ -141,3 +141,54 @@ Voters wrote the deleted objects again within 2 s. Credential rotation was not c
 |---|---|
 | A voter that had just been wiped again showed its status to the revoked token, in 2 of 42,000 attempts | None; this is the open limit above |
 | A pause restarts suspicions, but not the verification of another member's verdict. With 8 packets a read, a resumed member can list a false verdict until it reads the refutation in its backlog (derived). | None, since only that member's listing is affected. The comment on `Advance` claimed more, and is corrected. |
+
+## Peak load on 18 machines, at `6c8c920`
+
+A further model ran 635 members with TLS and an S3 archive for 19 minutes: five 8-core voters, and eight hosts with 75 gateways and up to four followers each.
+The local window was 512 MiB, and the index had 128 MiB of memory.
+
+The earlier checker loaded the whole log, and `quorlog bench` reads it all back on each host, so neither suits a long run at this rate. Instead, 8,000 Go clients sent
+67,200 appends a second, and each host compared their receipts with its follower's tail as they arrived. The earlier recorder added about 4,400 a second through the three
+protocols, in rounds of two minutes. Its digests had omitted headers, and keys except through Kafka, and it did not require each kind of request to have succeeded at all; both are corrected.
+All readers' digests of each 131,072 events were compared.
+
+| Fault | Gap between acknowledgements |
+|---|---|
+| Two rotations of the CA, gossip key and token key, each followed by a renewal. The second overlapped a wiped voter and a host's power loss. | Under 0.8 s |
+| A paused leader, twice | 1.1 s |
+| The leader's machine and another voter's destroyed, then replaced | 1.1 s, two minutes after a partition that raises the allowance |
+| Power loss on four voters; on all five, one of them wiped | 1.9 s; 4.0 s, restarts included |
+| No majority for 12 s | 12.2 s |
+| A minority partition, a one-way partition, a paused voter, a paused archive, wiped voters, power loss on two hosts, and paused, stopped and wiped gateways and followers | Under 0.8 s |
+
+No promise was violated in 83 million events and 8.4 million recorded operations, and the checkers caught 27 doctored records. None of the 74.6 million bulk appends
+failed within its 60 s; 0.74 million more were not sent, because 3 s of load were pending. After each rotation every running member refused the old token. A restore took
+138 s and ended at the log's end, and the 8% of it that we read was identical. The last four minutes had the following fix on up to four voters.
+
+### Replaced voters that never recovered
+
+The first replacement copied the whole request ID index twice. We then left 600 MiB free on the other voters, and both replacements repeated the copy for the five
+minutes until we intervened. One more failure would have stopped the cluster.
+
+| Cause | Fix | Effect |
+|---|---|---|
+| Retention selected a segment, verified its object, and removed it although a hold had arrived meanwhile (derived from the logs). The uploader, whose verification is slow, is also the first choice of source. | It selects again before each removal | Shown by a unit test only |
+| A source with little space drops holds. The voter installed the obsolete checkpoint, and began again with nothing. | It asks for the source's base first, and continues with a newer checkpoint | Second passes of 263 and 46 MB, instead of 1,400 and 1,600 |
+| One chunk of 256 KiB was in flight | Up to four, while commits are not slow | 50, 50 and 82 MB/s, from 18 to 32 |
+
+With the same lack of space, three recoveries then took 21, 42 and 56 s, the last through a partition. We did not measure what the faster copy costs in latency.
+
+### Still open
+
+- After their host was paused or cut off for 7 s, followers' tailing readers fell further behind, to 10 to 15 s, and recovered up to 17 s later. We suspect that they read the gap at the priority of a replay.
+- A voter that was away needs room for two indexes. It reports a full disk, and the manual now says so.
+- Voters that had 600 MiB free reported a full disk for 1 to 3 s during a copy.
+- 45 HTTP answers took over 5.6 s, against a limit of 5 s. We did not establish that all came from paused or partitioned members.
+
+| Members that never restarted | Resident MiB, minute 5 to 17 | Goroutines | File descriptors |
+|---|---|---|---|
+| A voter | 852 to 990, level from minute 10 | 1,124 to 1,086 | 752 to 727 |
+| The median of 20 followers | 638 to 643 | 64 to 65 | 53 to 56 |
+| The median of 414 gateways | 26 to 28 | 49 to 49 | 42 to 42 |
+
+Once the load ended, the gateways that we inspected had as many goroutines as at their start, and at most one more descriptor.
