@@ -183,7 +183,7 @@ With the same lack of space, three recoveries then took 21, 42 and 56 s, the las
 - After their host was paused or cut off for 7 s, followers' tailing readers fell further behind, to 10 to 15 s, and recovered up to 17 s later. We suspect that they read the gap at the priority of a replay.
 - A voter that was away needs room for two indexes. It reports a full disk, and the manual now says so.
 - Voters that had 600 MiB free reported a full disk for 1 to 3 s during a copy.
-- 45 HTTP answers took over 5.6 s, against a limit of 5 s. We did not establish that all came from paused or partitioned members.
+- 45 HTTP answers took over 5.6 s, against a limit of 5 s. Ten fell in minutes with no pause or partition, while the replacements kept reopening; the time includes connecting, and we did not find the cause.
 
 | Members that never restarted | Resident MiB, minute 5 to 17 | Goroutines | File descriptors |
 |---|---|---|---|
