@@ -73,7 +73,10 @@ type Forwarder[Token any] struct {
 	relay           relayLink
 	authenticator   *Authenticator
 	bulk            bulkDetector
+	standby         standbyFilter
 	leaderBusyUntil clock.Instant
+	// relayingUntil is relayingDuration after the last append of another gateway.
+	relayingUntil   clock.Instant
 	smoothedLatency time.Duration
 }
 
@@ -98,7 +101,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 // Tick at or after deadline.
 func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
 	a := &attempt[Token]{operation: operation, deadline: deadline, token: token}
-	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize())
+	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize()) && f.standby.admitAppend(now)
 	f.admit(now, a)
 }
 

@@ -24,6 +24,8 @@ const (
 	// of an append. The added delay is then the same small share on any network.
 	flushesPerRoundTrip = 4
 	maxFlushInterval    = 20 * time.Millisecond
+	// A relay also does so for relayingDuration after each append of another gateway.
+	relayingDuration = 100 * time.Millisecond
 	// Each latency sample has a weight of 1/latencySmoothing.
 	latencySmoothing = 32
 )
@@ -53,7 +55,7 @@ func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f
 
 // GetFlushInterval returns the minimum time between two writes of Sends.
 func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
-	if !f.IsLeaderBusy(now) {
+	if !f.IsLeaderBusy(now) && now >= f.relayingUntil {
 		return 0
 	}
 	return f.smoothedLatency / flushesPerRoundTrip

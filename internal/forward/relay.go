@@ -74,6 +74,7 @@ func (f *Forwarder[Token]) closeDrainedRelay() {
 // SubmitForGateway is Submit on a relay, for an append that gateway sent. That append takes no
 // further relay, so routes cannot form a cycle when member lists differ.
 func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
+	f.relayingUntil = now.Add(relayingDuration)
 	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
 	f.admit(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
 }

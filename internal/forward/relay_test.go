@@ -1,14 +1,12 @@
 package forward
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 // testRelay is also the Voter of the harness's sends to the relay.
@@ -113,10 +111,7 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 
 func TestSelectRelayKeepsCountSmallAndPrefersOwnHost(t *testing.T) {
 	for hostCount, expectedRelayCount := range map[int]int{1: 7, 20: 20, 100: maxRelayCount, 200: maxRelayCount} {
-		var gateways []service.Endpoint
-		for i := range 200 {
-			gateways = append(gateways, service.Endpoint{Name: fmt.Sprint("gateway-", i), Address: fmt.Sprintf("host-%d:%d", i%hostCount, i)})
-		}
+		gateways := makeGateways(200, hostCount)
 		relayCount := 0
 		for _, gateway := range gateways {
 			if relay := SelectRelay(gateway.Name, gateways); relay.Name == "" {

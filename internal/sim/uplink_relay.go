@@ -10,8 +10,9 @@ import (
 // relayConnection is a gateway's connection to another gateway.
 type relayConnection struct {
 	// relay is nil on a member that never uses one. It survives restarts, as does isRelayNeeded.
-	relay         *uplink
-	isRelayNeeded bool
+	relay           *uplink
+	isRelayNeeded   bool
+	standbyInterval time.Duration
 	// relayProcessID names the process at the other end, or is 0.
 	relayProcessID int
 	receiptKey     forward.ReceiptKey
@@ -32,6 +33,7 @@ func (c *cluster) computeTag(operation forward.Operation, outcome forward.Outcom
 func (c *cluster) startRelayChanges() {
 	for index, gateway := range c.gateways {
 		gateway.relay, gateway.isRelayNeeded = c.gateways[(index+1)%len(c.gateways)], c.drawChance(0.5)
+		gateway.standbyInterval = time.Duration(index%2) * forward.GetStandbyInterval(600)
 	}
 	c.schedule(c.drawDuration(0, 4*time.Second), c.startRelayChanges)
 }
@@ -43,6 +45,7 @@ func (u *uplink) maintainRelayConnection(now clock.Instant) {
 	}
 	relay := u.relay
 	u.forwarder.SetRelay(relay.name)
+	u.forwarder.SetStandbyInterval(u.standbyInterval)
 	switch {
 	case !u.cluster.network.isConnected(u.host, relay.host):
 	case u.relayProcessID != 0 && (u.relayProcessID != relay.processID || !relay.isRunning):

@@ -241,6 +241,9 @@ func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error
 
 func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forward.Announcement) {
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	if voter == view.Leader {
+		c.relay.isLeaderRemote = !c.links[voter].conn.IsLocal()
+	}
 	c.updateRelay(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never

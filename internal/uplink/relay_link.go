@@ -19,7 +19,7 @@ type RelayMode uint8
 
 // The modes. journal/relays.md compares them.
 const (
-	// RelayAuto uses a relay while the leader is on another host, and is busy.
+	// RelayAuto uses a relay while the leader is on another host, and is busy or about to be.
 	RelayAuto RelayMode = iota
 	// RelayAlways saves the leader's CPU at any load. It is not the default, because the hop adds
 	// latency where packets are cheap. Use it to test relays on one machine.
@@ -48,24 +48,35 @@ func (m *RelayMode) UnmarshalText(text []byte) error {
 type relayLink struct {
 	targetChanged notify.Signal
 
-	// target is the relay that forward.SelectRelay chose from gateways, or the zero value.
+	// target is the relay that was selected from gateways, or the zero value.
 	target   service.Endpoint
 	gateways []service.Endpoint
+	// isStandby is true while the leader is not busy; see forward.SelectStandbyRelay.
+	isStandby bool
+	// isLeaderRemote is true if the last known leader is on another host.
+	isLeaderRemote bool
 	// conn is not nil while the forwarder regards a relay as connected.
 	conn *transport.Conn
 }
 
 // updateRelay runs on each announcement, so it follows the member list within a second.
 func (c *Client) updateRelay(now clock.Instant) {
+	relay, mode := &c.relay, c.config.RelayMode
+	isStandby := mode == RelayAuto && !c.forwarder.IsLeaderBusy(now)
 	var gateways []service.Endpoint
-	if mode := c.config.RelayMode; mode == RelayAlways || mode == RelayAuto && c.forwarder.IsLeaderBusy(now) {
+	if mode != RelayNever && (!isStandby || relay.isLeaderRemote) {
 		gateways = c.config.ListGateways()
 	}
-	if !slices.Equal(gateways, c.relay.gateways) {
-		c.relay.gateways, c.relay.target = gateways, forward.SelectRelay(c.config.Dialer.Identity.Name, gateways)
-		c.relay.targetChanged.Notify()
+	if isStandby != relay.isStandby || !slices.Equal(gateways, relay.gateways) {
+		selectRelay, standbyInterval := forward.SelectRelay, time.Duration(0)
+		if isStandby {
+			selectRelay, standbyInterval = forward.SelectStandbyRelay, forward.GetStandbyInterval(len(gateways))
+		}
+		relay.gateways, relay.isStandby, relay.target = gateways, isStandby, selectRelay(c.config.Dialer.Identity.Name, gateways)
+		relay.targetChanged.Notify()
+		c.forwarder.SetStandbyInterval(standbyInterval)
 	}
-	c.forwarder.SetRelay(c.relay.target.Name)
+	c.forwarder.SetRelay(relay.target.Name)
 }
 
 func (c *Client) maintainRelayLink(ctx context.Context) {
