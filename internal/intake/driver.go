@@ -134,7 +134,7 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 func (d *driver) startDelivery() {
 	if replies := d.current.TakeReplies(); len(replies) > 0 {
 		d.deliveries.Go(func() error {
-			replies.Deliver()
+			d.config.GroupReplies(replies.Deliver)
 			return nil
 		})
 	}

@@ -49,6 +49,7 @@ func (v *fakeVoter) startPipeline() {
 }
 
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
+	config.GroupReplies = func(deliver func()) { deliver() }
 	config.Logger = slog.New(slog.DiscardHandler)
 	pipeline, err := New(config)
 	requireNoError(t, err)

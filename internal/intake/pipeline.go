@@ -68,7 +68,9 @@ type Config struct {
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
-	Logger  *slog.Logger
+	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
+	GroupReplies func(deliver func())
+	Logger       *slog.Logger
 }
 
 // Pipeline implements service.Appender and service.RequestFinder for a voter.

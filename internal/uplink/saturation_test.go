@@ -33,7 +33,8 @@ func TestOnlyASaturatedReplyMarksTheLeaderAsSaturated(t *testing.T) {
 		var window congestionWindow
 		waitUntil(t, "the gateway has received a reply", func() bool {
 			if conn := leader.gatewayConn.Load(); conn != nil {
-				sendReplyAs(conn, kind, forward.CopyID{}, forward.Outcome{Problem: convertError(problem.NotFound, problem.NotFound)})
+				queueMessage(conn, kind, encodeReply, forward.Reply{Outcome: forward.Outcome{Problem: convertError(problem.NotFound, problem.NotFound)}})
+				conn.FlushAsync()
 			}
 			client.applyInput(func(clock.Instant) {
 				if link := client.links["a"]; link != nil {

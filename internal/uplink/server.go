@@ -53,6 +53,7 @@ type Server struct {
 	config            ServerConfig
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
+	replies           replyFlusher
 	overload          overloadDetector
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
@@ -139,7 +140,9 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
 		s.overload.observeArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
-			sendReplyAs(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), id, tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)}))
+			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), encodeReply, forward.Reply{ID: id, Outcome: outcome})
+			s.replies.requestFlush(conn)
 		})
 	default:
 		s.startQuery(conn, request, queries)
@@ -189,13 +192,7 @@ func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, err error) transp
 }
 
 func sendReply(conn *transport.Conn, id forward.CopyID, outcome forward.Outcome) {
-	sendReplyAs(conn, kindReply, id, outcome)
-}
-
-// sendReplyAs leaves the write to another goroutine, so that it does not delay the other
-// acknowledgements of a batch, and those for one connection share it.
-func sendReplyAs(conn *transport.Conn, kind transport.Kind, id forward.CopyID, outcome forward.Outcome) {
-	queueMessage(conn, kind, encodeReply, forward.Reply{ID: id, Outcome: outcome})
+	queueMessage(conn, kindReply, encodeReply, forward.Reply{ID: id, Outcome: outcome})
 	conn.FlushAsync()
 }
 
