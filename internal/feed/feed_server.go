@@ -13,9 +13,12 @@ import (
 const (
 	// feedFrameBytes bounds the batches that share one frame.
 	feedFrameBytes = 256 << 10
-	// rootFrameInterval separates a voter's frames. Each frame wakes every follower and reader
+	// localFrameInterval separates a voter's frames. Each frame wakes every follower and reader
 	// below it, so a frame for each batch would cost more packets than the appends do.
-	rootFrameInterval = 4 * time.Millisecond
+	localFrameInterval = 4 * time.Millisecond
+	// remoteFrameInterval replaces it for a child on another host. There a large frame exceeds what
+	// TCP sends at once, and each hop waits for all of it.
+	remoteFrameInterval = time.Millisecond
 	// peerTimeout closes an accepted connection whose peer owes a frame for this long.
 	peerTimeout = time.Minute
 )
@@ -51,6 +54,10 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 		}
 		return conn.WaitForQueue(conn.Context(), 0)
 	}
+	frameInterval := remoteFrameInterval
+	if conn.IsLocal() {
+		frameInterval = localFrameInterval
+	}
 	idleTimer := time.NewTimer(feedplan.IdleNoticeDelay)
 	defer idleTimer.Stop()
 	err := l.CheckDivergence()
@@ -67,7 +74,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 			err = sendFrame(kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
 			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
-				time.Sleep(rootFrameInterval)
+				time.Sleep(frameInterval)
 			}
 		case memory.changed == nil:
 			return sendFrame(kindEvicted, encodeTip(memory.base))
