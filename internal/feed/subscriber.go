@@ -46,7 +46,9 @@ func (l *Log) followParents(ctx context.Context) {
 		if candidate := selection.Candidate; candidate.ID != 0 && cancelByID[candidate.ID] == nil {
 			subscriptionCtx, cancel := context.WithCancel(ctx)
 			cancelByID[candidate.ID] = cancel
-			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate) })
+			backup := newBackupFeed(s, candidate.Source)
+			receivers.Go(func() { backup.run(subscriptionCtx) })
+			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate, backup) })
 		}
 		notify.WaitWithTimeout(ctx, l.selectSignal, selection.Deadline.Sub(clock.Now()))
 	}
@@ -63,10 +65,10 @@ func (s *subscriber) selectParents() feedplan.Selection {
 	return s.selector.Select(clock.Now(), ranking, tip.Index, max(confirmed.Index, hint.Index))
 }
 
-func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription) {
+func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription, backup *backupFeed) {
 	var err error
 	for err == nil {
-		err = s.receiveFeed(ctx, subscription)
+		err = s.receiveFeed(ctx, subscription, backup.appendParentBatches)
 	}
 	logSourceError(s.log.config.Logger, subscription.Source, err)
 	s.mutex.Lock()
@@ -77,7 +79,7 @@ func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.
 
 // receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
 // the same source can continue.
-func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subscription) error {
+func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subscription, appendBatches func([]event.Batch) error) error {
 	l := s.log
 	conn, err := dialSource(ctx, l.config.Dialer, subscription.Source.Address, transport.ChannelFeed)
 	if err != nil {
@@ -99,7 +101,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		}
 		switch frame.Kind {
 		case kindBatches:
-			err = l.appendBatches(batches)
+			err = appendBatches(batches)
 		case kindPosition:
 			// Only the leader can tell an idle log from a parent that is cut off.
 			l.confirmSignal.Notify()
