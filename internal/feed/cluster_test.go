@@ -70,8 +70,7 @@ func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index
 type testCluster struct {
 	tb  testing.TB
 	ctx context.Context
-	// host, tailBytes and clusterID apply to the members that start afterwards.
-	host      string
+	// tailBytes and clusterID apply to the members that start afterwards.
 	tailBytes int64
 	clusterID event.ClusterID
 	// replicas are the voters that receive every commit.
@@ -105,7 +104,7 @@ func (c *lineCounter) Write(line []byte) (int, error) {
 func startCluster(tb testing.TB, voterCount int, tailBytes int64) *testCluster {
 	ctx, cancel := context.WithTimeout(tb.Context(), testTimeout)
 	tb.Cleanup(cancel)
-	c := &testCluster{tb: tb, ctx: ctx, host: "127.0.0.1", tailBytes: tailBytes, clusterID: event.ClusterID(uuid.New()), leader: "voter-1"}
+	c := &testCluster{tb: tb, ctx: ctx, tailBytes: tailBytes, clusterID: event.ClusterID(uuid.New()), leader: "voter-1"}
 	for i := range voterCount {
 		c.replicas = append(c.replicas, c.startMember(service.RoleVoter, fmt.Sprintf("voter-%d", i+1)))
 	}
@@ -113,7 +112,7 @@ func startCluster(tb testing.TB, voterCount int, tailBytes int64) *testCluster {
 }
 
 func (c *testCluster) startMember(role service.Role, name string) *testMember {
-	listener, err := net.Listen("tcp", c.host+":0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.tb, err)
 	identity := &transport.Identity{Name: name}
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))

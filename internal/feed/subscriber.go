@@ -46,9 +46,7 @@ func (l *Log) followParents(ctx context.Context) {
 		if candidate := selection.Candidate; candidate.ID != 0 && cancelByID[candidate.ID] == nil {
 			subscriptionCtx, cancel := context.WithCancel(ctx)
 			cancelByID[candidate.ID] = cancel
-			backup := newBackupFeed(s, candidate.Source)
-			receivers.Go(func() { backup.run(subscriptionCtx) })
-			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate, backup) })
+			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate) })
 		}
 		notify.WaitWithTimeout(ctx, l.selectSignal, selection.Deadline.Sub(clock.Now()))
 	}
@@ -65,10 +63,10 @@ func (s *subscriber) selectParents() feedplan.Selection {
 	return s.selector.Select(clock.Now(), ranking, tip.Index, max(confirmed.Index, hint.Index))
 }
 
-func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription, backup *backupFeed) {
+func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription) {
 	var err error
 	for err == nil {
-		err = s.receiveFeed(ctx, subscription, backup.appendParentBatches)
+		err = s.receiveFeed(ctx, subscription)
 	}
 	logSourceError(s.log.config.Logger, subscription.Source, err)
 	s.mutex.Lock()
@@ -79,7 +77,7 @@ func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.
 
 // receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
 // the same source can continue.
-func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subscription, appendBatches func([]event.Batch) error) error {
+func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subscription) error {
 	l := s.log
 	conn, err := dialSource(ctx, l.config.Dialer, subscription.Source.Address, transport.ChannelFeed)
 	if err != nil {
@@ -101,7 +99,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		}
 		switch frame.Kind {
 		case kindBatches:
-			err = appendBatches(batches)
+			err = l.appendBatches(batches)
 		case kindPosition:
 			// Only the leader can tell an idle log from a parent that is cut off.
 			l.confirmSignal.Notify()

@@ -37,18 +37,13 @@ func (f *follower) pollParents() {
 	c := f.cluster
 	topology := feedplan.Topology{Name: f.name, Role: service.RoleFollower, Leader: f.forwarder.GetLeadership().Leader}
 	for _, source := range c.voters {
-		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name, Address: source.name + ":7400"})
+		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name})
 	}
 	for _, source := range c.followers {
 		topology.Followers = append(topology.Followers, service.Endpoint{Name: source.name})
 	}
 	selection := f.selector.Select(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.Confirmed().Index)
-	// A polled feed is never steady, so stalls are drawn at random.
-	var backup feedplan.Subscription
-	if selection.Parent.ID != 0 && c.drawChance(0.1) {
-		backup, _ = topology.SelectBackup(selection.Parent.Source)
-	}
-	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate, backup} {
+	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate} {
 		for _, source := range c.voters {
 			f.pollSource(subscription, source.host, &source.view)
 		}
