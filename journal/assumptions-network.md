@@ -18,7 +18,7 @@ at the versions in `go.mod`, Linux man-pages 6.03, or an experiment with loopbac
 
 | Assumption | Source | Result |
 |---|---|---|
-| `TCP_USER_TIMEOUT` ends only connections that lose packets | tcp(7); experiment | It also covers a closed window: with 250 ms, a connection to a peer that did not read ended after 0.72 s. Replication to a paused voter can thus reconnect. Heartbeats and witness probes have their own connections, and are too small to close a window. |
+| `TCP_USER_TIMEOUT` ends only connections that lose packets | tcp(7); experiment | It also covers a closed window: with 250 ms, a connection to a peer that did not read ended after 0.72 s. Replication to a paused voter can thus reconnect, which causes no election and fails no append; see below. |
 | `ECONNREFUSED` means that the process is gone | `net.dialSerial`, `net.dialParallel` | For a name with several addresses that all fail, Go reports the first address's error. A false refusal can cost an election, and no data. |
 | The peer's kernel acknowledges | | A TCP proxy does so for a dead host. docs/operations.md asks for direct connections, and for one address family, because a member dials from its listening address. |
 | A datagram of 1,399 bytes arrives | ip(7); experiment | It needs an MTU of 1,427, or 1,447 with IPv6. udp(7) says that a larger one gets `EMSGSIZE`, but the default is `IP_PMTUDISC_WANT`, which fragments. Documented. |
@@ -32,7 +32,7 @@ at the versions in `go.mod`, Linux man-pages 6.03, or an experiment with loopbac
 | `TCP_INFO` and `SIOCOUTQ` work on accepted sockets | net/dial.go; experiment | Go listens with Multipath TCP by default, but a plain client's accepted socket is plain TCP. Go dials plain TCP. |
 | A paused peer leaves `tcpi_unacked` at 0 | Experiment | It was 0 with 3.8 MB queued. |
 | `tcpi_bytes_acked` plus `SIOCOUTQ` is the bytes written | Experiment | Plus 1 for the dialer's SYN, which cancels in the client's comparison. |
-| A delayed acknowledgement is not silence | include/net/tcp.h | The delay is 40 to 200 ms, and a gateway waits 220 ms. The witness waits for 6 probes, 150 ms, so it relies on the delay staying near its minimum. |
+| A delayed acknowledgement is not silence | include/net/tcp.h, `tcp_send_delayed_ack` | The delay is 40 to 200 ms, and a gateway waits 220 ms. The witness may wait only 150 ms; see below. |
 | A full listen backlog is no refusal | listen(2), tcp(7); experiment | The dial times out. Go takes the backlog from `somaxconn`. |
 | A DNS server's refusal is no refusal by a member | `net.newDNSError` | It wraps only context errors. |
 | A changed DNS name is followed | `net.Dialer` | Each dial resolves the name, and gossip does every 10 s. |
@@ -52,3 +52,29 @@ at the versions in `go.mod`, Linux man-pages 6.03, or an experiment with loopbac
 | cobra checks exclusive flags that come from the environment | `Command.execute` | It validates groups after `PersistentPreRunE`. |
 | A label cannot crash a scrape | client_golang's labels.go and registry.go | Names are valid UTF-8, and the registry recovers from a collector's panic. |
 | An API that returns nil does not stop the others | `errgroup.WithContext` | Only an error or `Wait` cancels the context. |
+
+## Two mismatches that need no change
+
+**Delayed acknowledgements and the witness.** A kernel counts as silent after 6 unanswered probes, which take 150 ms, and
+`TCP_DELACK_MAX` is 200 ms. Two facts close that gap:
+
+- The verdict also needs 300 ms without a heartbeat or a segment. After regular heartbeats the first probe leaves at 81 ms, so its
+  acknowledgement has 219 ms, and each later one has 300 ms. `TestLongestDelayedAcknowledgementIsNoSilence` covers this.
+- Irregular heartbeats postpone the first probe, and then only the 150 ms apply. But `tcp_send_delayed_ack` caps the delay at the larger
+  of 40 ms and the smoothed round trip, which the handshake has measured. The acknowledgement therefore arrives within
+  RTT + max(RTT, 40 ms), which is under 150 ms for any round trip under 75 ms.
+
+Beyond that round trip, a majority of voters could take a paused leader for a dead host. That costs one election and no data, and the
+allowance then rises to 1.1 s. Requiring 9 probes would instead delay some failovers by 75 ms.
+
+**`TCP_USER_TIMEOUT` and a closed window.** `tcp_probe_timer` aborts a connection once the timeout has passed since its first
+zero-window probe, although the peer answers every probe. Only a voter that does not read closes its window.
+
+- The end of a connection is no evidence against a leader. A witness connection carries under 2 KB a second, so its window stays open.
+- The leader redials every 25 ms, and a handshake completes as soon as the voter resumes. Within two heartbeats an empty append reveals
+  the lost batches, and the leader resends them. If a majority was paused, nothing has committed, so it still has them all in memory.
+
+To check this, three replicas of a `quorlog dev` cluster got SIGSTOP for 900 ms, three times, under
+`quorlog bench --rate 8000 --event-size 4KiB --payload random --duration 6s`. The host's `TCPAbortOnTimeout` rose by 3 in the first pause, and
+not in the others. The highest latency was 916 ms with the aborts, and 910 and 912 ms without. There was no election, and no attempt was refused or
+unknown. This was one run.

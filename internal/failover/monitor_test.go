@@ -168,6 +168,18 @@ func TestAcknowledgingKernelGetsThePauseAllowance(t *testing.T) {
 	h.requireSuspicion(ReasonPauseExceeded, KernelAcknowledging, PauseAllowance)
 }
 
+func TestLongestDelayedAcknowledgementIsNoSilence(t *testing.T) {
+	const maxAcknowledgementDelay = 200 * time.Millisecond // Linux's TCP_DELACK_MAX.
+	h := newHarness(t)
+	h.advanceTime(h.NextDeadline().Sub(h.now))
+	for range toleratedPause / maxAcknowledgementDelay {
+		h.cutLink(maxAcknowledgementDelay)
+		h.hasNewSegment = true
+	}
+	h.cutLink(ProbeInterval)
+	h.requireNoSuspicion()
+}
+
 func TestOneSilentConnectionIsNoEvidence(t *testing.T) {
 	h := newHarness(t)
 	h.ObserveDisconnection()
