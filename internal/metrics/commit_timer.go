@@ -49,17 +49,19 @@ func (t *CommitTimer) RecordProposal(now clock.Instant, tip event.Tip) {
 }
 
 // RecordCommit ends the timing of the batches through commit. It discards those of earlier terms,
-// which may have been truncated.
-func (t *CommitTimer) RecordCommit(now clock.Instant, commit event.Tip) {
+// which may have been truncated. It returns the longest duration, or 0 if it ends none.
+func (t *CommitTimer) RecordCommit(now clock.Instant, commit event.Tip) (longest time.Duration) {
 	t.proposals = slices.DeleteFunc(t.proposals, func(pending proposal) bool {
 		if pending.tip.Term == commit.Term && pending.tip.Index <= commit.Index {
 			duration := now.Sub(pending.proposedAt)
 			t.histogram.Observe(duration.Seconds())
 			t.samples[t.sampleCount%maxSampleCount] = commitSample{committedAt: now, duration: duration}
 			t.sampleCount++
+			longest = max(longest, duration)
 		}
 		return !commit.IsBehind(pending.tip)
 	})
+	return longest
 }
 
 // ListRecentDurations returns the input of SummarizeDurations, which is too slow to run under the

@@ -33,6 +33,8 @@ type overloadDetector struct {
 	queueLength atomic.Int64
 	// overloadedUntil is a clock.Instant.
 	overloadedUntil atomic.Int64
+	// commitDuration is the last argument of Server.ObserveCommitDuration.
+	commitDuration atomic.Int64
 
 	mutex        sync.Mutex
 	backlogUntil clock.Instant
@@ -43,14 +45,27 @@ type overloadDetector struct {
 	initialPeriodEnd clock.Instant
 }
 
+// ObserveCommitDuration records the longest time from proposal to commit among the batches that
+// have just committed. It never blocks.
+func (s *Server) ObserveCommitDuration(duration time.Duration) {
+	s.overload.commitDuration.Store(int64(duration))
+}
+
 func (d *overloadDetector) observeArrival() { d.queueLength.Add(1) }
 
 // observeReply must follow each observeArrival. delay is the time between the two, and err the outcome.
 func (d *overloadDetector) observeReply(now clock.Instant, delay time.Duration, err error) (isOverloaded bool) {
-	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay {
+	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay && (!d.isOverloaded(now) || d.hasQueued(delay)) {
 		d.observeBacklog(now, delay, queueLength, errors.Is(err, problem.Overloaded))
 	}
 	return d.isOverloaded(now)
+}
+
+// hasQueued reports whether delay is too long for the commit alone, and the wait for the next batch.
+// Only such a delay prolongs an overload. A disk that became slow during one would otherwise prolong
+// it indefinitely, and every fairWindow would mistake the disk's latency for a queue and shrink.
+func (d *overloadDetector) hasQueued(delay time.Duration) bool {
+	return delay >= time.Duration(d.commitDuration.Load())*3/2
 }
 
 func (d *overloadDetector) isOverloaded(now clock.Instant) bool {
@@ -68,8 +83,9 @@ func (d *overloadDetector) observeBacklog(now clock.Instant, delay time.Duration
 		d.initialLength = max(d.initialLength, queueLength)
 	}
 	hasGrown := queueLength > d.initialLength+max(d.initialLength/queueGrowthDivisor, minQueueGrowth)
-	// A queue that is as long as the appends' timeout cannot grow.
-	isStillExpiring := hasExpired && now >= d.initialPeriodEnd
+	// A queue that is as long as the appends' timeout cannot grow. In a short queue, appends expire
+	// for another reason, such as a lookup in an archive that is down.
+	isStillExpiring := hasExpired && now >= d.initialPeriodEnd && queueLength >= minQueueGrowth
 	if hasGrown && delay >= d.initialDelay+minDelayGrowth || isStillExpiring || d.isOverloaded(now) {
 		d.overloadedUntil.Store(int64(now.Add(overloadTimeout)))
 	}

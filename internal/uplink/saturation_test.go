@@ -73,6 +73,7 @@ func TestAnsweredAppendLeavesTheDetectorsQueue(t *testing.T) {
 func TestQueueThatKeepsExpiringIsAnOverload(t *testing.T) {
 	const timeout = 2 * time.Second
 	var detector overloadDetector
+	detector.queueLength.Store(minQueueGrowth)
 	for elapsed := time.Duration(0); elapsed <= timeout; elapsed += 100 * time.Millisecond {
 		detector.observeArrival()
 		if actual, expected := detector.observeReply(clock.Instant(elapsed), timeout, problem.Overloaded), elapsed == timeout; actual != expected {

@@ -95,7 +95,7 @@ func (c *consensus) step(input func(now clock.Instant)) {
 	}
 	c.applySummary(c.replica.GetSummary())
 	if len(effects.Committed) > 0 {
-		c.commitTimer.RecordCommit(now, c.summary.Commit)
+		c.announcer.ObserveCommitDuration(c.commitTimer.RecordCommit(now, c.summary.Commit))
 		c.elections.RecordCommit(now, c.summary.Commit.Term, c.summary.Term)
 	}
 	// The replica reuses these slices, which would keep the batches of its largest step reachable.
