@@ -9,15 +9,17 @@ import (
 
 // resource is something that a member could leak.
 type resource struct {
-	name, metricName string
-	// divisor converts the metric to the unit in name.
+	name string
+	// linePrefix precedes the value in the text of the metrics or of the heap profile.
+	linePrefix string
+	// divisor converts the value to the unit in name.
 	divisor Figure
 	// maxGrowth is the target for each role.
 	maxGrowth map[service.Role]Figure
 }
 
 var resources = []resource{
-	{"heap_mb", "go_memstats_heap_alloc_bytes", megabyte, map[service.Role]Figure{service.RoleVoter: 16, service.RoleFollower: 4, service.RoleGateway: 2}},
+	{"heap_mb", "# HeapAlloc =", megabyte, map[service.Role]Figure{service.RoleVoter: 16, service.RoleFollower: 4, service.RoleGateway: 2}},
 	{"resident_mb", "process_resident_memory_bytes", megabyte, map[service.Role]Figure{service.RoleVoter: 128, service.RoleFollower: 32, service.RoleGateway: 16}},
 	{"goroutines", "go_goroutines", 1, map[service.Role]Figure{service.RoleVoter: 8, service.RoleFollower: 4, service.RoleGateway: 4}},
 	{"descriptors", "process_open_fds", 1, map[service.Role]Figure{service.RoleVoter: 8, service.RoleFollower: 4, service.RoleGateway: 4}},

@@ -40,22 +40,25 @@ func sampleResources(r *run) error {
 }
 
 func (r *run) sampleMember(member localcluster.Member) error {
-	// Only the second garbage collection empties a sync.Pool.
-	for _, profileName := range []string{"goroutine", "heap", "heap"} {
+	for _, profileName := range []string{"goroutine", "heap"} {
 		if err := r.collectProfile(member, profileName); err != nil {
 			return err
 		}
 	}
-	metrics, err := member.SendRequest(r.ctx, http.MethodGet, "/metrics", nil)
-	if err != nil {
+	metrics, metricsErr := member.SendRequest(r.ctx, http.MethodGet, "/metrics", nil)
+	// Only this second garbage collection empties a sync.Pool. Unlike the metric, the profile's
+	// HeapAlloc excludes the garbage from encoding a profile, which grows throughout the run.
+	heapText, heapErr := member.SendRequest(r.ctx, http.MethodGet, "/debug/pprof/heap?gc=1&debug=1", nil)
+	if err := errors.Join(metricsErr, heapErr); err != nil {
 		return err
 	}
+	text := string(metrics) + string(heapText)
 	sample := ResourceSample{Seconds: r.getElapsed(clock.Now()).Seconds(), Member: member.Name, Role: member.Role, Values: map[string]Figure{}}
 	for _, measured := range resources {
 		var value Figure
-		_, suffix, _ := strings.Cut(string(metrics), "\n"+measured.metricName+" ")
+		_, suffix, _ := strings.Cut(text, "\n"+measured.linePrefix+" ")
 		if _, err := fmt.Sscan(suffix, &value); err != nil {
-			return fmt.Errorf("parse the metric %s: %w", measured.metricName, err)
+			return fmt.Errorf("parse the value after %q: %w", measured.linePrefix, err)
 		}
 		sample.Values[measured.name] = value / measured.divisor
 	}
