@@ -51,18 +51,22 @@ func addGrowthFigures(figures map[string]Figure, samples []ResourceSample, names
 	}
 }
 
-// measureGrowth returns the minimum of the last quarter of samples minus that of the second, or NaN
-// for fewer than four. The first quarter is the warm-up. A leak raises the minimum, while
-// leadership and the backlog of a fault raise only some samples.
+// measureGrowth returns by how much both the minimum and the median rose from the second quarter
+// of samples to the last, or NaN for fewer than four. A leak raises both. An emptied tail moves
+// only the minimum, and leadership or idle connections only the median.
 func (r resource) measureGrowth(samples []ResourceSample) Figure {
 	quarterCount := len(samples) / 4
-	return r.findMinimum(samples[len(samples)-quarterCount:]) - r.findMinimum(samples[quarterCount:2*quarterCount])
+	if quarterCount == 0 {
+		return Figure(math.NaN())
+	}
+	second, last := r.listSortedValues(samples[quarterCount:2*quarterCount]), r.listSortedValues(samples[len(samples)-quarterCount:])
+	return min(last[0]-second[0], last[quarterCount/2]-second[quarterCount/2])
 }
 
-func (r resource) findMinimum(samples []ResourceSample) Figure {
-	minimum := Figure(math.Inf(1))
+func (r resource) listSortedValues(samples []ResourceSample) (values []Figure) {
 	for _, sample := range samples {
-		minimum = min(minimum, sample.Values[r.name])
+		values = append(values, sample.Values[r.name])
 	}
-	return minimum
+	slices.Sort(values)
+	return values
 }

@@ -12,7 +12,8 @@ func TestGrowthFigures(t *testing.T) {
 	for name, goroutineCounts := range map[string][]Figure{
 		"warms-up":       {10, 20, 50, 50, 50, 50, 50, 50},
 		"leads-at-times": {50, 90, 50, 90, 90, 90, 50, 90},
-		"leaks":          {50, 51, 52, 93, 54, 55, 56, 57},
+		"leaks":          {50, 51, 52, 53, 54, 55, 56, 97},
+		"drops-once":     {50, 50, 10, 50, 50, 50, 50, 50},
 		"three-samples":  {50, 50, 50},
 	} {
 		for _, count := range goroutineCounts {
@@ -24,7 +25,7 @@ func TestGrowthFigures(t *testing.T) {
 		addGrowthFigures(figures, samples, names)
 		return figures["voter_growth_goroutines"]
 	}
-	if growth := measureGrowth("warms-up", "leads-at-times"); growth != 0 {
+	if growth := measureGrowth("warms-up", "leads-at-times", "drops-once"); growth != 0 {
 		t.Errorf("growth without a leak = %v, expected 0", growth)
 	}
 	if growth := measureGrowth("warms-up", "leaks", "leads-at-times"); growth != 4 {
