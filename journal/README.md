@@ -82,6 +82,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [simulator](simulator.md): The deterministic simulator
 - [planted-bugs](planted-bugs.md): Whether the simulator detects a removed safety rule
+- [soak](soak.md): Measuring growth through an hour of faults, and the leaks found
 - [fault-injection](fault-injection.md): Faults in an unmodified binary
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [audit](audit.md): Checks of the promises with an independent client
