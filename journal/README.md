@@ -62,6 +62,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [tls-transport](tls-transport.md): TLS on non-blocking sockets
 - [tls-latency](tls-latency.md): The p99 with TLS at peak load
+- [tls-storm](tls-storm.md): The reconnect storm with TLS
 - [gossip-authentication](gossip-authentication.md): Forged and replayed gossip
 - [tokens](tokens.md): Clients' tokens and their revocation
 

@@ -19,7 +19,7 @@ security on, the highest rate and the p99 at peak load should stay within 15%.
 |---|---|---|---|
 | No TLS | 0.1 to 0.3 ms | the same | 5 to 7 KB |
 | X25519 with ML-KEM, Go's default | 1.86 ms | 1.60 ms | 21 KB |
-| X25519, chosen | 1.37 ms | 1.16 ms | 15 KB |
+| X25519, later replaced by P-256 ([tls-storm.md](tls-storm.md)) | 1.37 ms | 1.16 ms | 15 KB |
 
 ## Cost
 

@@ -1,0 +1,48 @@
+# The reconnect storm with TLS
+
+`quorlog-chaos run --peak --secure reconnect-storm` failed: 46,300 appends timed out. Every figure below is from a single run on 32 virtual CPUs,
+which hold all members and generators. Their speed varied between runs. Profiles are `perf record -a -g` over the storm's first 6 s.
+
+## Cause
+
+The machine has too little CPU time. At 62 µs an append, 210,000 a second already fill the gateways' 13 CPUs without TLS. Handshakes then took 25% of
+the gateways' samples and 53% of the storm generators'. Three things turned that backlog into failures:
+
+- **The leader's page faults.** A backlog grows its heap, and the first touch of huge pages was 26% to 47% of the voters' samples. One run *without* TLS
+  acknowledged almost nothing for 3 s. See [huge-page-faults.md](huge-page-faults.md).
+- **The generators' threads.** Dials kept 72 threads runnable, also on the voters' CPUs, where a thread then waited three times as long as it ran.
+  The leader reported an overload, and each refusal added a retry.
+- **A defect in the generator.** The appends of all producers that had yet to connect went through the first connection, and so to one gateway.
+
+Members cache verified tokens, and the native port never used Go's hybrid key exchange, so neither was a cost.
+
+## The handshake
+
+| Change | Share of a handshake's samples |
+|---|---|
+| P-256 instead of X25519, for which Go's key generation has no precomputed table | The key exchange falls from 39% to 22% at a gateway |
+| A client caches the chains that it has verified | From 15% to 0 at the client |
+| The accepting side on its own goroutine, with raw system calls | No gain: the runtime's monitor thread stayed at 10% of the gateways' samples, and stack growth at 3%. "Remove the handshake's own goroutine and raw system calls" deletes it. |
+| Session resumption | Not built. Go repeats the key exchange, so a gateway would save only its signature (18%), and pay for a ticket. A session would also outlive its certificate. |
+
+The cache mostly helps a process with many connections, such as the generator. In the generator every handshake is still a full one for the gateway.
+
+## Runs
+
+| Cumulative change | Failed appends | Backlog, s (target 5) | All connected, s |
+|---|---|---|---|
+| P-256, and appends spread over the connected producers | over 13,000 | | |
+| Four threads in each generator; a resident heap on voters; `SCHED_BATCH` on gateways, in this run | 20,715 | 8.4 | 12.5 |
+| Only the leader decides that it is overloaded (on another machine, with its memory touched beforehand) | 0 | 3.1 | 11.1 |
+| **The chain cache** (on the first machine, while profiled) | 5 | 4.1 | 11.5 |
+
+| Rejected, each against one of the last two rows | | | |
+|---|---|---|---|
+| Twelve threads in each generator | 20,060 | 6.9 | 9.9 |
+| Voters at nice -10, gateways with `SCHED_BATCH` | 0 | 3.8 | 10.8 |
+| 10, 4 and 13 CPUs for voters, followers and gateways, with `SCHED_BATCH` | 0 | 4.2 | 10.9 |
+| Generators kept off the gateways' CPUs | 53 | 4.1 | 11.7 |
+
+**The scenario has no slack on one machine.** The generators still send 2 to 6 s late, which is most of the latency, and their last connections open
+after the storm's 10 s. A fifth of the voters' CPU time stays idle while threads wait on other CPUs, even when each generator has its own CPUs. We have
+not found why the kernel leaves it so, and have not run the storm on separate machines.
