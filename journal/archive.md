@@ -112,3 +112,24 @@ voter asks for the others' ranges before its first pull.
 The directory meets it. The S3 column proves nothing either way: the time that the CPUs waited for their host fell from 264 s to 5 s
 over the series, and that moved p99 far more than archiving did. A run has only about five uploads and one or two removals. Three
 pairs on a busier machine were no better: 420 and 87 ms, 76 and 89 ms, and 129 and 35 ms.
+
+### Removing segments
+
+On an idle host, three runs with SeaweedFS gave 1.38, 1.13 and 1.28 times a p99 of 7.8 to 8.3 ms.
+
+- Wrong guess: bursts of CPU time. In a profile, uploading, signing and verifying took 0.06 cores, and SeaweedFS 0.31.
+- Wrong guess: that SeaweedFS disturbs the voters. With its data on tmpfs and its threads off their CPUs, the ratios were 1.24, 1.60 and 1.22.
+
+A log of slow file operations showed the cause. This ext4 is mounted with `discard` and has no journal, so unlinking a segment trims it at once. That took 9 to 13 ms,
+in which the writes of all five voters waited. Each removes a segment every 2.5 s, which stalls the shared disk for 2% of the time.
+
+A voter now keeps the unlinked file open and truncates it by 1 MiB every 10 ms, about 0.6 ms a step. It stops if the file has another link or descriptor, or
+the disk has under 4 GiB free. Merged index runs, which are far larger and which all voters remove at about the same time, are freed in the same way; that was not timed.
+
+| p99, ms; longest gap, ms; cores that the host withheld | No archive | In steps | At once |
+|---|---|---|---|
+| Round 1 | 15.8; 14.7; 1.82 | 14.8; 8.4; 0.77 | 15.7; 13.4; 0.75 |
+| Round 2 | 10.4; 10.6; 0.36 | 9.5; 8.1; 0.07 | 10.6; 16.0; 0.09 |
+| Round 3 | 9.4; 12.4; 0.05 | 9.9; 8.7; 0.09 | 11.8; 14.3; 0.06 |
+
+Only in round 3 was the host as idle for the reference as for the others. Its ratios are 1.06 in steps and 1.26 at once.

@@ -29,3 +29,16 @@ The scenarios inject their faults in the seconds in which the heap first grows. 
 | `--prefault-heap`, which a pinned local cluster passes | Alone it made things worse. The cluster was ready after 2 s, and the first three seconds of load had a p99 of 77 to 120 ms. | Yes |
 | A voter is ready only once that heap is resident | With the previous row, gaps of 7 and 13 ms in single runs | Yes |
 | Small pages for tables, for filters under 32 MiB, and for the heap beyond 768 MiB | Not timed by itself | Yes |
+
+## With memory that the host keeps
+
+Three alternating runs on an idle machine of the same type that returns no memory, after 32 GiB of it had been touched. The old code has no long gaps there,
+which agrees with the cause above. The gain itself rests on single runs on the first machine: 35 and 14 ms before, with tracing on, and 7 and 13 ms after.
+
+| ms | Before | After |
+|---|---|---|
+| Gap of `quorlog-chaos run --peak leader-fsync-stalls` | 6.3, 9.5, 4.5 | 7.5, 10.6, 10.6 |
+| Gap of `leader-disk-hangs` | 9.2, 11.7, 10.9 | 8.6, 10.5, 8.8 |
+| p99 of `scripts/bench-cluster 30 600 --rate 70000 --duration 16s` | 8.7, 8.5, 8.8 | 8.3, 8.2, 7.8 |
+
+A small local cluster still grows its heap under load, unless `serve` gets the flag.

@@ -81,11 +81,17 @@ func (d directory) removeFilesExcept(retainedNames []string) error {
 		return err
 	}
 	names, err := d.fs.List(d.path)
+	var paths []string
 	for _, name := range names {
 		isIndexFile := name == manifestName || name == temporaryManifestName || strings.HasSuffix(name, runSuffix)
 		if isIndexFile && !slices.Contains(retainedNames, name) {
-			err = errors.Join(err, d.fs.Remove(d.getPath(name)))
+			paths = append(paths, d.getPath(name))
 		}
 	}
-	return err
+	return vfs.DeallocateGradually(d.fs, paths, func() error {
+		for _, path := range paths {
+			err = errors.Join(err, d.fs.Remove(path))
+		}
+		return err
+	})
 }

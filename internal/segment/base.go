@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/vfs"
 )
 
 // Base describes the log before the first stored batch. It is zero until a prefix is removed.
@@ -45,7 +46,13 @@ func (l *Log) DetachPrefix(base event.Tip) (removeFiles func() error) {
 	l.segments = l.segments[len(detached):]
 	l.damage = removeRange(l.damage, Range{First: 1, Last: l.getBase().Index})
 	l.invalidateReads()
-	return func() error { return l.removeSegments(detached) }
+	return func() error {
+		paths := make([]string, len(detached))
+		for i, segment := range detached {
+			paths[i] = l.getSegmentPath(segment)
+		}
+		return vfs.DeallocateGradually(l.fileSystem, paths, func() error { return l.removeSegments(detached) })
+	}
 }
 
 // countSegmentsThrough returns how many sealed segments end at or before base.
