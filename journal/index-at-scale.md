@@ -74,20 +74,54 @@ The first measurement preceded the shards described below, and its host took muc
 
 Network faults were not measured with this index.
 
+### The profile
+
+Six later pairs had a median p99 ratio of 2.3, against a target of 1.5. The runs below used a patch that is not in the repository: it reused one built index, and
+omitted the final replay from each member.
+
+**Start-up.** In a trace, the voters were still loading filters when the measurement began, through [slow huge page faults](huge-page-faults.md). The leader read several
+runs for each append, and refused appends. A rolling restart could do the same to a deployed cluster, so a voter is now ready only once its filters are loaded.
+
+`index-restarts` waits for readiness, so it now includes that load, and five voters on one disk took 8.1 s. The leader's 256 lookup workers compete with the
+reads that would make them unnecessary. With 4 workers until the filters are loaded it took 3.4 s, and 1.2 s for one voter. These are single runs, and the host withheld 3.0 and 0.2 cores.
+
+**Steady state.** Lookups took 0.4 of the voters' 8 cores. To cancel the host's noise, one run changed the method every 500 ms. These are medians of seven such windows:
+
+| Reads | p50, ms | p99, ms |
+|---|---|---|
+| Buffered, on a thread each | 4.3 | 11.1 |
+| Direct, on a thread each | 4.4 | 18.6 |
+| Direct, in batches through `io_submit`, with an eventfd in Go's poller | 4.3 | 10.4 |
+| Direct, with 55% of them skipped | 4.1 | 8.9 |
+| All skipped | 3.8 | 8.8 |
+
+Wrong guess: that threads and wake-ups were the cost. Fewer reads gain more than cheaper ones, so the prototype with `io_submit` was dropped.
+Tables had 256 MiB reserved and use 32. They now have 64, which covers a flush that stalls for 40 s at peak load, and the filters have the rest.
+The leader's reads fell from 46 to 24 MB/s, of which the scrubber has up to 10.
+
+| Pair | A billion IDs: p50, p99 ms; withheld cores | Empty log | Ratio |
+|---|---|---|---|
+| 1 | 3.5, 9.3; 0.16 | 3.8, 14.7; 0.43 | 0.63 |
+| 2 | 4.4, 15.5; 0.70 | 5.9, 54.9; 1.70 | 0.28 |
+| 3 | 4.8, 13.7; 0.97 | 3.8, 15.0; 0.06 | 0.91 |
+
+A ratio under 1 only shows that the index now costs less than this machine's noise. An unpaired run with the index, at 0.05 cores, had 2.8 and 6.1 ms.
+Single runs with the index had gaps of 9 ms for `leader-fsync-stalls`, 21 for `leader-disk-hangs`, 102 for `leader-killed` and 926 for `leader-pauses`.
+
 ## 160 billion IDs (derived)
 
 `go test ./internal/dedup -run '^$' -bench Projection -benchtime 1x` applies the production merge policy and filter plan to run sizes.
-It assumes random IDs only, and merges that finish at once. For a billion IDs it predicts 0.13 reads, and we measured about 0.14.
+It assumes random IDs only, and merges that finish at once. For a billion IDs it predicts 0.06 reads, and we measured about 0.05.
 
 | IDs | `--index-memory` | Reads an append: mean, worst | Bytes written an append | Most disk in use |
 |---|---|---|---|---|
-| 1 billion | 1 GiB | 0.05, 0.13 | 115 | 22 GB |
-| 10 billion | 1 GiB | 0.94, 1.10 | 235 | 211 GB |
-| 160 billion | 1 GiB | 1.67, 2.11 | 480 | 3.3 TB |
-| 160 billion | 4 GiB | 1.09, 1.56 | 400 | 3.3 TB |
-| 160 billion | 16 GiB | 0.88, 1.07 | 246 | 3.3 TB |
+| 1 billion | 1 GiB | 0.02, 0.06 | 115 | 22 GB |
+| 10 billion | 1 GiB | 0.90, 1.09 | 207 | 206 GB |
+| 160 billion | 1 GiB | 1.59, 2.09 | 464 | 3.3 TB |
+| 160 billion | 4 GiB | 1.08, 1.52 | 409 | 3.5 TB |
+| 160 billion | 16 GiB | 0.88, 1.07 | 245 | 3.3 TB |
 
-At 70,000/s and 1 GiB that is at most 148,000 reads/s on the leader, and 34 MB/s of writes on each voter: each entry is written 23 times. That needs a local NVMe disk; the
+At 70,000/s and 1 GiB that is at most 147,000 reads/s on the leader, and 32 MB/s of writes on each voter: each entry is written 23 times. That needs a local NVMe disk; the
 virtual disk above would not hold it. One read at 1 GiB would need a rewrite of the whole index for each 800 million IDs, or 4 KB an append.
 
 The first projection needed 6.3 TB, for a merge of the whole index that takes more than a day and begins again after each restart. Runs of
