@@ -42,3 +42,4 @@ which agrees with the cause above. The gain itself rests on single runs on the f
 | p99 of `scripts/bench-cluster 30 600 --rate 70000 --duration 16s` | 8.7, 8.5, 8.8 | 8.3, 8.2, 7.8 |
 
 A small local cluster still grows its heap under load, unless `serve` gets the flag.
+On the first machine, at 800,000/s, the old code fell behind in two runs of two, and the new code in one of three; its other two had a p99 of 27 and 28 ms.
