@@ -22,6 +22,7 @@ Three guesses were wrong, each in ten-minute runs on 8 cores.
   so a voter's samples range from 65 to 318. A run needs enough rounds for each quarter to have an idle sample.
 
 A build that leaked a goroutine, a descriptor and 256 KiB in each `GET /v1/replicas` missed 9 of the 12 targets in four minutes.
+The figure misses a leak that starts in the last quarter, and up to 64 MiB on a voter whose tail is emptied in that quarter.
 
 ## Leaks
 
