@@ -9,6 +9,7 @@ import (
 )
 
 func TestSlowDiskDoesNotProlongAnOverload(t *testing.T) {
+	t.Parallel()
 	for _, commitLatency := range []time.Duration{300 * time.Millisecond, 900 * time.Millisecond} {
 		model := new(leaderModel)
 		model.applyLoad(3*time.Second, 200, 100)
@@ -23,6 +24,7 @@ func TestSlowDiskDoesNotProlongAnOverload(t *testing.T) {
 }
 
 func TestQueueInFrontOfASlowDiskProlongsAnOverload(t *testing.T) {
+	t.Parallel()
 	model := &leaderModel{commitLatency: 300 * time.Millisecond}
 	model.detector.commitDuration.Store(int64(model.commitLatency))
 	model.applyLoad(5*time.Second, 80, 40)
@@ -33,6 +35,7 @@ func TestQueueInFrontOfASlowDiskProlongsAnOverload(t *testing.T) {
 }
 
 func TestFewExpiringLookupsAreNoOverload(t *testing.T) {
+	t.Parallel()
 	const timeout = 2 * time.Second
 	var detector overloadDetector
 	for elapsed := time.Duration(0); elapsed <= 2*timeout; elapsed += 100 * time.Millisecond {
