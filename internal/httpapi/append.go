@@ -39,10 +39,10 @@ type pendingAppend struct {
 	result appendResult
 }
 
-func startAppend(appender service.Appender, request event.Append, link chain.Link) *pendingAppend {
+func startAppend(appender service.Appender, request event.Append, link chain.Link, deadline time.Time) *pendingAppend {
 	pending := new(pendingAppend)
 	pending.done.Add(1)
-	chain.Append(appender, request, link, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+	chain.Append(appender, request, link, deadline, func(receipt event.Receipt, err error) {
 		pending.result.receipt = receipt
 		if err != nil {
 			pending.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
@@ -75,7 +75,7 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	result := h.appendEvent(encoded)
+	result := h.appendEvent(encoded, time.Now().Add(getTimeout(request.Context())))
 	if result.failure != nil {
 		return result.failure
 	}
@@ -83,8 +83,8 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	return nil
 }
 
-func (h *handler) appendEvent(request event.Append) appendResult {
-	return startAppend(h.backend.Appender, request, chain.Link{}).waitForResult()
+func (h *handler) appendEvent(request event.Append, deadline time.Time) appendResult {
+	return startAppend(h.backend.Appender, request, chain.Link{}, deadline).waitForResult()
 }
 
 // parseIdempotencyKey accepts a bare request ID, or one in double quotes with \" and \\ escapes.

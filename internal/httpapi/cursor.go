@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +22,7 @@ const (
 )
 
 func (h *handler) serveCursors(response http.ResponseWriter, request *http.Request, query url.Values) error {
-	ctx, cancel := context.WithTimeout(request.Context(), service.DefaultTimeout)
+	ctx, cancel := newBackendContext(request)
 	defer cancel()
 	cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
 	if err != nil {
@@ -33,7 +32,9 @@ func (h *handler) serveCursors(response http.ResponseWriter, request *http.Reque
 }
 
 func (h *handler) serveCursor(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	cursor, err := h.backend.GetCursor(request.Context(), strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	cursor, err := h.backend.GetCursor(ctx, strings.TrimPrefix(request.URL.Path, cursorPathPrefix))
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), service.DefaultTimeout)
+	ctx, cancel := newBackendContext(request)
 	defer cancel()
 	if err := h.checkCursorHistory(ctx, response, query, write.NextOffset); err != nil {
 		return err

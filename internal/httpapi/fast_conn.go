@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
@@ -63,13 +64,14 @@ func (c *fastConn) serveRequests() error {
 		if err != nil {
 			return err
 		}
+		deadline := time.Now().Add(service.DefaultTimeout)
 		validated, err := c.validateRequest(request)
 		if err != nil {
 			return errNotSimple // net/http finds the same error, and reports it.
 		}
 		c.received = c.received[:copy(c.received, c.received[request.byteCount:])]
 		c.skippableBytes = maxTrailingLineEndBytes
-		if err := c.writeResponse(c.handler.appendEvent(validated)); err != nil {
+		if err := c.writeResponse(c.handler.appendEvent(validated, deadline)); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -52,12 +53,15 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 		writeProblem(response, request, http.StatusMethodNotAllowed, &problem.Error{Code: problem.InvalidRequest, Detail: detail})
 		return nil
 	}
+	arrivalTime := time.Now()
 	grant, err := h.authorizeRequest(request, matched)
 	if err != nil {
 		return err
 	}
 	if grant != nil {
 		defer closeWithGrant(request, grant)()
+		// Authorization takes up to auth.StartupTimeout in a new process.
+		request = deductFromTimeout(request, time.Since(arrivalTime))
 	}
 	query, err := parseQuery(request.URL.RawQuery, selected.parameters)
 	if err != nil {

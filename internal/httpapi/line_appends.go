@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 const uploadBufferBytes = 128 << 10
@@ -26,7 +27,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		return err
 	}
 	var lines lineReader
-	pipeline := newLinePipeline(h.backend)
+	pipeline := newLinePipeline(h.backend, getTimeout(request.Context()))
 	pipelineBytes := 0
 	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + lines.reader.Size() + pipelineBytes })
 	defer body.memory.Release()
@@ -80,4 +81,6 @@ func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
 			pipeline.addAppend(line.request)
 		}
 	}
+	// Only the first group can have been received before the authorization.
+	pipeline.timeout = service.DefaultTimeout
 }

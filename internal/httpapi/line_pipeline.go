@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
@@ -39,6 +40,8 @@ func (l pendingLine) needsResend() bool {
 // flight form one chain, in which each also names the preceding one as its `after`.
 type linePipeline struct {
 	backend service.Backend
+	// timeout applies to the next line.
+	timeout time.Duration
 	results resultLog
 	// hasRefusedLine is true once a line was refused with its request ID left absent from the log.
 	hasRefusedLine bool
@@ -54,8 +57,8 @@ type linePipeline struct {
 	link chain.Link
 }
 
-func newLinePipeline(backend service.Backend) *linePipeline {
-	return &linePipeline{backend: backend, windowIDs: make(map[string]struct{})}
+func newLinePipeline(backend service.Backend, timeout time.Duration) *linePipeline {
+	return &linePipeline{backend: backend, timeout: timeout, windowIDs: make(map[string]struct{})}
 }
 
 func (p *linePipeline) getHeldBytes() int {
@@ -101,7 +104,7 @@ func (p *linePipeline) startLine(request event.Append) pendingLine {
 		p.link = chain.Link{ChainID: chain.NewID(), SkipsConflict: true}
 	}
 	p.lastAbsentID = ""
-	p.last = pendingLine{startAppend(p.backend.Appender, chained, p.link), request, isSuccessor}
+	p.last = pendingLine{startAppend(p.backend.Appender, chained, p.link, time.Now().Add(p.timeout)), request, isSuccessor}
 	return p.last
 }
 

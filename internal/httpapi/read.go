@@ -25,7 +25,7 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, qu
 	if err := h.checkHistory(response, query, readerOffset); err != nil {
 		return service.Page{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+request.Wait)
+	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx)+request.Wait)
 	defer cancel()
 	if request.Wait > 0 {
 		defer context.AfterFunc(h.serving, cancel)()
@@ -120,7 +120,7 @@ func (h *handler) serveReceipt(response http.ResponseWriter, request *http.Reque
 	if err := event.ValidateRequestID("request ID", requestID); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), service.DefaultTimeout)
+	ctx, cancel := newBackendContext(request)
 	defer cancel()
 	receipt, err := h.backend.FindRequest(ctx, requestID)
 	if err != nil {

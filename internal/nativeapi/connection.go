@@ -78,6 +78,8 @@ func (c *connection) sendLargeReply(ctx context.Context, reply *native.Reply, by
 }
 
 func (c *connection) handleFrame(frame transport.Frame) {
+	// The timeout includes authorization, which takes up to auth.StartupTimeout in a new process.
+	arrivalTime := time.Now()
 	request, err := native.DecodeRequest(frame)
 	if err == nil {
 		err = c.authorizeRequest(request.Kind)
@@ -89,12 +91,13 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	backend := &c.server.backend
 	switch request.Kind {
 	case native.KindAppend:
-		c.startAppend(request.ID, request.Append, request.Link, request.Timeout)
+		c.startAppend(request.ID, request.Append, request.Link, arrivalTime.Add(request.Timeout))
 	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer,
 		native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)
 		}
+		request.Timeout -= time.Since(arrivalTime)
 		c.queries.startQuery(request)
 	case native.KindStatus:
 		status := backend.GetStatus()
@@ -117,7 +120,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	}
 }
 
-func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Link, timeout time.Duration) {
+func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Link, deadline time.Time) {
 	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
 	c.mutex.Lock()
 	if c.server.isDraining.Load() {
@@ -128,7 +131,7 @@ func (c *connection) startAppend(id native.CorrelationID, request event.Append, 
 	c.hasAppended = true
 	c.pendingAppendCount++
 	c.mutex.Unlock()
-	chain.Append(c.server.backend.Appender, request, link, time.Now().Add(timeout), func(receipt event.Receipt, err error) {
+	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
 		c.finishAppend(id, receipt, err)
 	})
 }

@@ -20,6 +20,10 @@ import (
 )
 
 func startServer(t *testing.T, backend service.Backend) (*Server, string) {
+	return startServerAs(t, backend, new(transport.Identity))
+}
+
+func startServerAs(t *testing.T, backend service.Backend, identity *transport.Identity) (*Server, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -27,7 +31,7 @@ func startServer(t *testing.T, backend service.Backend) (*Server, string) {
 	server := NewServer(backend, slog.New(slog.DiscardHandler))
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		transport.Serve(t.Context(), listener, new(transport.Identity), transport.Handlers{transport.ChannelClient: server.ServeConn})
+		transport.Serve(t.Context(), listener, identity, transport.Handlers{transport.ChannelClient: server.ServeConn})
 	})
 	t.Cleanup(serving.Wait)
 	return server, listener.Addr().String()
@@ -39,7 +43,11 @@ type testConn struct {
 }
 
 func dialServer(t *testing.T, address string) testConn {
-	conn, err := transport.Dialer{Identity: new(transport.Identity)}.Dial(t.Context(), address, transport.ChannelClient)
+	return dialServerAs(t, address, new(transport.Identity))
+}
+
+func dialServerAs(t *testing.T, address string, identity *transport.Identity) testConn {
+	conn, err := transport.Dialer{Identity: identity}.Dial(t.Context(), address, transport.ChannelClient)
 	if err != nil {
 		t.Fatal(err)
 	}
