@@ -15,7 +15,8 @@ const (
 	firstEphemeralPort = 32768
 
 	// firstReservablePort avoids the round numbers that other programs use without a reservation.
-	firstReservablePort = 26432
+	// It is low because some hosts start their source ports at 16384.
+	firstReservablePort = 11328
 	portsPerBlock       = 32
 )
 
