@@ -18,6 +18,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [append-chains](append-chains.md): The order of pipelined appends, also around duplicates
 - [uplink](uplink.md): A member's route to the leader, and the outcome of an attempt
 - [relays](relays.md): Fewer packets at the leader, through relays and paced flushing
+- [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
 - [overload](overload.md): Reconnect storms, and load above capacity
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
 
@@ -78,6 +79,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [peak-load](peak-load.md): The baseline, and steady peak load on one machine
 - [huge-page-faults](huge-page-faults.md): Stalls from page faults on huge pages
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
+- [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag
 
 ## Verification
 

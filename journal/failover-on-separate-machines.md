@@ -42,8 +42,8 @@ An instrumented run with links at 864 Mbit/s shows where the time goes. Each row
 
 Two round trips through the leader's tunnel are most of it. The step from no load to 70,000/s also delays about 150 ms of appends, until relays are in use.
 
-With random bytes a feed is 40 MB/s, and a few connections fell behind for seconds, different ones from run to run. We suspect the tunnel's limit for
-one stream, and have not shown it. See [feed-tree.md](feed-tree.md).
+With random bytes a feed is 40 MB/s, and a few connections fell behind for seconds, different ones from run to run. [Later runs](latency-on-separate-machines.md)
+traced that to the tunnels.
 
 ### Page faults, again
 

@@ -27,8 +27,8 @@ Single 8 s runs at peak load, with 30 followers on twenty 8-core hosts, and JSON
 We expected the appends to gain too, because the hosts that sent ten copies had been the slowest with 4 cores. With 8 they were not.
 
 With random bytes the lag's median is 10 to 13 ms, but its p99 is 249 to 1,477 ms. In 12 s runs, one head on each voter, and so three hops, gave medians of 19 ms
-and a p99 of 663 and 492 ms. Reno gave 9 and 663 ms. Frames 1 ms apart instead of 4 gave 6 and 164 ms once. That still misses 20 ms, and we did not
-measure its cost on one machine, so it is not adopted.
+and a p99 of 663 and 492 ms. Reno gave 9 and 663 ms. Frames 1 ms apart instead of 4 gave 6 and 164 ms once. That still misses 20 ms.
+[Later runs](latency-on-separate-machines.md) found the cause, and adopted 1 ms between hosts.
 
 History requests cannot form a cycle either: a source answers from its own memory and disk only,
 and the requester tries the next source.

@@ -67,7 +67,7 @@ A refusal is final only when the relay has answered its copy too, which is the r
 | `relay-killed` | 24, 32 |
 | `relay-pauses` | 53, 59 |
 
-A relay could forge the receipts of the appends that it carries. It cannot announce a leader or confirm a commit.
+A relay cannot announce a leader, confirm a commit or [forge a receipt](relay-receipts.md).
 
 ## Wrong guesses
 
