@@ -37,6 +37,8 @@ type memoryStore struct {
 	// Reads block while stallMutex is locked for writing.
 	stallMutex sync.RWMutex
 	readBytes  atomic.Int64
+	// readDelay is the time.Duration of each read.
+	readDelay atomic.Int64
 }
 
 func (s *memoryStore) listBatches() []event.Batch {
@@ -54,6 +56,7 @@ func (s *memoryStore) appendBatches(batches []event.Batch) {
 func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	s.stallMutex.RLock()
 	defer s.stallMutex.RUnlock()
+	time.Sleep(time.Duration(s.readDelay.Load()))
 	batches := s.listBatches()
 	i := sort.Search(len(batches), func(i int) bool { return isReached(batches[i].Tip()) })
 	if s.isDamaged.Load() || i == len(batches) {
@@ -217,24 +220,31 @@ func (c *testCluster) getTip() event.Tip {
 
 // buildBatch gives the batch with index i the timestamp 10*i.
 func buildBatch(tb testing.TB, previous event.Tip, term event.Term, eventCount, eventBytes int) event.Batch {
+	return event.BuildBatch(previous, term, previous.Index, 10*event.Timestamp(previous.Index+1), buildAppends(tb, previous.EndOffset, eventCount, eventBytes))
+}
+
+func buildAppends(tb testing.TB, firstOffset event.Offset, eventCount, eventBytes int) []event.Append {
 	appends := make([]event.Append, eventCount)
 	for i := range appends {
 		var err error
-		appends[i], err = event.NewAppend(fmt.Sprint("request-", int(previous.EndOffset)+i), "", event.Event{Data: make([]byte, eventBytes)})
+		appends[i], err = event.NewAppend(fmt.Sprint("request-", int(firstOffset)+i), "", event.Event{Data: make([]byte, eventBytes)})
 		requireNoError(tb, err)
 	}
-	return event.BuildBatch(previous, term, previous.Index, 10*event.Timestamp(previous.Index+1), appends)
+	return appends
 }
 
 func (c *testCluster) commitBatches(batchCount, eventCount, eventBytes int) {
 	for range batchCount {
-		batch := buildBatch(c.tb, c.getTip(), 1, eventCount, eventBytes)
-		c.mutex.Lock()
-		c.committed = append(c.committed, batch)
-		c.mutex.Unlock()
-		for _, replica := range c.replicas {
-			requireNoError(c.tb, replica.installBatches([]event.Batch{batch}))
-		}
+		c.commitBatch(buildBatch(c.tb, c.getTip(), 1, eventCount, eventBytes))
+	}
+}
+
+func (c *testCluster) commitBatch(batch event.Batch) {
+	c.mutex.Lock()
+	c.committed = append(c.committed, batch)
+	c.mutex.Unlock()
+	for _, replica := range c.replicas {
+		requireNoError(c.tb, replica.installBatches([]event.Batch{batch}))
 	}
 }
 

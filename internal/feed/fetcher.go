@@ -58,7 +58,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
 	if request.priority != feedplan.PriorityUrgent {
 		// A reply has a whole batch, however small MaxBytes is.
-		reservation := f.gate.requestPermit(max(request.MaxBytes, feedplan.MinWindowBytes))
+		reservation := f.gate.requestPermit(request, max(request.MaxBytes, feedplan.MinWindowBytes))
 		defer reservation.release()
 		if !notify.Wait(ctx, reservation.granted) {
 			return exchange{}, ctx.Err()
@@ -71,7 +71,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 	}
 	f.gate.observeTransfer(feedplan.Transfer{
 		Peer: result.source.Name, ByteCount: feedplan.CountBytes(result.batches),
-		Duration: time.Since(startTime), RoundTrip: result.roundTrip, WasQueued: result.wasQueued, IsCommitSlow: result.isCommitSlow,
+		Duration: time.Since(startTime), RoundTrip: result.roundTrip, WasQueued: result.wasQueued,
 		MinWindowBytes: request.priority.GetMinReceiveWindow(),
 	})
 	return result, nil

@@ -9,10 +9,12 @@ import (
 	"github.com/quorlog/quorlog/internal/feedplan"
 )
 
-// gate admits transfers in arrival order, as its feedplan.Pacer allows.
+// gate admits transfers in arrival order, as its feedplan.Pacer allows. A source's gate admits
+// more while it has a feedplan.ReaderCredit.
 type gate struct {
-	mutex sync.Mutex
-	pacer *feedplan.Pacer
+	mutex  sync.Mutex
+	pacer  *feedplan.Pacer
+	credit feedplan.ReaderCredit
 	// queue holds the *permit values that are not yet granted.
 	queue list.List
 	// hasTimer is true while a timer is set for the end of the pacer's pause.
@@ -22,6 +24,7 @@ type gate struct {
 // permit is a reservation at a gate. Its holder must call release, also if it was never granted.
 type permit struct {
 	gate    *gate
+	request historyRequest
 	granted chan struct{}
 	// These are guarded by the gate's mutex. element is nil once the permit has left the queue.
 	byteCount int
@@ -30,8 +33,8 @@ type permit struct {
 
 func newGate(maxWindowBytes int) *gate { return &gate{pacer: feedplan.NewPacer(maxWindowBytes)} }
 
-func (g *gate) requestPermit(byteCount int) *permit {
-	requested := &permit{gate: g, granted: make(chan struct{}), byteCount: byteCount}
+func (g *gate) requestPermit(request historyRequest, byteCount int) *permit {
+	requested := &permit{gate: g, request: request, granted: make(chan struct{}), byteCount: byteCount}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	requested.element = g.queue.PushBack(requested)
@@ -49,12 +52,42 @@ func (g *gate) grantPermitsLocked() {
 				g.hasTimer = true
 				time.AfterFunc(retryTime.Sub(now), g.endPause)
 			}
+			g.spendCreditLocked()
 			return
 		}
-		g.queue.Remove(first.element)
-		first.element = nil
-		close(first.granted)
+		g.grantPermitLocked(first)
 	}
+}
+
+func (g *gate) grantPermitLocked(queued *permit) {
+	g.queue.Remove(queued.element)
+	queued.element = nil
+	close(queued.granted)
+}
+
+func (g *gate) spendCreditLocked() {
+	for g.credit.IsAvailable(g.pacer) {
+		next := g.findHighestReaderLocked()
+		if next == nil {
+			return
+		}
+		if g.credit.IsOldestRequestNext() {
+			next = g.queue.Front().Value.(*permit)
+		}
+		g.credit.SpendBytes(g.pacer, next.byteCount)
+		g.grantPermitLocked(next)
+	}
+}
+
+// findHighestReaderLocked returns the oldest permit with the highest readerOffset, or nil if no reader waits.
+func (g *gate) findHighestReaderLocked() (highest *permit) {
+	for element := g.queue.Front(); element != nil; element = element.Next() {
+		queued := element.Value.(*permit)
+		if queued.request.priority == feedplan.PriorityReplay && (highest == nil || queued.request.readerOffset > highest.request.readerOffset) {
+			highest = queued
+		}
+	}
+	return highest
 }
 
 func (g *gate) endPause() {
@@ -84,10 +117,12 @@ func (g *gate) observeTransfer(transfer feedplan.Transfer) {
 	g.pacer.ObserveTransfer(clock.Now(), transfer)
 }
 
-func (g *gate) observeCommit() {
+func (g *gate) observeCommit(byteCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pacer.ObserveCommit(clock.Now())
+	g.credit.ObserveCommit(byteCount)
+	g.spendCreditLocked()
 }
 
 func (g *gate) isTrafficNegligible() bool {

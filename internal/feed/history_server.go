@@ -60,7 +60,7 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	if archive := l.findArchive(request.Start); archive != nil && err == nil && memory.batches == nil && request.MaxBytes > 0 {
 		// The archive is read first, so that its latency occupies no send window.
 		if memory.batches = l.readArchiveForPeer(conn, archive, request.Query); memory.batches == nil {
-			return conn.Send(kindReply, l.buildReply(request, nil).encode()...)
+			return conn.Send(kindReply, l.buildReply(nil).encode()...)
 		}
 	}
 	isSmall := memory.batches != nil && feedplan.CountBytes(memory.batches) <= feedplan.MinWindowBytes
@@ -80,11 +80,11 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	default:
 		return l.sendPacedReply(conn, request, memory)
 	}
-	return conn.Send(kindReply, l.buildReply(request, batches).encode()...)
+	return conn.Send(kindReply, l.buildReply(batches).encode()...)
 }
 
-func (l *Log) buildReply(request historyRequest, batches []event.Batch) historyReply {
-	return historyReply{tip: l.Tip(), isCommitSlow: l.isCommitSlow(request.priority), batches: batches}
+func (l *Log) buildReply(batches []event.Batch) historyReply {
+	return historyReply{tip: l.Tip(), batches: batches}
 }
 
 // readForPeer returns the batches from memory or else from the Store, or nil.
@@ -103,14 +103,14 @@ func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory mem
 }
 
 func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memory memoryResult) error {
-	reservation := l.sendGate.requestPermit(request.MaxBytes)
+	reservation := l.sendGate.requestPermit(request, request.MaxBytes)
 	defer reservation.release()
 	if err := awaitPermit(conn, reservation); err != nil {
 		return err
 	}
 	grantTime := time.Now()
 	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
-	reply := l.buildReply(request, l.readForPeer(conn, request.Query, memory))
+	reply := l.buildReply(l.readForPeer(conn, request.Query, memory))
 	if reply.batches == nil {
 		return conn.Send(kindReply, reply.encode()...)
 	}
@@ -132,7 +132,7 @@ func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memor
 	}
 	l.sendGate.observeTransfer(feedplan.Transfer{
 		Peer: conn.Peer().Name, ByteCount: feedplan.CountBytes(reply.batches),
-		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: reply.isCommitSlow,
+		Duration: time.Since(grantTime), RoundTrip: roundTrip, IsCommitSlow: l.isCommitSlow(request.priority),
 		MinWindowBytes: request.priority.GetMinSendWindow(),
 	})
 	return nil

@@ -140,7 +140,7 @@ func (l *Log) CheckDivergence() error {
 }
 
 func (l *Log) appendBatches(batches []event.Batch) (err error) {
-	l.sendGate.observeCommit()
+	l.sendGate.observeCommit(feedplan.CountBytes(batches))
 	isHistoryNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
 	l.updateView(func(now clock.Instant) {
 		if err = l.view.Append(now, batches); err != nil {

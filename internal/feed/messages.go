@@ -38,8 +38,8 @@ const (
 // the source one. Only these two kinds have a payload:
 //
 //	kindRequest  start unit u8 | start value uvarint | through index uvarint |
-//	             end offset uvarint | max bytes uvarint | priority u8
-//	kindReply    the source's tip | is commit slow bool | consecutive batches
+//	             end offset uvarint | max bytes uvarint | priority u8 | reader offset uvarint
+//	kindReply    the source's tip | consecutive batches
 const (
 	kindRequest transport.Kind = iota + 1
 	kindPending
@@ -89,6 +89,8 @@ func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
 type historyRequest struct {
 	feedplan.Query
 	priority feedplan.Priority
+	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
+	readerOffset event.Offset
 }
 
 func (r historyRequest) encode() []byte {
@@ -99,6 +101,7 @@ func (r historyRequest) encode() []byte {
 	encoder.PutUvarint(uint64(r.EndOffset))
 	encoder.PutUvarint(uint64(r.MaxBytes))
 	encoder.PutUint8(uint8(r.priority))
+	encoder.PutUvarint(uint64(r.readerOffset))
 	return encoder.Buffer
 }
 
@@ -111,7 +114,8 @@ func decodeHistoryRequest(payload []byte) (historyRequest, error) {
 			EndOffset: event.Offset(decoder.ReadUvarint()),
 			MaxBytes:  int(min(decoder.ReadUvarint(), feedplan.ChunkBytes)),
 		},
-		priority: feedplan.Priority(decoder.ReadUint8()),
+		priority:     feedplan.Priority(decoder.ReadUint8()),
+		readerOffset: event.Offset(decoder.ReadUvarint()),
 	}
 	if request.priority > feedplan.PriorityUrgent {
 		decoder.Failf("priority %d is unknown", request.priority)
@@ -124,20 +128,17 @@ func decodeHistoryRequest(payload []byte) (historyRequest, error) {
 
 // historyReply has no batches if the source lacks the first one.
 type historyReply struct {
-	tip          event.Tip
-	isCommitSlow bool
-	batches      []event.Batch
+	tip     event.Tip
+	batches []event.Batch
 }
 
 func (r historyReply) encode() [][]byte {
-	encoder := wire.Encoder{Buffer: encodeTip(r.tip)}
-	encoder.PutBool(r.isCommitSlow)
-	return listParts(encoder.Buffer, r.batches)
+	return listParts(encodeTip(r.tip), r.batches)
 }
 
 func decodeHistoryReply(payload []byte) (reply historyReply, err error) {
 	decoder := wire.NewDecoder(payload)
-	reply.tip, reply.isCommitSlow = event.DecodeTip(decoder), decoder.ReadBool()
+	reply.tip = event.DecodeTip(decoder)
 	if err := decoder.Err(); err != nil {
 		return historyReply{}, err
 	}

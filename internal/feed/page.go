@@ -62,7 +62,7 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 	eventBytes := cmp.Or(int(l.storedEventBytes.Load())*9/8, assumedEventBytes)
 	for next, byteCount := span.from, 0; next < span.end && byteCount < fullPageBytes; {
 		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
-		part, err := l.readForReader(ctx, query)
+		part, err := l.readForReader(ctx, query, span.from)
 		if err == nil && batches != nil {
 			err = feedplan.CheckChain(feedplan.GetLastTip(batches), part[0])
 		}
@@ -80,8 +80,8 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 }
 
 // readForReader is a paced readQuery that fails once the member counts as cut off.
-func (l *Log) readForReader(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: query}, feedplan.IsolationTimeout)
+func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset) ([]event.Batch, error) {
+	batches, err := l.readQuery(ctx, historyRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
 	if l.config.Role == service.RoleFollower {
 		ballast.ObserveBytes(feedplan.CountBytes(batches))
 	}

@@ -78,9 +78,14 @@ func (r *tailReader) advancePosition(ctx context.Context, startTime time.Time) e
 
 // replayHistory delivers batches from the start of query, through index through at most.
 func (r *tailReader) replayHistory(ctx context.Context, query feedplan.Query, through event.Index) error {
-	l := r.log
+	// All queries of a pass have one offset. Otherwise sources would prefer the later ones, whose
+	// results cannot be delivered before those of the earlier ones.
+	l, startOffset := r.log, r.next
+	readQuery := func(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
+		return l.readForReader(ctx, query, startOffset)
+	}
 	if r.last.Index == 0 {
-		batches, err := l.readForReader(ctx, query)
+		batches, err := readQuery(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -92,7 +97,7 @@ func (r *tailReader) replayHistory(ctx context.Context, query feedplan.Query, th
 	}
 	defer l.readAheadBudget.Release(readAheadBytes)
 	reassembler := feedplan.NewReassembler(r.last, min(through, r.last.Index+replayPassBatches), int(readAheadBytes))
-	return streamBatches(ctx, reassembler, l.readForReader, r.deliverBatches)
+	return streamBatches(ctx, reassembler, readQuery, r.deliverBatches)
 }
 
 func (r *tailReader) deliverBatches(batches []event.Batch) error {

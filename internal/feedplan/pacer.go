@@ -41,7 +41,7 @@ type Transfer struct {
 	RoundTrip time.Duration
 	// WasQueued marks a request that waited long for the source's window. More requests would only wait there too.
 	WasQueued bool
-	// IsCommitSlow is the verdict of the source's CommitMonitor.
+	// IsCommitSlow is the verdict of the source's CommitMonitor. Only the source acts on it.
 	IsCommitSlow bool
 	// MinWindowBytes, unless 0, overrides both signals.
 	MinWindowBytes int

@@ -5,7 +5,7 @@ type Priority uint8
 
 // The priorities, from the lowest.
 const (
-	// PriorityReplay is that of readers, who can wait.
+	// PriorityReplay is that of readers, who yield down to the rate of a ReaderCredit.
 	PriorityReplay Priority = iota
 	// PriorityCatchUp is that of a lagging voter, without which the cluster tolerates one failure less.
 	PriorityCatchUp
@@ -28,11 +28,11 @@ func (p Priority) GetMinSendWindow() int {
 	}
 }
 
-// GetMinReceiveWindow is GetMinSendWindow for the receiver. No commit waits for the link of a
-// lagging voter, so it keeps a request queued at each source, and leaves the pacing to them.
+// GetMinReceiveWindow is GetMinSendWindow for the receiver. A receiver never pauses, because its
+// sources do. No commit waits for the link of a lagging voter, so it keeps a request queued at each.
 func (p Priority) GetMinReceiveWindow() int {
 	if p == PriorityCatchUp || p == PriorityStarved {
 		return 10 * ChunkBytes
 	}
-	return 0
+	return ChunkBytes
 }
