@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,12 @@ func addMemberFlags(command *cobra.Command) *memberFlags {
 
 func (f *memberFlags) listMembers() (members []authority.Member, err error) {
 	for _, role := range service.Roles {
-		for _, entry := range *f.entriesByRole[role] {
+		entries := *f.entriesByRole[role]
+		// The same flags of `quorlog dev` take a count.
+		if count, err := strconv.Atoi(strings.Join(entries, ",")); err == nil {
+			return nil, fmt.Errorf("--%[1]ss is %[2]d, but it takes names, not a count; use --%[1]ss a,b,c, or --%[1]ss %[2]d=HOST for one %[1]s with that name", role, count)
+		}
+		for _, entry := range entries {
 			parsed, err := f.parseEntry(role, entry)
 			if err != nil {
 				return nil, err
