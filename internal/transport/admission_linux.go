@@ -67,7 +67,7 @@ func (a *admission) acceptTLS(conn *Conn) error {
 		return newConfig(), socket.acquireSlot(a.gates[role])
 	}})
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
-		return errTLSRequired
+		return errors.Join(errTLSRequired, err)
 	}
 	if err != nil {
 		conn.Close() // The peer has a TLS alert, and no plaintext may follow it.

@@ -70,6 +70,9 @@ func (a *acceptedSocket) serve(ctx context.Context, admission *admission, handle
 	conn.SetReceiveDeadline(time.Now().Add(handshakeTimeout))
 	handshakeError := admission.admitPeer(conn)
 	conn.SetReceiveDeadline(time.Time{})
+	if handshakeError != nil && conn.rejectHTTPRequest(handshakeError) {
+		return
+	}
 	if rejection, isRejected := errors.AsType[*problem.Error](handshakeError); isRejected {
 		_ = conn.Send(helloKind, helloMessage{rejection: rejection}.encode()) // The connection ends in either case.
 		return
