@@ -12,7 +12,7 @@ const (
 	baselineSampleCount = 1024
 	// Commits are slow above a percentage of the baseline, plus slowCommitMargin. A pacer holds the
 	// mean latency at this limit, and the p99 then rises about three times as much as the mean.
-	replaySlowPercent  = 105
+	replaySlowPercent  = 100
 	catchUpSlowPercent = 135
 	slowCommitMargin   = 200 * time.Microsecond
 	// outlierMargin bounds a sample above twice the baseline, so that one pause does not dominate.

@@ -1,0 +1,42 @@
+# A lagging reader must reach the tail
+
+## Problem
+
+On separate machines at peak load, a host with four followers was paused or partitioned for 7 s. Their tailing readers then fell further behind, to between 11 and 15 s.
+A voter's memory holds 4.5 s of that load, so a follower skips to the tip, and its readers cross the gap as a [paced replay](history-pacing.md).
+While commits were slow, for any reason, both the source and the receiver paused for up to 50 ms after each reply. That is 5 to 8 MB/s, and the log grows by 14.
+
+`TestReadersReachTipWhileCommitsAreSlow` reproduces it for tails and for pages. None of its three cases had ended after 15 s. They now take 0.4 to 2.6 s.
+
+## Options
+
+These were compared by reasoning, and only the last was built.
+
+| Option | Result |
+|---|---|
+| A larger tail in memory, or a feed that starts from disk | Does nothing for a reader that resumes from a cursor. |
+| A higher priority within some distance of the tip | A reader beyond that distance never gets there. |
+| Twice the log's growth for every reader, as for a voter | Thirty replays would take 840 MB/s, and 391 MB/s had once raised the p99 2.4 times. |
+| A minimum rate at each source, in equal shares | Each of 30 readers is slower than the log, so none ever ends. |
+| A minimum rate at each source, for the reader with the highest offset | Kept. Its cost does not depend on the number of readers, and they reach the tail one after another. |
+
+The minimum is `feedplan.ReaderCredit`, about twice the log's growth. A quarter of it goes to the oldest request, because transfers on credit
+prolong the pacer's pauses and would starve the other readers. A receiver no longer pauses for slow commits, since its source already does.
+
+## Cost
+
+Single runs of `quorlog-chaos run --peak history-follower-replay` with 400 to 600 MB of history, on 32 cores:
+
+| Version | 30 replays, MB/s | p50 ratio | p99 ratio |
+|---|---|---|---|
+| Before | 488 | 1.45 | 1.43 |
+| With the credit | 469 | 1.33 | 1.58 |
+| Replays also yield at 100% of the baseline instead of 105% (kept) | 399 | 1.22 | 1.27 |
+
+We first blamed the 1.58 on the receivers' missing pauses, because earlier runs had replayed at half that rate. The old version turned out to be as fast on a quiet machine.
+The differences between the rows are no larger than those between runs.
+
+## Storms
+
+In `reconnect-storm` a voter's memory holds 1.5 s, and commits are slow throughout, so a follower that stalls for that long is in the same state.
+The p99 of follower lag had been 0.8, 8.6 and 9.3 s, and was 0.36 s in one run with the credit. That fits the same cause, but we did not trace it.
