@@ -39,6 +39,9 @@ type relayLink struct {
 	isResponsive bool
 	// pingAt and bypassAt are clock.Never unless scheduled.
 	pingAt, bypassAt clock.Instant
+	// isBypassPostponed limits each ping to one postponement. A member whose every Tick is late
+	// would otherwise never bypass a paused relay.
+	isBypassPostponed bool
 	// routeLossAt is when the relay began to report no route, or clock.Never.
 	routeLossAt clock.Instant
 }
@@ -156,12 +159,13 @@ func (f *Forwarder[Token]) sendToRelay(now clock.Instant, a *attempt[Token]) {
 func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
 	relay := &f.relay
 	switch {
-	case now >= relay.bypassAt && now.Sub(relay.bypassAt) >= relayTickTolerance:
-		relay.bypassAt = now.Add(relayTickTolerance)
+	case now >= relay.bypassAt && now.Sub(relay.bypassAt) >= relayTickTolerance && !relay.isBypassPostponed:
+		relay.bypassAt, relay.isBypassPostponed = now.Add(relayTickTolerance), true
 	case now >= relay.bypassAt:
 		f.bypassRelay(now)
 	case now >= relay.pingAt && relay.isResponsive:
 		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relayPingTimeout)
+		relay.isBypassPostponed = false
 	case now >= relay.pingAt:
 		f.effects.PingsRelay, relay.pingAt = true, now.Add(relayProbeInterval)
 	}

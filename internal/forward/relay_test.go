@@ -64,6 +64,20 @@ func TestOwnPauseCausesNoBypass(t *testing.T) {
 	h.requireSends(testRelay, "x")
 }
 
+func TestMemberWhoseTicksAreAllLateBypassesASilentRelay(t *testing.T) {
+	h := newRelayedHarness(t)
+	h.isRelayAnswering = false
+	h.submitAppends("x")
+	h.requireSends(testRelay, "x")
+	h.advanceTime(relayPingDelay)
+	for range 2 {
+		h.now = h.relay.bypassAt.Add(relayTickTolerance)
+		h.Tick(h.now)
+	}
+	h.collectEffects()
+	h.requireSends("a", "x")
+}
+
 func TestRelayFailureCausesDirectResend(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.submitAppends("x", "y")
