@@ -111,7 +111,9 @@ var (
 	isRecovered = statusCondition{"ready", func(s service.Status) bool { return s.IsReady && s.State != service.StateRecovering }}
 	isWaiting   = statusCondition{"waiting for a named voter", func(s service.Status) bool { return !s.IsReady && len(s.WaitingFor) > 0 }}
 	// needsOperator holds for a member that has stopped serving, and says why.
-	needsOperator    = statusCondition{"not ready, with a warning", func(s service.Status) bool { return !s.IsReady && len(s.Warnings) > 0 }}
+	needsOperator = statusCondition{"not ready, with a warning", func(s service.Status) bool {
+		return !s.IsReady && slices.ContainsFunc(s.Warnings, func(warning string) bool { return warning != service.WarmUpWarning })
+	}}
 	needsAttestation = statusCondition{"waiting for an attestation", func(s service.Status) bool { return s.AcceptedAttestation != "" }}
 )
 

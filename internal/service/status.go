@@ -88,3 +88,6 @@ type LatencySummary struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 }
+
+// WarmUpWarning is in Status.Warnings for a short time after a voter starts.
+const WarmUpWarning = "this voter is prefaulting its heap or loading its index's filters; wait until it is ready before you stop another"

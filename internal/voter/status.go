@@ -73,7 +73,7 @@ func (r *statusReporter) getStatus() service.Status {
 	isWarmingUp := c.pipeline.IsLoadingFilters() || ballast.IsPrefaultingPeak()
 	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering && !isWarmingUp
 	if isWarmingUp {
-		status.Warnings = append(status.Warnings, "this voter is prefaulting its heap or loading its index's filters; wait until it is ready before you stop another")
+		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
