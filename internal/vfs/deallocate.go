@@ -65,7 +65,7 @@ func shrinkRemovedFile(descriptor int) bool {
 	if file.Nlink > 0 || !isOnlyDescriptor(descriptor) {
 		return false
 	}
-	return file.Size > deallocationStepBytes && disk.Bavail*uint64(disk.Bsize) >= minGradualFreeBytes &&
+	return file.Size > deallocationStepBytes && disk.Bavail*uint64(disk.Frsize) >= minGradualFreeBytes &&
 		unix.Ftruncate(descriptor, file.Size-deallocationStepBytes) == nil
 }
 
