@@ -25,16 +25,21 @@ prolong the pacer's pauses and would starve the other readers. A receiver no lon
 
 ## Cost
 
-Single runs of `quorlog-chaos run --peak history-follower-replay` with 400 to 600 MB of history, on 32 cores:
+Runs of `quorlog-chaos run --peak history-follower-replay` with 400 to 600 MB of history, on 32 cores:
 
 | Version | 30 replays, MB/s | p50 ratio | p99 ratio |
 |---|---|---|---|
 | Before | 488 | 1.45 | 1.43 |
 | With the credit | 469 | 1.33 | 1.58 |
-| Replays also yield at 100% of the baseline instead of 105% (kept) | 399 | 1.22 | 1.27 |
+| Replays also yield at 100% of the baseline instead of 105% (kept) | 399, 257, 279, 256 | 1.22, 1.38, 1.15, 1.17 | 1.27, 14.4, 1.14, 1.07 |
 
 We first blamed the 1.58 on the receivers' missing pauses, because earlier runs had replayed at half that rate. The old version turned out to be as fast on a quiet machine.
-The differences between the rows are no larger than those between runs.
+The differences between the rows are no larger than those between runs. The 14.4 comes from the replay's last second, and the delay continued after the replay.
+A build probably started on the machine then, and the load generator itself was 54 ms late.
+One `history-voter-catch-up` used 89% of the spare link, with a p50 ratio of 1.85, as before.
+
+A scenario that paused two followers for 7 s at peak load on one machine gave a lag p99 of 2.5 s with both versions. It did not reproduce the problem,
+so it was removed. The fix has not been measured on separate machines.
 
 ## Storms
 

@@ -46,11 +46,6 @@ var historyScenarios = []Scenario{{
 	Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
 	hasHistory:  true,
 	steps:       []step{compareLatency(1, replayDuration, replayHistory), measureHistorySize},
-}, {
-	Name:        "history-followers-paused",
-	Description: "Two followers are paused for 7 s, which at peak load is more than a voter's memory holds. Their readers return to the tail.",
-	Targets:     []Target{noFailedAppend, noElection},
-	steps:       []step{injectFor(7*time.Second, pause, selectFirst(service.RoleFollower, 2)), sleepFor(5 * time.Second)},
 }}
 
 // measureSpareDiskRate writes and syncs as a voter does, without pacing, beside the live load.
