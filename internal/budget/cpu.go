@@ -1,7 +1,7 @@
 package budget
 
 import (
-	"runtime/metrics"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,8 +12,8 @@ import (
 const (
 	// slowSchedulingDelay exceeds the Go scheduler's time slice, so one busy goroutine does not cause it.
 	slowSchedulingDelay = 20 * time.Millisecond
-	sampleInterval      = 50 * time.Millisecond
-	// recoveryInterval without a slow sample ends a saturation. One fast sample does not, because
+	probeInterval       = 50 * time.Millisecond
+	// recoveryInterval without a slow probe ends a saturation. One fast probe does not, because
 	// the refusals themselves shorten the queue.
 	recoveryInterval = time.Second
 )
@@ -21,46 +21,45 @@ const (
 // CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 var CPURefusalCount atomic.Uint64
 
-var processSaturation = saturation{countSlowSchedulings: countSlowSchedulings}
+var processSaturation saturation
 
 // IsCPUSaturated reports whether goroutines keep waiting for a CPU. It measures only while it is
 // being called, so it returns false for the first 100 ms.
-func IsCPUSaturated(now clock.Instant) bool { return processSaturation.isSaturated(now) }
+func IsCPUSaturated(now clock.Instant) bool {
+	isSaturated, needsProbe := processSaturation.checkState(now)
+	if needsProbe {
+		// The timer is late by the wait in the kernel's run queue, and the yield adds that in Go's.
+		time.AfterFunc(probeInterval, func() {
+			runtime.Gosched()
+			processSaturation.finishProbe(now.Add(probeInterval), clock.Now())
+		})
+	}
+	return isSaturated
+}
 
 type saturation struct {
-	countSlowSchedulings func() uint64
-
-	mutex                      sync.Mutex
-	sampleTime, slowSampleTime clock.Instant
-	slowSchedulingCount        uint64
-	slowSampleCount            int
+	mutex          sync.Mutex
+	isProbing      bool
+	slowProbeEnd   clock.Instant
+	slowProbeCount int
 }
 
-func (s *saturation) isSaturated(now clock.Instant) bool {
+// checkState must be followed by finishProbe if needsProbe is true.
+func (s *saturation) checkState(now clock.Instant) (isSaturated, needsProbe bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if elapsed := now.Sub(s.sampleTime); elapsed >= sampleInterval {
-		if now.Sub(s.slowSampleTime) > recoveryInterval {
-			s.slowSampleCount = 0
-		}
-		count := s.countSlowSchedulings()
-		if count > s.slowSchedulingCount && elapsed <= recoveryInterval {
-			s.slowSampleCount, s.slowSampleTime = s.slowSampleCount+1, now
-		}
-		s.slowSchedulingCount, s.sampleTime = count, now
+	needsProbe, s.isProbing = !s.isProbing, true
+	if needsProbe && now.Sub(s.slowProbeEnd) > recoveryInterval {
+		s.slowProbeCount = 0
 	}
-	// One slow sample may only be a burst or a pause, which the queues are there to absorb.
-	return s.slowSampleCount > 1
+	// One slow probe may only be a burst or a pause, which the queues are there to absorb.
+	return s.slowProbeCount > 1, needsProbe
 }
 
-func countSlowSchedulings() (count uint64) {
-	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	metrics.Read(samples)
-	histogram := samples[0].Value.Float64Histogram()
-	for i, bucketCount := range histogram.Counts {
-		if histogram.Buckets[i] >= slowSchedulingDelay.Seconds() {
-			count += bucketCount
-		}
+func (s *saturation) finishProbe(dueAt, now clock.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isProbing = false; now.Sub(dueAt) >= slowSchedulingDelay {
+		s.slowProbeCount, s.slowProbeEnd = s.slowProbeCount+1, now
 	}
-	return count
 }

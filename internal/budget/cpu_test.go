@@ -8,18 +8,28 @@ import (
 )
 
 func TestOnlyLastingDelaysAreSaturation(t *testing.T) {
-	slowCount, now := countSlowSchedulings(), clock.Instant(0)
-	tracker := saturation{countSlowSchedulings: func() uint64 { return slowCount }}
-	for index, sample := range []struct {
-		elapsed     time.Duration
-		slowCount   uint64
+	var tracker saturation
+	var now clock.Instant
+	for index, step := range []struct {
+		idleTime    time.Duration
 		isSaturated bool
+		probeDelay  time.Duration
 	}{
-		{time.Hour, 9, false}, {sampleInterval, 9, false}, {sampleInterval, 0, false}, {recoveryInterval, 1, false},
-		{sampleInterval, 1, true}, {recoveryInterval, 0, true}, {sampleInterval, 0, false},
+		// Two pauses with a recovery between them.
+		{time.Hour, false, time.Minute}, {0, false, 0}, {recoveryInterval, false, slowSchedulingDelay},
+		{0, false, slowSchedulingDelay}, {0, true, 0},
+		// A wait for the CPU is no recovery, however long it is.
+		{0, true, 3 * recoveryInterval}, {0, true, 0}, {recoveryInterval, false, 0},
 	} {
-		if now, slowCount = now.Add(sample.elapsed), slowCount+sample.slowCount; tracker.isSaturated(now) != sample.isSaturated {
-			t.Errorf("sample %d: isSaturated is not %t", index, sample.isSaturated)
+		now = now.Add(step.idleTime)
+		if isSaturated, needsProbe := tracker.checkState(now); isSaturated != step.isSaturated || !needsProbe {
+			t.Errorf("step %d: isSaturated is %t and needsProbe %t, expected %t and true", index, isSaturated, needsProbe, step.isSaturated)
 		}
+		if _, needsProbe := tracker.checkState(now); needsProbe {
+			t.Errorf("step %d: needsProbe is true during a probe", index)
+		}
+		dueAt := now.Add(probeInterval)
+		now = dueAt.Add(step.probeDelay)
+		tracker.finishProbe(dueAt, now)
 	}
 }
