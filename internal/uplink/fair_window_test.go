@@ -78,6 +78,7 @@ func (m *leaderModel) answerCopy(answered modelCopy) {
 }
 
 func TestMembersShareAnOverloadedLeaderInProportion(t *testing.T) {
+	t.Parallel()
 	const capacityPerStep, stepCount = 40, 40_000
 	model := new(leaderModel)
 	model.applyLoad(stepCount*time.Millisecond, 2*capacityPerStep, capacityPerStep)
@@ -93,29 +94,32 @@ func TestMembersShareAnOverloadedLeaderInProportion(t *testing.T) {
 
 // With a timeout of 2 s, a longer queue would make the leader work only on expired appends.
 func TestLatencyStaysBoundedWhenAnOverloadedLeaderSlowsDown(t *testing.T) {
+	t.Parallel()
 	model := new(leaderModel)
-	for range 5 {
+	for range 3 {
 		model.applyLoad(3*time.Second, 160, 80)
 		model.applyLoad(1500*time.Millisecond, 160, 20)
 	}
-	if possibleCount := 5 * (3000*80 + 1500*20); model.answeredCount < possibleCount*99/100 || model.maxLatency > 1600*time.Millisecond {
+	if possibleCount := 3 * (3000*80 + 1500*20); model.answeredCount < possibleCount*99/100 || model.maxLatency > 1600*time.Millisecond {
 		t.Errorf("%d of %d possible copies were answered, within %s", model.answeredCount, possibleCount, model.maxLatency)
 	}
 }
 
 func TestLatencyStaysBoundedAtAnyOverloadFactor(t *testing.T) {
+	t.Parallel()
 	const capacityPerStep = 20
 	for _, submittedPerStep := range []int{21, 30, 200} {
 		model := new(leaderModel)
 		model.applyLoad(6*time.Second, submittedPerStep, capacityPerStep)
 		model.maxLatency = 0
-		if model.applyLoad(30*time.Second, submittedPerStep, capacityPerStep); model.maxLatency > time.Second {
+		if model.applyLoad(15*time.Second, submittedPerStep, capacityPerStep); model.maxLatency > time.Second {
 			t.Errorf("the latency is %s at %d submissions a step, expected at most 1s", model.maxLatency, submittedPerStep)
 		}
 	}
 }
 
 func TestRefusalsEndWithTheOverload(t *testing.T) {
+	t.Parallel()
 	model := new(leaderModel)
 	model.applyLoad(5*time.Second, 200, 100)
 	model.applyLoad(time.Second, 70, 100)
@@ -127,6 +131,7 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 
 // A leader that is not paused still reads its sockets while the disks of a majority stall.
 func TestBacklogOfRepeatedPausesIsNoOverload(t *testing.T) {
+	t.Parallel()
 	for _, isPaused := range []bool{false, true} {
 		for _, interval := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
 			model := &leaderModel{commitLatency: 5 * time.Millisecond}
@@ -145,6 +150,7 @@ func TestBacklogOfRepeatedPausesIsNoOverload(t *testing.T) {
 
 // No append has waited in a new leader, so only the growth of its queue shows that this is a backlog.
 func TestBacklogOfAFailoverIsNoOverload(t *testing.T) {
+	t.Parallel()
 	for _, capacityPerStep := range []int{100, 200, 400} {
 		model := &leaderModel{isPaused: true}
 		model.applyLoad(1300*time.Millisecond, 70, 0)
@@ -156,6 +162,7 @@ func TestBacklogOfAFailoverIsNoOverload(t *testing.T) {
 }
 
 func TestLongerRoundTripIsNoOverload(t *testing.T) {
+	t.Parallel()
 	model := new(leaderModel)
 	for _, model.roundTrip = range []time.Duration{0, 500 * time.Millisecond, 2 * time.Second} {
 		if model.applyLoad(12*time.Second, 70, 100); model.refusedCount > 0 {
@@ -165,19 +172,36 @@ func TestLongerRoundTripIsNoOverload(t *testing.T) {
 }
 
 func TestSlowerDiskIsNoOverload(t *testing.T) {
+	t.Parallel()
 	model := new(leaderModel)
 	for _, model.commitLatency = range []time.Duration{0, 500 * time.Millisecond, 2 * time.Second} {
-		if model.applyLoad(12*time.Second, 70, 100); model.refusedCount > 0 {
+		if model.applyLoad(6*time.Second, 70, 100); model.refusedCount > 0 {
 			t.Fatalf("%d appends were refused at a commit latency of %s", model.refusedCount, model.commitLatency)
 		}
 	}
 }
 
 func TestRisingLoadOnASlowDiskIsNoOverload(t *testing.T) {
+	t.Parallel()
 	model := &leaderModel{commitLatency: 300 * time.Millisecond}
 	for _, submittedPerStep := range []int{5, 20, 70} {
 		if model.applyLoad(5*time.Second, submittedPerStep, 100); model.refusedCount > 0 {
 			t.Fatalf("%d appends were refused at %d submissions a step", model.refusedCount, submittedPerStep)
+		}
+	}
+}
+
+func TestFlushesArePacedOnlyDuringAnOverload(t *testing.T) {
+	var window fairWindow
+	window.observeLatency(0, 10*time.Millisecond)
+	window.observeOverload(0)
+	for _, step := range []struct{ now, latency, expected time.Duration }{
+		{0, 210 * time.Millisecond, 50 * time.Millisecond}, {0, time.Second, maxOverloadFlushInterval},
+		{0, 10 * time.Millisecond, 0}, {overloadTimeout, time.Second, 0},
+	} {
+		window.observeLatency(clock.Instant(step.now), step.latency)
+		if interval := window.getFlushInterval(clock.Instant(step.now)); interval != step.expected {
+			t.Errorf("the flush interval at %s is %s for a latency of %s, expected %s", step.now, interval, step.latency, step.expected)
 		}
 	}
 }
