@@ -24,10 +24,11 @@ type connection struct {
 	conn   *transport.Conn
 	// queries is nil until the first query. Only the receiving goroutine uses the field.
 	queries *queryRunner
-	// These three belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
+	// These four belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
 	// that had another behind them.
 	delayMeter         queueDelayMeter
 	bufferedFrameCount int
+	hasQueuedRefusal   bool
 	idBuffer           [binary.MaxVarintLen64]byte
 	// hasBufferedRequest is true while another request is already received, so more replies are due.
 	hasBufferedRequest atomic.Bool

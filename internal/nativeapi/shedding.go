@@ -45,6 +45,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	isOnlyFrame := c.bufferedFrameCount == 0 && !c.hasBufferedRequest.Load()
 	if c.bufferedFrameCount++; !c.hasBufferedRequest.Load() {
 		c.bufferedFrameCount = 0
+		c.flushRefusals()
 	}
 	header, hasSendTime := native.PeekAppend(frame)
 	if !hasSendTime {
@@ -69,6 +70,17 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if encoder.PutUvarint(uint64(header.ID)); c.conn.Queue(native.KindProblem, encoder.Buffer, encodedStaleRefusal) != nil {
 		c.conn.Close()
 	}
-	c.conn.FlushAsync()
+	c.hasQueuedRefusal = true
+	if c.conn.QueuedBytes() >= budget.UnreservedBytes {
+		c.flushRefusals() // serveRequests would otherwise wait for a queue that nothing writes.
+	}
 	return true
+}
+
+// flushRefusals writes all refusals of one read together. A flush for each would cost more than the refusal.
+func (c *connection) flushRefusals() {
+	if c.hasQueuedRefusal {
+		c.hasQueuedRefusal = false
+		c.conn.Flush()
+	}
 }

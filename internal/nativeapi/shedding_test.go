@@ -15,6 +15,14 @@ import (
 )
 
 func TestFloodedConnectionGetsRefusalsForItsStaleAppends(t *testing.T) {
+	expectRefusalsOfFlood(t, 500)
+}
+
+func TestRefusalsOfOneReadMayExceedTheReplyQueue(t *testing.T) {
+	expectRefusalsOfFlood(t, 1)
+}
+
+func expectRefusalsOfFlood(t *testing.T, eventBytes int) {
 	const floodCount = 20_000
 	var storedCount atomic.Int64
 	backend := servicetest.NewLog().NewBackend()
@@ -27,7 +35,7 @@ func TestFloodedConnectionGetsRefusalsForItsStaleAppends(t *testing.T) {
 	_, address := startServer(t, backend)
 	conn := dialServer(t, address)
 	for id := range native.CorrelationID(floodCount) {
-		conn.sendRequest(native.Request{Kind: native.KindAppend, ID: id, Timeout: time.Second, SendTime: clock.Now(), Append: servicetest.NewAppend(t, "a", make([]byte, 500))})
+		conn.sendRequest(native.Request{Kind: native.KindAppend, ID: id, Timeout: time.Second, SendTime: clock.Now(), Append: servicetest.NewAppend(t, "a", make([]byte, eventBytes))})
 	}
 	var receiptCount int64
 	for id := range native.CorrelationID(floodCount) {
