@@ -2,6 +2,54 @@
 
 "Idle machine" has 32 cores and no other job. The other figures are single runs beside other jobs, and only large ratios in them mean anything.
 
+## A saturated leader
+
+`quorlog-chaos run overload-leader` gives the leader one CPU. With three gateways it needed no change: 96% of 119,000/s, with refusals in 6 ms.
+On 8 cores, the final design has 86% and 100% there. With `--peak` the first design collapsed. A gateway admitted 4,096 unanswered appends, and at 130 a second each, none of the 600 reached that.
+
+Each figure is one `--peak` run on 32 cores. The runs of designs 3 and 5 that are marked * alternated on the idle machine.
+
+| Design | Goodput, share of the best | Best, thousands a second | Refusal p99, ms | Worst gateway, share of the mean |
+|---|---|---|---|---|
+| 0. Only that window | 65% | 40 | 2,000 | 88% |
+| 1. A gateway that sees latency grow limits its unanswered appends in proportion to its load | 99% | About 40 | 6 | |
+| 2. Design 1, only for copies that outlast six reads of replies | 30% | | 2,000 | |
+| 3. Design 1, only while the leader reports a wait of 200 ms or a saturated CPU | 94, 38, 44, 38%; 45, 89, 100%* | 72, 67, 70* | 1,972, 1,757, 9* | 54, 43, 67%* |
+| 4. The leader alone decides, and the base latency cannot rise meanwhile | 100, 88% | 52, 78 | 4, 4 | 89, 89% |
+| **5. Design 4, with paced writes** | 100, 96%; 98, 100, 100%* | 81, 81, 87* | 9, 11, 9* | 87, 88, 89%* |
+
+Design 1 also refused when a gateway waited for its own CPU, where a refusal only adds a retry. With a longer memory of CPU saturation, it failed 225 appends of a storm.
+
+### Where the appends waited
+
+We had guessed that design 3 failed because the leader's report was missing. A temporary build logged, four times a second, each append's
+wait before the leader read it and its wait afterwards. The report was on nearly every reply, even at a quarter of the capacity, so it carried no information.
+
+| Time at 146,000/s | Before the read, mean (max) ms | After it, mean ms | Committed, thousands a second |
+|---|---|---|---|
+| 0.6 s | 100 (437) | 250 | 88 |
+| 2.1 s | 201 (1,007) | 629 | 58 |
+| 3.4 s | 624 (2,046) | 1,441 | 4 |
+| 4.0 s | 662 (2,398) | 1,621 | 1, and the rest expired |
+
+The gateways kept sending about 100,000/s throughout. Each had to infer the overload from its own few replies, and a reply that expired gave it no sample.
+The window allowed up to 1.45 s (derived), because its base latency rose with the queue. The leader's throughput also falls to a third for a second around each
+garbage collection, since its eight threads share one CPU. That pushed the queue past the timeout of 2 s. Reading and decoding then took half of the profile.
+
+### The design
+
+The leader sees all appends, so it decides. A pause, a failover and a slower disk also cause a queue, but one that stops growing within its own delay.
+A queue that grows by a further quarter, and by 100 ms, is an overload. `leader-pauses` and `leader-killed` refused no append in one `--peak` run each.
+
+The gateways keep a window and not an admitted share. A share that the leader computes acts one queueing delay late, whereas a window
+slows down with the replies during a collection. We did not build the share. At twice the capacity the median latency is now 0.4 s, and was 1.2 s or more.
+
+While the leader is overloaded, gateways write four times in each queueing delay, so that appends share its reads and writes. On the shared host, designs 4 and 5 committed
+68,000/s and 70,000/s at about 150,000/s offered, which proves no gain of the pacing by itself. The same step lowered the window's largest overload factor from 6 to 4.
+
+**The cost.** Refusals start earlier. A 2 s burst at 67,500/s lost 5% to 10% of its first attempts, where design 3 queued them all. If commits take over 225 ms
+longer than before an overload, as on a disk that has become slow, refusals continue after the load has fallen (derived).
+
 ## A gateway whose CPU is the limit
 
 `quorlog-chaos run overload-gateways` puts three gateways on one CPU. At twice their capacity, requests waited in socket buffers,
@@ -26,16 +74,55 @@ An append now carries a reading of the client's monotonic clock. Its delay is it
 but only on local evidence too, since a slow link gives the same delay: goroutines keep waiting 20 ms for a CPU, or, for a lone flooding client, one read
 holds 64 frames that have used half their timeout. A `Producer` sends no time, because its window bounds its backlog. HTTP has one request in flight on a connection, and is not shed.
 
-**A miss.** With `--peak`, 600 gateways share two CPUs. Goodput was 84% of 28,000/s, refusals took 1.6 s, 179,000 attempts had no definite answer, and the worst gateway got
-2% of the mean share, with no election and 28 MB at most. The likely cause: the kernel shares the CPUs equally, which leaves the gateway of the busiest
-producer 5 µs an append (derived). Load would have to move between gateways, and the scenario does not retry.
+### Cheaper refusals
 
-## A saturated leader
+On a machine with 8 cores, three gateways reached higher rates, and then missed: a refusal cost 3 µs, and an accepted append 7 (derived from two rates). Each refusal started its own flush.
+The evidence of saturation, the runtime's scheduling latencies, also omitted the wait in the kernel's run queue. A timer and a yield now measure both.
 
-With three gateways, `quorlog-chaos run overload-leader` needed no change: 96% of 119,000/s, refusals in 6 ms, the worst gateway at 96% of the mean share, 834 MB, no election.
+| Gateways on one CPU | Design | Goodput, share of the best | Best, thousands a second | Refusal p99, ms |
+|---|---|---|---|---|
+| 3 | Before | 45, 44% | 127, 149 | 612, 625 |
+| 3 | The timer | 91, 76% | 87, 113 | 396, 510 |
+| 3 | **The timer, and one write for the refusals of a read** | 100, 100, 98, 75% | 124, 120, 102, 135 | 432, 475, 348, 634 |
+| 30 | Before | 87, 70% | 63, 94 | 1,727, 1,404 |
+| 30 | The timer | 83, 97% | 89, 83 | 1,789, 1,722 |
+| 30 | **Both** | 92, 88% | 66, 71 | 1,731, 1,835 |
 
-**A miss.** With `--peak` (one run, idle machine), goodput was 65% of 40,000/s, refusals took 2.0 s, and 221,000 attempts had no definite answer. There was no election, the worst gateway got
-88% of the mean share, and a voter used 1.1 GB at most. The likely cause is that a gateway admits 4,096 unanswered appends before its window applies, and at 130 a second each, none reaches that.
+The first version of the shared write hung connections: their loop waited for a reply queue that nothing had flushed.
+
+The Go client retried `overloaded` through one gateway until its deadline. It now moves after 2 s. The scenario does not retry, so no figure here shows that.
+
+### A miss: 600 gateways on two CPUs
+
+With `--peak` on the idle machine, goodput was 72% of 49,000/s and 99% of 21,000/s; a third run was cut off while it still rose, at 49,000/s. Refusals took 2.5 s,
+about half of the attempts had no definite answer, and the worst gateway got 0% and 7% of the mean share. There was no election or false death, and a gateway used 31 MB at most.
+
+`perf record -C` and the kernel's scheduler statistics, on the 8-core machines before the two changes above, show why refusing cannot fix that:
+
+| Use of the two CPUs | Share |
+|---|---|
+| Go's sysmon threads, which poll while their process waits in the run queue | 51% |
+| Reading, decoding and forwarding appends | 15%, of which a refusal saves 8 points |
+| Replies, gossip, timers and the Go scheduler | The rest |
+
+- About 540 threads that run Go code were runnable at once. The median gateway got 2.8 ms of CPU a second, half of it for sysmon, so any 3 ms of work outlasts the timeout.
+- The busiest gateway has seven times the mean load. At 56,000/s, that share leaves it 2 µs an append (derived).
+
+| Trial on those machines | Result |
+|---|---|
+| Producers of equal rates | The worst gateway got 0% and 16%. We had guessed that the uneven load alone starves it. |
+| Refuse every append that is 300 ms late | 16,000/s of 30,000/s, refusals in 2.0 s, the worst gateway under 2% acknowledged |
+| Always saturated, and 100 late appends a second instead of 500 | 53% and 86%, refusals in 2.3 s, the worst gateway under 1% |
+| A nice value of 19 for sysmon | Sysmon fell to between 15% and 32%. Refusals took 1.9 s or more, and the worst gateway had 15% acknowledged at most. |
+| That, and 32 MiB of heap ballast | No gain |
+| `SCHED_BATCH` | 78%, 2.3 s, under 1% |
+
+This bounds what a refusal at the gateway can gain, and is no proof for every design. Clients that limit their own rate, or gateways that sleep between rounds of reads, are untried.
+
+### A client's clock
+
+Send times are monotonic, so an offset or a step of the wall clock has no effect. A suspension, or drift on an idle connection, looked like a queue
+for up to a minute. The minimum transit time is now forgotten after an idle window, and when a lone late frame reaches an unsaturated member.
 
 ## Reconnect storm
 
@@ -43,29 +130,10 @@ With three gateways, `quorlog-chaos run overload-leader` needed no change: 96% o
 and the backlog was gone 349 ms after the storm. During it, the median latency was about 100 ms, the p99 up to 1.6 s, and the p99 of follower lag 9.3 s.
 A steady 210,000/s on 9,000 connections had a p99 of 178 ms and a lag of 65 ms. We have not found why the storm's lag is so much longer.
 
-### Trials with 600 gateways
-
-Each cell is one `--peak` run on the idle machine, so the storm's differences may be noise.
-
-| Trial | `overload-leader`: goodput, refusal p99, unknown attempts | `reconnect-storm` |
-|---|---|---|
-| 1. Once latency grows with the send time, a gateway's window holds 200 ms of its replies and 125 ms of its submissions | 99%, 6 ms, 0 | |
-| 2. Trial 1, and a CPU saturation outlasts waits of 4 s | | 225 appends failed; lag p99 7.3 s |
-| 3. Trial 1, only for copies that outlast six reads of replies | 30%, 2.0 s, 286,000 | Passed, with 302,000 refusals; lag p99 0.5 s |
-
-A pause makes latency fall with the send time, and `leader-pauses` refused nothing in trial 2. But a gateway that waits for its own CPU
-also sees latency grow, and there a refusal only adds a retry. Trial 3 was meant to separate the two cases, and no longer protected the leader.
-
-In trial 2 the storm used about all 32 CPUs, and the generators sent up to 5 s late, so the lag probably includes the readers' own wait for a CPU.
+In a run that used about all 32 CPUs, the generators sent up to 5 s late, so the lag probably includes the readers' own wait for a CPU.
 We guessed that the readers missed their shared digest cache, but that run had one 32 times as large.
 
-In `overload-gateways`, the longer saturation cut unknown attempts from 80,000 to 10,000, and raised goodput from 24,000/s to 33,000/s.
-That run also gave Go's sysmon thread, which took 35% of the two CPUs, a nice value of 10. Goodput at 20,000/s and 30,000/s did not rise.
-
-### A client's clock
-
-Send times are monotonic, so an offset or a step of the wall clock has no effect. A suspension, or drift on an idle connection, looked like a queue
-for up to a minute. The minimum transit time is now forgotten after an idle window, and when a lone late frame reaches an unsaturated member.
+With the timer as evidence of saturation, one storm had 177,000 refused attempts and none unknown, against 68,000 and 735 without it. Neither failed an append.
 
 ### The gateway's cost
 
@@ -94,15 +162,6 @@ Single 5 s runs on the idle machine. The first row stays the default: more CPUs 
 | 7, 4, 9; 12 | 9.5 | | |
 
 The idle cluster takes 0.74 cores there, and 0.82 beside other jobs (`scripts/measure-cpu 30 600 10`).
-
-## The leader's own report
-
-Trial 1 is on main, but its window applies only while the leader marks its replies as saturated: an append waited there for 200 ms, or its goroutines wait for a CPU.
-A gateway's own delay then causes no such refusal. One `--peak` run each: `overload-leader` had 94% of 77,000/s, refusals in 1.6 s at p99 and 180 unknown attempts;
-`reconnect-storm` failed no append, and its backlog was gone after 769 ms.
-
-Two more runs of `overload-leader` had 38% and 44%, the second on a quiet host, so that first run was not typical and the collapse remains. Trial 1 alone had
-one run, at half the capacity. We have not established whether the leader's report is missing too often, or whether the window's base latency drifts upward.
 
 ## Stalled uploads
 
