@@ -134,7 +134,7 @@ In a run that used about all 32 CPUs, the generators sent up to 5 s late, so the
 We guessed that the readers missed their shared digest cache, but that run had one 32 times as large.
 
 With the timer as evidence of saturation, one storm had 177,000 refused attempts and none unknown, against 68,000 and 735 without it. Neither failed an append.
-With `--secure`, one storm failed 2,491 appends of a generator that sent 5 s late, last refused by the uplink's window, and the next failed none. See [tls-storm.md](tls-storm.md).
+With `--secure`, one storm failed 2,491 appends of a generator that sent 5 s late, last refused by the uplink's window, and the next, stopped before its record was checked, failed none. See [tls-storm.md](tls-storm.md).
 
 ### The gateway's cost
 
