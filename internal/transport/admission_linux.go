@@ -35,7 +35,10 @@ func (a *admission) admitPeer(conn *Conn) error {
 		_, err := conn.receiveHello(a.identity)
 		return err
 	}
-	if err := a.acceptTLS(conn); err != nil {
+	// The handshake needs a large stack, which the next one can reuse only if this goroutine does not keep it.
+	handshakeResult := make(chan error)
+	go func() { handshakeResult <- a.acceptTLS(conn) }()
+	if err := <-handshakeResult; err != nil {
 		return err
 	}
 	token, err := conn.receiveHello(a.identity)
@@ -55,7 +58,7 @@ func (a *admission) admitPeer(conn *Conn) error {
 }
 
 func (a *admission) acceptTLS(conn *Conn) error {
-	socket := &gatedConn{Conn: conn.socket}
+	socket := &gatedConn{Conn: handshakeSocket{Conn: conn.socket, owner: conn}}
 	defer socket.releaseSlot()
 	err := conn.startTLS(socket, tls.Server, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		role, newConfig := RoleClient, a.identity.Member.NewClientAcceptConfig

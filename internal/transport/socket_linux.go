@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"os"
 	"syscall"
@@ -52,18 +53,25 @@ func (c *Conn) readDescriptor(descriptor uintptr) (isDone bool) {
 	// A TLS session that has failed returns its error without a read, and no poll event would follow.
 	isDone = true
 	c.platform.readError = c.extendPending(func(target []byte) (int, error) {
-		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
-		switch isDone = errno != syscall.EAGAIN; {
-		case !isDone:
-			return 0, syscall.EAGAIN
-		case errno != 0:
-			return 0, os.NewSyscallError("read", errno)
-		case count == 0:
-			return 0, io.EOF
-		}
-		return int(count), nil
+		count, err := readChunk(descriptor, target)
+		isDone = !errors.Is(err, syscall.EAGAIN)
+		return count, err
 	})
 	return isDone
+}
+
+// readChunk returns a positive count or an error, which is syscall.EAGAIN if the socket has no data.
+func readChunk(descriptor uintptr, target []byte) (int, error) {
+	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
+	switch {
+	case errno == syscall.EAGAIN:
+		return 0, syscall.EAGAIN
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return int(count), nil
 }
 
 // writeSocket writes a prefix of chunks. Unless mayBlock is true, that prefix may be empty.
