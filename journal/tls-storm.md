@@ -46,3 +46,15 @@ The cache mostly helps a process with many connections, such as the generator. I
 **The scenario has no slack on one machine.** The generators still send 2 to 6 s late, which is most of the latency, and their last connections open
 after the storm's 10 s. A fifth of the voters' CPU time stays idle while threads wait on other CPUs, even when each generator has its own CPUs. We have
 not found why the kernel leaves it so, and have not run the storm on separate machines.
+
+## It still fails in some runs
+
+The last two runs also had later changes to overload control and relays, whose effect we have not separated. Between them, a storm without TLS passed with a backlog of 120 ms.
+
+| The handshake's own goroutine and raw system calls | Cores withheld by the host | Failed appends | Backlog, s | Refused, and unanswered attempts |
+|---|---|---|---|---|
+| Removed | 0.4 | 31,249 | 9.6 | 557,000; 200,000 |
+| Restored | 0.2 | 237,471 | 8.5 | 890,000; 4,000 |
+
+In the first, replies took over 2.5 s, so producers reconnected, and those handshakes kept the gateways saturated. No run with that change had this
+feedback, so "Restore the handshake's own goroutine and raw system calls" brings it back. One run is weak evidence.
