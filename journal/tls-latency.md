@@ -73,3 +73,11 @@ Pinning the generator did not help either. `SCHED_IDLE` on gateways and follower
 Profile-guided optimization was not tried: about half of the gateways' time is in the kernel.
 
 Reading this path exposed a bug. After a TLS alert in the same read as a valid frame, `Receive` waited for the poller instead of returning the error.
+
+**The target is still missed, and no gain in p99 has been shown.** Three alternating runs of `scripts/bench-cluster 30 600 --rate 70000 --duration 20s` follow the host's
+withheld CPU seconds, in parentheses. The calmest seconds had 7 to 10 ms without TLS, and 12 to 20 ms with it, before and after.
+
+| p99 (ms) | Without TLS | With TLS |
+|---|---|---|
+| Before | | 1,314 (334), 21 (7), 71 (66) |
+| After | 39 (103), 34 (44), 12 (12) | 189 (114), 25 (15), 83 (51) |

@@ -22,7 +22,7 @@ Members cache verified tokens, and the native port never used Go's hybrid key ex
 |---|---|
 | P-256 instead of X25519, for which Go's key generation has no precomputed table | The key exchange falls from 39% to 22% at a gateway |
 | A client caches the chains that it has verified | From 15% to 0 at the client |
-| The accepting side on its own goroutine, with raw system calls | No gain: the runtime's monitor thread stayed at 10% of the gateways' samples, and stack growth at 3%. "Remove the handshake's own goroutine and raw system calls" deletes it. |
+| The accepting side on its own goroutine, with raw system calls | No gain: the runtime's monitor thread stayed at 10% of the gateways' samples, and stack growth at 3%. "Remove the handshake's own goroutine and raw system calls" deleted it; see the last section. |
 | Session resumption | Not built. Go repeats the key exchange, so a gateway would save only its signature (18%), and pay for a ticket. A session would also outlive its certificate. |
 
 The cache mostly helps a process with many connections, such as the generator. In the generator every handshake is still a full one for the gateway.
@@ -42,19 +42,21 @@ The cache mostly helps a process with many connections, such as the generator. I
 | Voters at nice -10, gateways with `SCHED_BATCH` | 0 | 3.8 | 10.8 |
 | 10, 4 and 13 CPUs for voters, followers and gateways, with `SCHED_BATCH` | 0 | 4.2 | 10.9 |
 | Generators kept off the gateways' CPUs | 53 | 4.1 | 11.7 |
+| Each generator on its own three or four of the other CPUs | 0 | 4.5 | 8.5 |
 
 **The scenario has no slack on one machine.** The generators still send 2 to 6 s late, which is most of the latency, and their last connections open
 after the storm's 10 s. A fifth of the voters' CPU time stays idle while threads wait on other CPUs, even when each generator has its own CPUs. We have
 not found why the kernel leaves it so, and have not run the storm on separate machines.
 
-## It still fails in some runs
+## A wrong removal
 
-The last two runs also had later changes to overload control and relays, whose effect we have not separated. Between them, a storm without TLS passed with a backlog of 120 ms.
+These runs also had later changes to overload control and relays, whose effect we have not separated. With those, a storm without TLS passed with a backlog of 120 ms.
 
 | The handshake's own goroutine and raw system calls | Cores withheld by the host | Failed appends | Backlog, s | Refused, and unanswered attempts |
 |---|---|---|---|---|
 | Removed | 0.4 | 31,249 | 9.6 | 557,000; 200,000 |
-| Restored | 0.2 | 237,471 | 8.5 | 890,000; 4,000 |
+| Restored, but a second cluster ran on the machine by mistake | 0.2 | 237,471 | 8.5 | 890,000; 4,000 |
+| **Restored** | about 0.1 | 0 | 3.6 | 115,000; 62 |
 
 In the first, replies took over 2.5 s, so producers reconnected, and those handshakes kept the gateways saturated. No run with that change had this
 feedback, so "Restore the handshake's own goroutine and raw system calls" brings it back. One run is weak evidence.
