@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -104,12 +103,4 @@ func (c *Client) queryDocument(ctx context.Context, request native.Request, docu
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
 	return c.runQuery(ctx, func(current *session) error { return current.requestDocument(ctx, request, document) })
-}
-
-func (s *session) requestDocument(ctx context.Context, request native.Request, document any) error {
-	reply, _, err := s.roundTrip(ctx, request)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(reply.Document, document)
 }

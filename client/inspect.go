@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
@@ -61,11 +60,7 @@ func (c *Client) TransferLeadership(ctx context.Context, address, successor stri
 		return "", err
 	}
 	err = c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindTransfer, Successor: successor})
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(reply.Document, &leader)
+		return current.requestDocument(ctx, native.Request{Kind: native.KindTransfer, Successor: successor}, &leader)
 	})
 	return leader, err
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -202,4 +203,12 @@ func (s *session) failLocked(cause error) {
 		s.failure = fmt.Errorf("%w: connection to %s failed: %w", ErrUnreachable, s.address, cause)
 		s.conn.Abort()
 	}
+}
+
+func (s *session) requestDocument(ctx context.Context, request native.Request, document any) error {
+	reply, _, err := s.roundTrip(ctx, request)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Document, document)
 }

@@ -165,7 +165,7 @@ func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 		if err := state.PutState(t.Context(), key, []byte{1}); err == nil || !strings.Contains(err.Error(), "only a voter") {
 			t.Errorf("writing %s has error %v", key, err)
 		}
-		if _, err := state.GetState(t.Context(), key); !errors.Is(err, client.ErrNotFound) {
+		if _, err := state.GetEntry(t.Context(), key); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("reading %s has error %v, expected not_found", key, err)
 		}
 	}

@@ -94,9 +94,3 @@ func (p *lookupPool) lookUpWithArchive(ctx context.Context, requestID string) (d
 		}
 	}
 }
-
-// FlushIndex starts to make the whole index durable, and does not wait for that.
-func (p *Pipeline) FlushIndex() {
-	p.index.SealTable()
-	p.indexer.requestMaintenanceIfDue()
-}

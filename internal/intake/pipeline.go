@@ -187,3 +187,9 @@ func (p *Pipeline) IsIndexCurrent() bool {
 
 // IsLoadingFilters returns dedup.Index.IsLoadingFilters.
 func (p *Pipeline) IsLoadingFilters() bool { return p.index.IsLoadingFilters() }
+
+// FlushIndex starts to make the whole index durable, and does not wait for that.
+func (p *Pipeline) FlushIndex() {
+	p.index.SealTable()
+	p.indexer.requestMaintenanceIfDue()
+}

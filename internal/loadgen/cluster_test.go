@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/nativeapi"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -129,7 +130,7 @@ func (m fakeMember) Read(_ context.Context, request service.ReadRequest) (servic
 }
 
 func (m fakeMember) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
-	for sleepFor(ctx, 5*time.Millisecond) {
+	for notify.Sleep(ctx, 5*time.Millisecond) {
 		page, _ := m.Read(ctx, service.ReadRequest{From: from, Limit: 1000})
 		if err := deliver(page); err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	sleepFor(ctx, g.getEndTime().Sub(clock.Now()))
+	notify.Sleep(ctx, g.getEndTime().Sub(clock.Now()))
 	return g.Finish()
 }
 
@@ -196,50 +196,6 @@ func (g *Generator) startLoad() {
 	}
 }
 
-// StopLoad ends the arrivals, and waits until every append has succeeded or failed.
-func (g *Generator) StopLoad() {
-	g.endTime.Store(int64(min(g.getEndTime(), clock.Now())))
-	g.senders.Wait()
-	g.stopProgress()
-}
-
-// Finish calls StopLoad, waits for the tailing readers, reads the log back and checks the
-// record. outages are the intervals in which no majority existed.
-//
-// Violations and failed appends are in the Result, not in the error. An error means that the
-// verification is incomplete; the Result then still has all figures and the violations found.
-func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
-	g.StopLoad()
-	lastError := g.describeLastError()
-	fmt.Fprintln(g.config.Progress, "verifying")
-	err := g.waitForTails()
-	g.stopClients()
-	record := g.collectRecord()
-	record.Outages = outages
-	if !errors.Is(err, ErrNoLeaderRead) {
-		var readError error
-		record.Log, readError = g.readLog(context.Background())
-		err = errors.Join(err, readError)
-	}
-	result := g.buildResult(record)
-	result.IsVerified = err == nil && len(result.Violations) == 0
-	if result.FailedCount > 0 {
-		result.LastError = lastError
-	}
-	return result, err
-}
-
-// waitForTails returns once every tailing reader has reached the current end of the log.
-func (g *Generator) waitForTails() error {
-	endOffset, err := g.fetchEndOffset(g.ctx)
-	for _, current := range g.readers {
-		if err == nil && current.kind == readerTail {
-			err = current.waitForOffset(g.ctx, endOffset, g.config.Timeout)
-		}
-	}
-	return err
-}
-
 // StartTime returns when the load began.
 func (g *Generator) StartTime() clock.Instant { return g.startTime }
 
@@ -251,33 +207,6 @@ func (g *Generator) HasProgressSince(instant clock.Instant) (hasProgress bool) {
 		s.mutex.Unlock()
 	}
 	return hasProgress
-}
-
-func (g *Generator) stopClients() {
-	g.cancel()
-	g.clients.Wait()
-	closeShards(g.shards)
-}
-
-func closeShards(shards []*shard) {
-	for _, s := range shards {
-		s.close()
-	}
-}
-
-func (g *Generator) collectRecord() *history.Record {
-	record := &history.Record{Leaderships: g.leaderships, Predecessors: map[history.AppendNumber]history.AppendNumber{}}
-	for _, current := range g.streams {
-		record.Attempts.AddList(&current.attempts, 0)
-		maps.Copy(record.Predecessors, current.predecessors)
-	}
-	for _, s := range g.shards {
-		record.Attempts.AddList(&s.attempts, 0)
-	}
-	for _, current := range g.readers {
-		record.Views = append(record.Views, &current.view)
-	}
-	return record
 }
 
 func (g *Generator) getEndTime() clock.Instant { return clock.Instant(g.endTime.Load()) }

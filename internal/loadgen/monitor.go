@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -19,7 +20,7 @@ const statusInterval = 50 * time.Millisecond
 func (g *Generator) watchVoter(address string) {
 	source := &session{credentials: g.credentials, addresses: []string{address}, timeout: readTimeout}
 	defer source.close()
-	for isActive := true; isActive; isActive = sleepFor(g.ctx, statusInterval) {
+	for isActive := true; isActive; isActive = notify.Sleep(g.ctx, statusInterval) {
 		var status service.Status
 		if source.fetchDocument(g.ctx, native.KindStatus, &status) == nil && status.Leader != nil {
 			g.addLeadership(history.Leadership{Time: clock.Now(), Term: status.Term, Leader: *status.Leader})
@@ -48,7 +49,7 @@ func (g *Generator) ListLeaderships() []history.Leadership {
 // printProgress describes the appends that completed in each second, until ctx ends.
 func (g *Generator) printProgress(ctx context.Context) {
 	printedCounts := make([]int, len(g.shards))
-	for elapsed := time.Second; sleepFor(ctx, g.startTime.Add(elapsed).Sub(clock.Now())); elapsed += time.Second {
+	for elapsed := time.Second; notify.Sleep(ctx, g.startTime.Add(elapsed).Sub(clock.Now())); elapsed += time.Second {
 		var recent history.List[sample]
 		openCount, failedCount := 0, 0
 		for i, s := range g.shards {

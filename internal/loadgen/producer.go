@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 var errConnectionHung = errors.New("the server did not answer an append within its timeout")
@@ -39,7 +40,7 @@ func (p *producer) connect(serverIndex, failureCount int) {
 	for g := p.shard.generator; ; failureCount++ {
 		if failureCount > 0 {
 			serverIndex = p.selectServerAfter(serverIndex)
-			if !sleepFor(g.ctx, drawBackoff(failureCount-1)) {
+			if !notify.Sleep(g.ctx, drawBackoff(failureCount-1)) {
 				return
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -107,7 +108,7 @@ func (r *reader) getNextOffset() event.Offset { return event.Offset(r.nextOffset
 
 // runTail tries the addresses in order, and starts again at the first after any progress.
 func (r *reader) runTail(ctx context.Context) {
-	for isActive := true; isActive; isActive = sleepFor(ctx, redialDelay) {
+	for isActive := true; isActive; isActive = notify.Sleep(ctx, redialDelay) {
 		start, from := clock.Now(), r.getNextOffset()
 		reply, err := r.source.sendRequest(ctx, native.Request{Kind: native.KindTail, Read: service.ReadRequest{From: from}})
 		if err != nil {
@@ -129,7 +130,7 @@ func (r *reader) runTail(ctx context.Context) {
 
 func (r *reader) runPoll(ctx context.Context, request service.ReadRequest) {
 	defer r.source.close()
-	for sleepFor(ctx, pollInterval) {
+	for notify.Sleep(ctx, pollInterval) {
 		if count := len(r.source.addresses); count > 1 && rand.IntN(memberChangePeriod) == 0 {
 			r.source.selectAddress(rand.IntN(count))
 		}
@@ -157,7 +158,7 @@ func (r *reader) recordPage(page service.Page, start clock.Instant, isLeaderRead
 func (r *reader) waitForOffset(ctx context.Context, endOffset event.Offset, timeout time.Duration) error {
 	offset, progressTime := r.getNextOffset(), time.Now()
 	for offset < endOffset {
-		if !sleepFor(ctx, pollInterval) {
+		if !notify.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
 		if current := r.getNextOffset(); current != offset {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -24,15 +25,6 @@ func dialNative(ctx context.Context, client *credentials.Client, address string)
 	defer cancel()
 	identity := &transport.Identity{Security: transport.Security{Client: client}}
 	return transport.Dialer{Identity: identity}.Dial(ctx, address, transport.ChannelClient)
-}
-
-// sleepFor reports whether ctx is still active after duration.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }
 
 // session sends one native request at a time, and moves to its next address after any error.
@@ -97,7 +89,7 @@ func (s *session) retryRequest(ctx context.Context, request native.Request, time
 	deadline := time.Now().Add(timeout)
 	for {
 		reply, err := s.sendRequest(ctx, request)
-		if err == nil || time.Now().After(deadline) || !sleepFor(ctx, redialDelay) {
+		if err == nil || time.Now().After(deadline) || !notify.Sleep(ctx, redialDelay) {
 			return reply, err
 		}
 	}

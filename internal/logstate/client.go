@@ -78,13 +78,7 @@ func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (e
 	}
 }
 
-// GetState returns problem.NotFound for an absent key.
-func (c *Client) GetState(ctx context.Context, key string) ([]byte, error) {
-	entry, err := c.GetEntry(ctx, key)
-	return entry.Value, err
-}
-
-// GetEntry is GetState with the version.
+// GetEntry returns problem.NotFound for an absent key.
 func (c *Client) GetEntry(ctx context.Context, key string) (service.StateEntry, error) {
 	entries, err := c.readEntries(ctx, operationGet, key)
 	if err != nil {

@@ -97,8 +97,8 @@ func writeCheckpointedLog(t *testing.T, value string, writeCount int) (log *test
 
 func expectState(t *testing.T, client *Client, expected string) {
 	t.Helper()
-	if value, err := client.GetState(t.Context(), "cursor/a"); err != nil || string(value) != expected {
-		t.Fatalf("GetState returned %q and %v, expected %q", value, err, expected)
+	if entry, err := client.GetEntry(t.Context(), "cursor/a"); err != nil || string(entry.Value) != expected {
+		t.Fatalf("GetEntry returned %q and %v, expected %q", entry.Value, err, expected)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestContendedWritesSucceedAndInvalidOnesFail(t *testing.T) {
 	expectResult("cursor/"+strings.Repeat("a", MaxKeyBytes), nil, problem.TooLarge)
 	expectResult("cursor/a", make([]byte, MaxValueBytes+1), problem.TooLarge)
 	expectResult("cursor/a", nil, nil)
-	if _, err := client.GetState(t.Context(), "cursor/a"); !errors.Is(err, problem.NotFound) {
-		t.Fatalf("GetState of a deleted key returned %v", err)
+	if _, err := client.GetEntry(t.Context(), "cursor/a"); !errors.Is(err, problem.NotFound) {
+		t.Fatalf("GetEntry of a deleted key returned %v", err)
 	}
 }

@@ -15,19 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// Admission tells the sequencer whether the log can take new batches.
-type Admission uint8
-
-// The admission states. Duplicates are answered in all of them.
-const (
-	// AdmissionOpen orders new request IDs.
-	AdmissionOpen Admission = iota
-	// AdmissionPaused queues new request IDs within the limits, and builds no batch.
-	AdmissionPaused
-	// AdmissionStorageFull refuses new request IDs.
-	AdmissionStorageFull
-)
-
 // Request is one copy of an append that has reached the leader.
 type Request struct {
 	Append event.Append

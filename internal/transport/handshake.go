@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
@@ -12,32 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/wire"
 )
-
-// Channel selects the protocol of a connection.
-type Channel uint8
-
-// The channels. Their values are part of the wire format.
-const (
-	// ChannelClient is the native client protocol.
-	ChannelClient Channel = iota + 1
-	// ChannelRaft carries Raft messages between voters.
-	ChannelRaft
-	// ChannelWitness lets a voter probe the leader's kernel.
-	ChannelWitness
-	// ChannelUplink carries appends, commit confirmations and leader announcements.
-	ChannelUplink
-	// ChannelFeed streams newly committed batches.
-	ChannelFeed
-	// ChannelHistory serves ranges of committed batches.
-	ChannelHistory
-	// ChannelMembership carries gossip's state exchanges and its observers' idle connections.
-	ChannelMembership
-	// ChannelRelay carries a gateway's appends to another gateway, which sends them to the leader.
-	ChannelRelay
-)
-
-// ChannelTokens carries the administration of tokens and the list of revoked ones.
-const ChannelTokens Channel = 32
 
 // Each side's first frame has kind 0 and this payload:
 //
@@ -53,9 +26,6 @@ const (
 	protocolVersion      = 1
 	maxHelloBytes        = 512 + auth.MaxTokenBytes
 )
-
-// ErrClusterMismatch reports contact between two different histories.
-var ErrClusterMismatch = errors.New("cluster ID mismatch")
 
 // Hello is one side's handshake.
 type Hello struct {
@@ -101,39 +71,6 @@ func decodeHello(frame Frame) (hello helloMessage, err error) {
 		hello.rejection = problem.Decode(decoder)
 	}
 	return hello, decoder.Finish()
-}
-
-// Identity is what a process states in its handshakes. It is safe for concurrent use.
-type Identity struct {
-	// Name is the member's name, or empty for a client. It is immutable.
-	Name string
-	Security
-	clusterID atomic.Pointer[event.ClusterID]
-}
-
-// ClusterID returns the adopted cluster ID, or zero.
-func (i *Identity) ClusterID() event.ClusterID {
-	if id := i.clusterID.Load(); id != nil {
-		return *id
-	}
-	return event.ClusterID{}
-}
-
-// AdoptClusterID fixes the cluster ID for the life of the process if it is unknown, and is
-// CheckClusterID otherwise.
-func (i *Identity) AdoptClusterID(id event.ClusterID) error {
-	if !id.IsZero() && i.clusterID.Load() == nil {
-		i.clusterID.CompareAndSwap(nil, new(id))
-	}
-	return i.CheckClusterID(id)
-}
-
-// CheckClusterID returns ErrClusterMismatch if id and the adopted ID are both known and differ.
-func (i *Identity) CheckClusterID(id event.ClusterID) error {
-	if own := i.ClusterID(); !own.IsZero() && !id.IsZero() && own != id {
-		return fmt.Errorf("%w: the peer belongs to cluster %s, expected %s", ErrClusterMismatch, id, own)
-	}
-	return nil
 }
 
 func (c *Conn) sendHello(identity *Identity, channel Channel, token string) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -137,15 +136,6 @@ func (c *Client) submit(operation forward.Operation, deadline time.Time, receive
 	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
 }
 
-// deferredWork is the part of the effects that runs after the mutex is released.
-type deferredWork struct {
-	flushes []*transport.Conn
-	isBurst bool
-	results []forward.Result[completion]
-}
-
-var deferredWorkPool = sync.Pool{New: func() any { return new(deferredWork) }}
-
 // applyInput runs input under the mutex, and then performs the forwarder's effects.
 func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
@@ -195,35 +185,4 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	clear(effects.Sends)
 	clear(effects.RelaySends)
 	clear(effects.Results)
-}
-
-func (w *deferredWork) addFlush(conn *transport.Conn) {
-	if !slices.Contains(w.flushes, conn) {
-		w.flushes = append(w.flushes, conn)
-	}
-}
-
-func (w *deferredWork) perform() {
-	w.flushAll()
-	for i := range w.results {
-		w.results[i].Token.complete(w.results[i].Outcome)
-		if peer, isForPeer := w.results[i].Token.(*peerCompletion); isForPeer {
-			w.addFlush(peer.conn)
-		}
-	}
-	w.flushAll()
-	clear(w.results)
-	w.results = w.results[:0]
-}
-
-func (w *deferredWork) flushAll() {
-	for _, conn := range w.flushes {
-		if w.isBurst {
-			conn.FlushAfterYield()
-		} else {
-			conn.Flush()
-		}
-	}
-	clear(w.flushes)
-	w.flushes, w.isBurst = w.flushes[:0], false
 }

@@ -18,36 +18,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// remedy tells an operator what an obstacle means and how to remove it.
-type remedy struct {
-	// text has MISSING in place of the names of the missing voters.
-	text        string
-	attestation service.Attestation
-}
-
-var remedies = map[raft.Obstacle]remedy{
-	raft.ObstacleFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
-	raft.ObstacleFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
-		"stop all voters, and give each an empty data directory and the result of the same `quorlog restore`"},
-	raft.ObstacleNoEstablishedPeer: {text: "this voter lost its data directory and no reachable voter knows the cluster; start a voter that has its data. " +
-		"To abandon that log and start an empty one, stop all members and empty their data and runtime directories"},
-	raft.ObstacleUnprovenDisk: {
-		text: "after a reboot this voter cannot prove that its disk is current; start MISSING, " +
-			"or attest with `quorlog recover` that no voter's disk was restored from an image",
-		attestation: service.AttestNotRestored,
-	},
-	raft.ObstacleLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
-	raft.ObstacleTakeover: {
-		text: "this voter takes over the name of another machine, which may hold the last copy of acknowledged events; " +
-			"start that machine or the missing voters, or attest with `quorlog recover` that it is permanently lost",
-		attestation: service.AttestTakeover,
-	},
-	raft.ObstacleLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
-		"put the original data directory of one of them back and restart it"},
-	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, cut off or recovering: MISSING"},
-	raft.ObstacleRetired:    {text: "another machine has taken over this voter's name; stop this process"},
-}
-
 // statusReporter explains a voter's state to operators, and takes their attestations.
 type statusReporter struct {
 	host      *member.Host
@@ -122,23 +92,4 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
 		}
 	}
-}
-
-// Attest implements service.Recoverer.
-func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
-	c := r.consensus
-	c.step(func(clock.Instant) {
-		obstacle, _ := c.replica.Diagnose()
-		switch {
-		case attestation == "" || attestation != remedies[obstacle].attestation:
-			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
-			return
-		case attestation == service.AttestTakeover:
-			c.replica.AttestTakeover()
-		default:
-			c.replica.AttestIntact()
-		}
-		c.logger.Warn("an operator attested", "attestation", attestation)
-	})
-	return err
 }

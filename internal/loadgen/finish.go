@@ -1,0 +1,82 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/history"
+)
+
+// StopLoad ends the arrivals, and waits until every append has succeeded or failed.
+func (g *Generator) StopLoad() {
+	g.endTime.Store(int64(min(g.getEndTime(), clock.Now())))
+	g.senders.Wait()
+	g.stopProgress()
+}
+
+// Finish calls StopLoad, waits for the tailing readers, reads the log back and checks the
+// record. outages are the intervals in which no majority existed.
+//
+// Violations and failed appends are in the Result, not in the error. An error means that the
+// verification is incomplete; the Result then still has all figures and the violations found.
+func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
+	g.StopLoad()
+	lastError := g.describeLastError()
+	fmt.Fprintln(g.config.Progress, "verifying")
+	err := g.waitForTails()
+	g.stopClients()
+	record := g.collectRecord()
+	record.Outages = outages
+	if !errors.Is(err, ErrNoLeaderRead) {
+		var readError error
+		record.Log, readError = g.readLog(context.Background())
+		err = errors.Join(err, readError)
+	}
+	result := g.buildResult(record)
+	result.IsVerified = err == nil && len(result.Violations) == 0
+	if result.FailedCount > 0 {
+		result.LastError = lastError
+	}
+	return result, err
+}
+
+// waitForTails returns once every tailing reader has reached the current end of the log.
+func (g *Generator) waitForTails() error {
+	endOffset, err := g.fetchEndOffset(g.ctx)
+	for _, current := range g.readers {
+		if err == nil && current.kind == readerTail {
+			err = current.waitForOffset(g.ctx, endOffset, g.config.Timeout)
+		}
+	}
+	return err
+}
+
+func (g *Generator) stopClients() {
+	g.cancel()
+	g.clients.Wait()
+	closeShards(g.shards)
+}
+
+func closeShards(shards []*shard) {
+	for _, s := range shards {
+		s.close()
+	}
+}
+
+func (g *Generator) collectRecord() *history.Record {
+	record := &history.Record{Leaderships: g.leaderships, Predecessors: map[history.AppendNumber]history.AppendNumber{}}
+	for _, current := range g.streams {
+		record.Attempts.AddList(&current.attempts, 0)
+		maps.Copy(record.Predecessors, current.predecessors)
+	}
+	for _, s := range g.shards {
+		record.Attempts.AddList(&s.attempts, 0)
+	}
+	for _, current := range g.readers {
+		record.Views = append(record.Views, &current.view)
+	}
+	return record
+}

@@ -1,0 +1,30 @@
+package transport
+
+// Channel selects the protocol of a connection.
+type Channel uint8
+
+// The channels. Their values are part of the wire format.
+const (
+	// ChannelClient is the native client protocol.
+	ChannelClient Channel = iota + 1
+	// ChannelRaft carries Raft messages between voters.
+	ChannelRaft
+	// ChannelWitness lets a voter probe the leader's kernel.
+	ChannelWitness
+	// ChannelUplink carries appends, commit confirmations and leader announcements.
+	ChannelUplink
+	// ChannelFeed streams newly committed batches.
+	ChannelFeed
+	// ChannelHistory serves ranges of committed batches.
+	ChannelHistory
+	// ChannelMembership carries gossip's state exchanges and its observers' idle connections.
+	ChannelMembership
+	// ChannelRelay carries a gateway's appends to another gateway, which sends them to the leader.
+	ChannelRelay
+)
+
+// ChannelTokens carries the administration of tokens and the list of revoked ones.
+const ChannelTokens Channel = 32
+
+// ChannelCheckpoint lets a voter copy another's request ID index and replicated state.
+const ChannelCheckpoint Channel = 33

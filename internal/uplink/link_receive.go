@@ -1,0 +1,87 @@
+package uplink
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
+	// The replies of one read share one acquisition of the mutex.
+	var replies []forward.Reply
+	isLeaderSaturated := false
+	deliverReplies := func(now clock.Instant) {
+		if isLeaderSaturated {
+			c.links[voter].window.fairShare.observeOverload(now)
+			isLeaderSaturated = false
+		}
+		c.updateWindow(now, voter, replies)
+		for _, reply := range replies {
+			c.forwarder.ReceiveReply(now, voter, reply)
+		}
+		replies = replies[:0]
+	}
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		switch frame.Kind {
+		case kindReply, kindSaturatedReply:
+			isLeaderSaturated = isLeaderSaturated || frame.Kind == kindSaturatedReply
+			reply, err := decodeReply(frame.Payload)
+			if err != nil {
+				return err
+			}
+			if replies = append(replies, reply); !conn.HasBufferedFrame() {
+				c.applyInput(deliverReplies)
+			}
+		case kindAnnouncement:
+			view, err := c.verifyAnnouncement(frame.Payload)
+			if err != nil {
+				return err
+			}
+			c.applyInput(func(now clock.Instant) {
+				deliverReplies(now)
+				c.deliverAnnouncement(now, voter, view)
+			})
+		default:
+			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+		}
+	}
+}
+
+// verifyAnnouncement returns an empty view unless the voter is known to be in this member's
+// cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
+// was started on another cluster's disk cannot bind new members to that cluster.
+func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error) {
+	received, err := decodeAnnouncement(payload)
+	if err != nil {
+		return forward.Announcement{}, err
+	}
+	identity := c.config.Dialer.Identity
+	if received.Leader != "" {
+		err = identity.AdoptClusterID(received.clusterID)
+	} else {
+		err = identity.CheckClusterID(received.clusterID)
+	}
+	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
+		return forward.Announcement{}, err
+	}
+	return received.Announcement, nil
+}
+
+func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forward.Announcement) {
+	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	if voter == view.Leader {
+		c.relay.isLeaderRemote = !c.links[voter].conn.IsLocal()
+	}
+	c.updateRelay(now)
+	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
+	c.timerDeadline = clock.Never
+	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
+		leader.redialNow.Notify()
+	}
+}
