@@ -114,8 +114,8 @@ func (s *serverSet) recordFailure(address string) {
 	}
 }
 
-// recordDiscovery adds to what is known and does not replace it, because a member that is cut
-// off lists nobody.
+// recordDiscovery adds to what is known and does not replace it, because a member that is
+// partitioned lists nobody.
 func (s *serverSet) recordDiscovery(source string, discovery native.Discovery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -12,7 +12,7 @@ import (
 )
 
 // tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
-// 5 s after which a server that is cut off from the leader says so.
+// 5 s after which a server that is partitioned from the leader says so.
 const tailPageTimeout = 2 * service.DefaultTimeout
 
 var errIterationStopped = errors.New("the consumer stopped the iteration")

@@ -10,7 +10,7 @@ import (
 const (
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
 	readAheadPageCount = 4
-	// minReplayPageBytes is the size from which a page is worth a goroutine.
+	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.
 	minReplayPageBytes = 64 << 10
 )
 

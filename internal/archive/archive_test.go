@@ -91,7 +91,7 @@ func TestReadsEqualAScanOfTheLog(t *testing.T) {
 			tip := log[random.IntN(len(log)-10)].Tip()
 			start := []feedplan.Position{feedplan.AtIndex(tip.Index), feedplan.AtOffset(tip.EndOffset), feedplan.AtTimestamp(tip.Timestamp - 1)}[random.IntN(3)]
 			query := feedplan.NewQuery(start, 1<<random.IntN(19))
-			expected := query.Trim(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }):])
+			expected := query.TrimBatches(log[slices.IndexFunc(log, func(batch event.Batch) bool { return start.IsReachedBy(batch.Tip()) }):])
 			store.readCount.Store(0)
 			actual, err := NewReader(store, time.Minute).ReadBatches(t.Context(), catalog, query)
 			if err != nil || len(actual) == 0 || len(actual) > len(expected) || !segmenttest.AreEqual(actual, expected[:len(actual)]) || store.readCount.Load() > 4 {

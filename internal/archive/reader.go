@@ -58,7 +58,7 @@ func (r *Reader) ReadBatches(ctx context.Context, catalog Catalog, query feedpla
 		return nil, err
 	}
 	first := slices.IndexFunc(batches, func(batch event.Batch) bool { return query.Start.IsReachedBy(batch.Tip()) })
-	return slices.Clone(query.Trim(batches[first:])), nil
+	return slices.Clone(query.TrimBatches(batches[first:])), nil
 }
 
 // selectBlocks joins the blocks that query needs. Its start is in the object.

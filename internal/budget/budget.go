@@ -16,7 +16,7 @@ const UnreservedBytes = 32 << 10
 // ClientMemory covers partly received requests and unsent responses, in bytes.
 var ClientMemory = &Budget{Limit: 256 << 20, Granularity: UnreservedBytes, EvictionAge: time.Second}
 
-// ErrMemoryExhausted refuses a request for which ClientMemory has no room.
+// ErrMemoryExhausted refuses a request for which ClientMemory has no capacity.
 var ErrMemoryExhausted = &problem.Error{Code: problem.Overloaded,
 	Detail: "this member's memory for large requests and responses is in use; send the unanswered part again later or through another member"}
 

@@ -125,7 +125,7 @@ func Open(config Config) (*Index, error) {
 		maintenance:       maintenanceState{isCleanupDue: true},
 	}
 	index.tip.Store(&event.Tip{})
-	if err := index.load(); errors.Is(err, ErrDamaged) {
+	if err := index.loadManifest(); errors.Is(err, ErrDamaged) {
 		index.damage = err
 	} else if err != nil {
 		index.Close()
@@ -134,7 +134,7 @@ func Open(config Config) (*Index, error) {
 	return index, nil
 }
 
-func (x *Index) load() error {
+func (x *Index) loadManifest() error {
 	stored, err := x.directory.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		x.isVerified.Store(true)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// minTableEntries sizes the first table. Each later one has room for tableGrowthFactor
+	// minTableEntries sizes the first table. Each later one has capacity for tableGrowthFactor
 	// times its predecessor's entries, so a quiet voter stays small and nothing is rehashed.
 	minTableEntries   = 16 << 10
 	tableGrowthFactor = 4
@@ -81,7 +81,7 @@ func (x *Index) CheckLeaderTip(leaderTip event.Tip) {
 	}
 }
 
-// reserveTable returns an unsealed table with room for entryCount entries, or nil if the
+// reserveTable returns an unsealed table with capacity for entryCount entries, or nil if the
 // tables' budget is exhausted.
 func (x *Index) reserveTable(entryCount int) *table {
 	active, usedBytes := x.getActiveTable()

@@ -104,7 +104,7 @@ func (x *Index) startMerge() error {
 	}
 	idleRuns, maxShardEntries := x.runs, math.MaxInt
 	for _, current := range x.maintenance.jobs {
-		// All shards become due at once. Only a much smaller merge preempts another, so they take turns.
+		// All shards become due at once. Only a much smaller merge preempts another, so they run one after another.
 		idleRuns, maxShardEntries = excludeRuns(idleRuns, current.inputs), min(maxShardEntries, current.entryCount/2)
 	}
 	if inputs := selectMerge(idleRuns, x.filterBudgetBytes, freeBytes/2, maxShardEntries); len(inputs) > 0 {

@@ -75,7 +75,7 @@ func isRejoin(events []service.ElectionEvent) bool {
 }
 
 // splitEpisodes divides the events that follow one election. An episode ends when every voter
-// that suspected the leader has heard it again.
+// that suspected the leader has received its heartbeat again.
 func splitEpisodes(events []service.ElectionEvent) [][]service.ElectionEvent {
 	var episodes, pauses [][]service.ElectionEvent
 	suspectingVoters := map[string]bool{}
@@ -138,7 +138,7 @@ func summarizeEpisode(term event.Term, leader string, events []service.ElectionE
 	return summary
 }
 
-// isLeaderSupported reports whether the last event of any voter shows that it hears the leader.
+// isLeaderSupported reports whether the last event of any voter shows that it receives the leader's heartbeats.
 func isLeaderSupported(events []service.ElectionEvent) bool {
 	lastEvents := map[string]service.ElectionEvent{}
 	for _, e := range events {

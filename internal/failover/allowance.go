@@ -15,7 +15,7 @@ const RaisedAllowanceDuration = 5 * time.Minute
 type allowancePolicy struct {
 	// processNonces holds the latest nonce of each voter.
 	processNonces map[string]uint64
-	// silent is the latest leader whose kernel was silent, until its fate is known.
+	// silent is the latest leader whose kernel was silent, until it sends again.
 	silent      *silentLeader
 	raisedUntil clock.Instant
 }
@@ -24,14 +24,14 @@ type silentLeader struct {
 	name         string
 	term         event.Term
 	processNonce uint64
-	// heardAt is when the same process was first heard again, or clock.Never.
-	heardAt clock.Instant
+	// resumedAt is when the same process sent its next message, or clock.Never.
+	resumedAt clock.Instant
 }
 
 func (p *allowancePolicy) isRaised(now clock.Instant) bool { return now < p.raisedUntil }
 
 func (p *allowancePolicy) recordSilence(leader string, term event.Term) {
-	p.silent = &silentLeader{name: leader, term: term, processNonce: p.processNonces[leader], heardAt: clock.Never}
+	p.silent = &silentLeader{name: leader, term: term, processNonce: p.processNonces[leader], resumedAt: clock.Never}
 }
 
 // recordHeartbeat discards a silence that the leader survived: no election resulted from it.
@@ -47,8 +47,8 @@ func (p *allowancePolicy) recordMessage(now clock.Instant, name string, processN
 	if silent == nil || silent.name != name || silent.processNonce != processNonce {
 		return
 	}
-	silent.heardAt = min(silent.heardAt, now)
+	silent.resumedAt = min(silent.resumedAt, now)
 	if currentTerm > silent.term {
-		p.raisedUntil, p.silent = silent.heardAt.Add(RaisedAllowanceDuration), nil
+		p.raisedUntil, p.silent = silent.resumedAt.Add(RaisedAllowanceDuration), nil
 	}
 }

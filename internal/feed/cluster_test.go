@@ -64,7 +64,7 @@ func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index
 	}
 	query := feedplan.NewQuery(feedplan.AtIndex(batches[i].Index()), maxBytes)
 	query.Through = through
-	batches = query.Trim(batches[i:])
+	batches = query.TrimBatches(batches[i:])
 	s.readBytes.Add(int64(feedplan.CountBytes(batches)))
 	return slices.Clone(batches), nil
 }

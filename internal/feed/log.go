@@ -133,7 +133,7 @@ func (l *Log) IsReady() bool {
 func (l *Log) CheckDivergence() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.view.Divergence(); err != nil {
+	if err := l.view.CheckDivergence(); err != nil {
 		return problem.Errorf(problem.Lagging, "this member's log differs from the leader's (%v); use another member, and restart this one with an empty data directory", err)
 	}
 	return nil
@@ -158,9 +158,9 @@ func (l *Log) updateView(update func(now clock.Instant)) {
 	now := clock.Now()
 	var changed chan struct{}
 	l.mutex.Lock()
-	previousIndex, hadDiverged := l.view.Tip().Index, l.view.Divergence() != nil
+	previousIndex, hadDiverged := l.view.Tip().Index, l.view.CheckDivergence() != nil
 	update(now)
-	isNewDivergence := !hadDiverged && l.view.Divergence() != nil
+	isNewDivergence := !hadDiverged && l.view.CheckDivergence() != nil
 	if isNewDivergence || l.view.Tip().Index != previousIndex {
 		changed, l.changed = l.changed, nil
 	}
@@ -181,7 +181,7 @@ func (l *Log) watchViewLocked() <-chan struct{} {
 	return l.changed
 }
 
-// memoryResult is one atomic look at the tail. With neither batches nor changed, the query
+// memoryResult is one atomic read of the tail. With neither batches nor changed, the query
 // starts at or before base.
 type memoryResult struct {
 	batches   []event.Batch
@@ -196,7 +196,7 @@ func (l *Log) readMemory(query feedplan.Query) (memoryResult, error) {
 	if !query.Start.IsReachedBy(result.tip) {
 		result.changed = l.watchViewLocked()
 	}
-	hasDiverged := l.view.Divergence() != nil
+	hasDiverged := l.view.CheckDivergence() != nil
 	l.mutex.Unlock()
 	if hasDiverged {
 		return memoryResult{}, l.CheckDivergence()

@@ -151,7 +151,7 @@ func checkSelection(query feedplan.Query, batches []event.Batch) error {
 	first := batches[0]
 	// The predecessor's timestamp is unknown, so it is given one that precedes every query.
 	predecessor := event.Tip{Index: first.Index() - 1, EndOffset: first.FirstOffset(), Timestamp: -1}
-	if !query.Start.IsReachedBy(first.Tip()) || query.Start.IsReachedBy(predecessor) || len(query.Trim(batches)) < len(batches) {
+	if !query.Start.IsReachedBy(first.Tip()) || query.Start.IsReachedBy(predecessor) || len(query.TrimBatches(batches)) < len(batches) {
 		return fmt.Errorf("%w: %d batches from index %d do not match the query for %s", wire.ErrMalformed, len(batches), first.Index(), query.Start)
 	}
 	return nil

@@ -15,9 +15,9 @@ const (
 	pageBytes = 1 << 20
 	// uncompressedPageBytes bounds what a reader decompresses at once, in the same way.
 	uncompressedPageBytes = 4 * pageBytes
-	// fullPageBytes ends a page, because the remainder is not worth another query.
+	// fullPageBytes ends a page, because the remainder is too small for another query.
 	fullPageBytes = pageBytes * 7 / 8
-	// assumedEventBytes stands in for Log.storedEventBytes before the first read.
+	// assumedEventBytes substitutes for Log.storedEventBytes before the first read.
 	assumedEventBytes = 640
 )
 
@@ -79,7 +79,7 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 	return batches, nil
 }
 
-// readForReader is a paced readQuery that fails once the member counts as cut off.
+// readForReader is a paced readQuery that fails once the member counts as partitioned.
 func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset) ([]event.Batch, error) {
 	batches, err := l.readQuery(ctx, historyRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
 	if l.config.Role == service.RoleFollower {

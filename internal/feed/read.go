@@ -139,7 +139,7 @@ func (r *pendingRead) resolveTimestamp(ctx context.Context, tip event.Tip) (even
 
 func (r *pendingRead) newLagError(tip event.Tip) error {
 	r.log.mutex.Lock()
-	required := max(r.MinEndOffset, r.log.view.Confirmed().EndOffset)
+	required := max(r.MinEndOffset, r.log.view.GetConfirmedTip().EndOffset)
 	r.log.mutex.Unlock()
 	return problem.Errorf(problem.Lagging, "this member has not caught up: its end offset is %d, and the read needs %d; retry, or use another member", tip.EndOffset, required)
 }
@@ -164,13 +164,13 @@ func (l *Log) logChainMismatch(err error) {
 }
 
 // awaitChange waits for changed on behalf of a reader that began at startTime, for at most
-// timeout, and may return early. It returns ctx's error, or problem.Lagging if the member is cut off.
+// timeout, and may return early. It returns ctx's error, or problem.Lagging if the member is partitioned.
 func (l *Log) awaitChange(ctx context.Context, changed <-chan struct{}, startTime time.Time, timeout time.Duration) error {
 	l.mutex.Lock()
 	remaining := l.view.GetIsolationDeadline(clock.FromTime(startTime)).Sub(clock.Now())
 	l.mutex.Unlock()
 	if remaining <= 0 {
-		return problem.Errorf(problem.Lagging, "this member has been cut off from the leader or from its sources for %s; use another member", feedplan.IsolationTimeout)
+		return problem.Errorf(problem.Lagging, "this member has been partitioned from the leader or from its sources for %s; use another member", feedplan.IsolationTimeout)
 	}
 	l.addWaiter()
 	defer l.removeWaiter()

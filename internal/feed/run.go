@@ -32,7 +32,7 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-// followLog confirms the end of the log periodically, which reveals a lagging parent, a cut from
+// followLog confirms the end of the log periodically, which reveals a lagging parent, a partition from
 // the leader and a diverged chain. Other than on voters, the first success starts the subscription.
 func (l *Log) followLog(ctx context.Context) {
 	var subscriber sync.WaitGroup
@@ -62,7 +62,7 @@ func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Ti
 		return event.Tip{}, err
 	}
 	l.updateView(func(now clock.Instant) {
-		l.view.Confirm(now, tip)
+		l.view.RecordConfirmedTip(now, tip)
 		if !l.isReceivingLocked() {
 			l.view.SkipToConfirmed(now)
 		}

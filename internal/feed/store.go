@@ -79,6 +79,6 @@ func (r *storeReader) executeQuery(query feedplan.Query, storedIndex event.Index
 	if first := batches[0].Index(); first > storedIndex {
 		return nil, fmt.Errorf("batch %d is outside the committed range 1 to %d", first, storedIndex)
 	}
-	batches = query.Trim(batches)
+	batches = query.TrimBatches(batches)
 	return batches, checkSelection(query, batches)
 }

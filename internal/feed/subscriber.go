@@ -56,11 +56,11 @@ func (s *subscriber) selectParents() feedplan.Selection {
 	l := s.log
 	ranking, hint := l.getTopology().RankParents(), l.config.GetLeadership().Commit
 	l.mutex.Lock()
-	tip, confirmed := l.view.Tip(), l.view.Confirmed()
+	tip, confirmed := l.view.Tip(), l.view.GetConfirmedTip()
 	l.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.selector.Select(clock.Now(), ranking, tip.Index, max(confirmed.Index, hint.Index))
+	return s.selector.SelectSubscriptions(clock.Now(), ranking, tip.Index, max(confirmed.Index, hint.Index))
 }
 
 func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription) {
@@ -101,7 +101,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		case kindBatches:
 			err = l.appendBatches(batches)
 		case kindPosition:
-			// Only the leader can tell an idle log from a parent that is cut off.
+			// Only the leader can tell an idle log from a parent that is partitioned.
 			l.confirmSignal.Notify()
 			err = l.checkTip(tip)
 		case kindEvicted:

@@ -59,13 +59,13 @@ type ParentSelector struct {
 // Selection is the set of subscriptions that must be open.
 type Selection struct {
 	Parent, Candidate Subscription
-	// Deadline is the latest time for the next call of Select.
+	// Deadline is the latest time for the next call of SelectSubscriptions.
 	Deadline clock.Instant
 }
 
-// Select applies timeouts and chooses a candidate. ranking is from Topology.RankParents,
+// SelectSubscriptions applies timeouts and chooses a candidate. ranking is from Topology.RankParents,
 // tipIndex is the member's tip, and commitIndex the highest index known to be committed.
-func (s *ParentSelector) Select(now clock.Instant, ranking []service.Endpoint, tipIndex, commitIndex event.Index) Selection {
+func (s *ParentSelector) SelectSubscriptions(now clock.Instant, ranking []service.Endpoint, tipIndex, commitIndex event.Index) Selection {
 	if now.Sub(s.backoffTime) >= backoffResetDelay {
 		s.backoffShift = 0
 	}
@@ -133,7 +133,7 @@ func (s *ParentSelector) getDeadline() clock.Instant {
 }
 
 // ObserveFrame records that the source of subscription id has sourceIndex, as shown by batches
-// or by a report of its position. It returns true if Select must be called before its deadline.
+// or by a report of its position. It returns true if SelectSubscriptions must be called before its deadline.
 func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex event.Index, hasBatches bool) (mustSelect bool) {
 	if id == s.candidate.ID && sourceIndex >= s.requiredIndex {
 		s.parent, s.candidate, s.lagIndex = s.candidate, Subscription{}, 0
@@ -150,11 +150,11 @@ func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex 
 	return mustSelect || s.silenceDeadline < previousDeadline
 }
 
-// ObserveFailure records the end of subscription id. Call Select afterwards.
+// ObserveFailure records the end of subscription id. Call SelectSubscriptions afterwards.
 func (s *ParentSelector) ObserveFailure(id uint64) {
 	switch id {
 	case s.parent.ID:
-		// Earlier failures are forgotten, so that the leader is chosen only after every other
+		// Earlier failures are cleared, so that the leader is chosen only after every other
 		// source has failed again.
 		s.failed, s.retryTime = []service.Endpoint{s.parent.Source}, 0
 		s.parent = Subscription{}

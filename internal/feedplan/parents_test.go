@@ -69,7 +69,7 @@ func startScript(t *testing.T) *selectorScript {
 
 func (s *selectorScript) requireSelection(milliseconds int, parent, candidate string) Selection {
 	s.t.Helper()
-	selection := s.Select(atMillisecond(milliseconds), s.ranking, s.tipIndex, s.commitIndex)
+	selection := s.SelectSubscriptions(atMillisecond(milliseconds), s.ranking, s.tipIndex, s.commitIndex)
 	requireEqual(s.t, []string{selection.Parent.Source.Name, selection.Candidate.Source.Name}, []string{parent, candidate})
 	return selection
 }

@@ -89,8 +89,8 @@ func NewQuery(start Position, maxBytes int) Query {
 	return Query{Start: start, Through: math.MaxUint64, EndOffset: math.MaxUint64, MaxBytes: maxBytes}
 }
 
-// Trim returns the prefix of batches that is within the query's bounds.
-func (q Query) Trim(batches []event.Batch) []event.Batch {
+// TrimBatches returns the prefix of batches that is within the query's bounds.
+func (q Query) TrimBatches(batches []event.Batch) []event.Batch {
 	byteCount := 0
 	for i, batch := range batches {
 		byteCount += len(batch)

@@ -39,7 +39,7 @@ func (t *tail) ReadMemory(query Query) []event.Batch {
 		return nil
 	}
 	first := sort.Search(len(t.batches), func(i int) bool { return query.Start.IsReachedBy(t.batches[i].Tip()) })
-	return slices.Clone(query.Trim(t.batches[first:]))
+	return slices.Clone(query.TrimBatches(t.batches[first:]))
 }
 
 // CheckTip returns ErrChainMismatch if what is in memory contradicts tip.

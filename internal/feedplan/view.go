@@ -11,7 +11,7 @@ import (
 const (
 	// ConfirmInterval is the period at which a member that follows the log confirms its end.
 	ConfirmInterval = time.Second
-	// IsolationTimeout is how long a waiting reader tolerates a member that is cut off.
+	// IsolationTimeout is how long a waiting reader tolerates a member that is partitioned.
 	IsolationTimeout = 5 * time.Second
 )
 
@@ -49,8 +49,8 @@ func (v *View) Append(now clock.Instant, batches []event.Batch) error {
 	return nil
 }
 
-// Confirm records a tip that the leader confirmed in a round that this process began.
-func (v *View) Confirm(now clock.Instant, tip event.Tip) {
+// RecordConfirmedTip records a tip that the leader confirmed in a round that this process began.
+func (v *View) RecordConfirmedTip(now clock.Instant, tip event.Tip) {
 	if !v.hasConfirmed {
 		v.hasConfirmed, v.readyIndex = true, tip.Index
 	}
@@ -63,8 +63,8 @@ func (v *View) Confirm(now clock.Instant, tip event.Tip) {
 	}
 }
 
-// Confirmed returns the highest confirmed tip.
-func (v *View) Confirmed() event.Tip { return v.confirmed }
+// GetConfirmedTip returns the highest confirmed tip.
+func (v *View) GetConfirmedTip() event.Tip { return v.confirmed }
 
 // SkipToConfirmed moves the tip to the confirmed one if that is ahead. The skipped batches must
 // then be read from other members. Voters never skip.
@@ -84,12 +84,12 @@ func (v *View) IsReady() bool {
 	return v.hasConfirmed && v.Tip().Index >= v.readyIndex && v.divergence == nil
 }
 
-// Divergence returns ErrChainMismatch once the member's chain has contradicted a confirmed tip.
+// CheckDivergence returns ErrChainMismatch once the member's chain has contradicted a confirmed tip.
 // The first wrong batch is unknown, so the error is permanent and nothing may be served.
-func (v *View) Divergence() error { return v.divergence }
+func (v *View) CheckDivergence() error { return v.divergence }
 
 // GetIsolationDeadline returns when a reader that has waited since startTime must be told that
-// the member lags, unless the tip advances or is confirmed first. A cut may begin as late as
+// the member lags, unless the tip advances or is confirmed first. A partition may begin as late as
 // ConfirmInterval after the last contact.
 func (v *View) GetIsolationDeadline(startTime clock.Instant) clock.Instant {
 	return max(startTime, v.contactTime.Add(ConfirmInterval)).Add(IsolationTimeout)
@@ -107,7 +107,7 @@ type Read struct {
 }
 
 // EndWait records that the wait has elapsed. An empty page then needs a new confirmation,
-// because the member may have been cut off during the wait.
+// because the member may have been partitioned during the wait.
 func (r *Read) EndWait() { r.MayWait, r.Confirmed = false, nil }
 
 // ReadStep is what a read must do next.
@@ -119,13 +119,13 @@ const (
 	StepServe ReadStep = iota
 	// StepAnswerEmpty answers that the log does not reach Start.
 	StepAnswerEmpty
-	// StepConfirm obtains a tip from the leader, for View.Confirm and Read.Confirmed.
+	// StepConfirm obtains a tip from the leader, for View.RecordConfirmedTip and Read.Confirmed.
 	StepConfirm
 	// StepAwaitTip waits for the tip to advance; the read fails if it does not.
 	StepAwaitTip
 	// StepAwaitEvent waits for the tip to advance, or for the time to call Read.EndWait.
 	StepAwaitEvent
-	// StepFail answers with the View's Divergence.
+	// StepFail answers with the error of View.CheckDivergence.
 	StepFail
 )
 

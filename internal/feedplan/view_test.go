@@ -71,7 +71,7 @@ func TestViewRejectsGapsAndOtherHistories(t *testing.T) {
 		requireEqual(t, errors.Is(view.Append(0, batches), ErrChainMismatch), true)
 	}
 	requireEqual(t, view.Tip(), log[1].Tip())
-	requireEqual(t, view.Divergence(), nil)
+	requireEqual(t, view.CheckDivergence(), nil)
 }
 
 func TestContradictedViewFailsEveryRead(t *testing.T) {
@@ -79,7 +79,7 @@ func TestContradictedViewFailsEveryRead(t *testing.T) {
 	for countBeforeConfirmation := range 4 {
 		view := NewView(event.Tip{}, 1<<20)
 		requireEqual(t, view.Append(0, other[:countBeforeConfirmation]), nil)
-		view.Confirm(0, log[1].Tip())
+		view.RecordConfirmedTip(0, log[1].Tip())
 		requireEqual(t, view.Append(0, other), nil)
 		requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepFail)
 	}
@@ -89,10 +89,10 @@ func TestReadRules(t *testing.T) {
 	log := buildLog(1, 1, 1, 1)
 	view := NewView(log[0].Tip(), 1<<20)
 	requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepConfirm)
-	view.Confirm(0, log[1].Tip())
+	view.RecordConfirmedTip(0, log[1].Tip())
 	requireEqual(t, view.DecideRead(Read{Start: AtOffset(0)}), StepAwaitTip)
 	view.SkipToConfirmed(0)
-	view.Confirm(0, log[2].Tip())
+	view.RecordConfirmedTip(0, log[2].Tip())
 	reached, ahead := new(log[1].Tip()), new(log[2].Tip())
 	for read, expected := range map[Read]ReadStep{
 		{Start: AtOffset(3)}:                                         StepServe,
@@ -118,8 +118,8 @@ func TestReadRules(t *testing.T) {
 func TestOnlyProgressOrReachedConfirmationEndsIsolation(t *testing.T) {
 	log := buildLog(1, 1, 1)
 	view := NewView(event.Tip{}, 1<<20)
-	view.Confirm(atMillisecond(1000), event.Tip{})
-	view.Confirm(atMillisecond(2000), log[1].Tip())
+	view.RecordConfirmedTip(atMillisecond(1000), event.Tip{})
+	view.RecordConfirmedTip(atMillisecond(2000), log[1].Tip())
 	requireEqual(t, view.GetIsolationDeadline(0), atMillisecond(7000))
 	requireEqual(t, view.Append(atMillisecond(3000), log[:1]), nil)
 	requireEqual(t, view.Append(atMillisecond(4000), log[:1]), nil)
@@ -149,7 +149,7 @@ func TestReassemblerOrdersPartialResults(t *testing.T) {
 				t.Fatalf("%d queries are running", len(running))
 			}
 			i := rapid.IntRange(0, len(running)-1).Draw(t, "query")
-			selected := running[i].Trim(log[running[i].Start.Value-1:])
+			selected := running[i].TrimBatches(log[running[i].Start.Value-1:])
 			running = slices.Delete(running, i, i+1)
 			reassembler.AddResult(selected[:rapid.IntRange(1, len(selected)).Draw(t, "batchCount")])
 			batches, err := reassembler.TakeBatches()

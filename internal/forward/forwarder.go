@@ -59,7 +59,7 @@ type Forwarder[Token any] struct {
 	refusalStart clock.Instant
 	// urgentPingAt keeps the answers to an urgent ping from causing the next one.
 	urgentPingAt clock.Instant
-	// pingAt is when the voters are pinged, unless the route's voter is heard first.
+	// pingAt is when the voters are pinged, unless the route's voter sends a message first.
 	pingAt        clock.Instant
 	lastAttemptID uint64
 	commit        event.Tip
@@ -102,16 +102,16 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
 	a := &attempt[Token]{operation: operation, deadline: deadline, token: token}
 	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize()) && f.standby.admitAppend(now)
-	f.admit(now, a)
+	f.admitAttempt(now, a)
 }
 
 // SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
 // itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
 func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	f.admit(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
+	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
 }
 
-func (f *Forwarder[Token]) admit(now clock.Instant, a *attempt[Token]) {
+func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
 	f.submissionCount++
 	if refusal := f.checkAdmission(now, a); refusal != nil {
 		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: refusal}})
@@ -151,7 +151,7 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
 		if now >= a.deadline {
-			f.abandon(a, errNoLeaderByDeadline)
+			f.abandonAttempt(a, errNoLeaderByDeadline)
 		} else {
 			f.sendCopy(now, a)
 		}
@@ -171,7 +171,7 @@ func (f *Forwarder[Token]) NextDeadline() clock.Instant {
 func (f *Forwarder[Token]) Close() {
 	f.isClosed = true
 	for _, a := range f.pending.listInOrder() {
-		f.abandon(a, errClosed)
+		f.abandonAttempt(a, errClosed)
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 // expected to send an announcement without being asked.
 func (f *Forwarder[Token]) Connect(now clock.Instant, voter string) {
 	f.Disconnect(now, voter)
-	f.router.links = append(f.router.links, &link{voter: voter, heardAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
+	f.router.links = append(f.router.links, &link{voter: voter, lastMessageAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
 }
 
 // Disconnect reports that the connection to voter has ended.
@@ -61,7 +61,7 @@ func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, 
 
 func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 	if l := f.router.findLink(voter); l != nil {
-		l.heardAt, l.stallAt, l.probeAt = now, clock.Never, clock.Never
+		l.lastMessageAt, l.stallAt, l.probeAt = now, clock.Never, clock.Never
 	}
 	if voter != f.route.voter {
 		return
@@ -124,7 +124,7 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 	}
 }
 
-// pingVoters pings all voters together. If this member is cut off, all links then stall together,
+// pingVoters pings all voters together. If this member is partitioned, all links then stall together,
 // and an old announcement on a dead link never becomes an indirect route.
 func (f *Forwarder[Token]) pingVoters(now clock.Instant) {
 	f.effects.ArePingsUrgent = f.isUrgent(now)
@@ -150,9 +150,9 @@ func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock
 			l.stallAt = now.Add(ownPauseThreshold)
 		default:
 			if l.voter == f.route.voter {
-				failedAt = max(l.heardAt, f.routeStart)
+				failedAt = max(l.lastMessageAt, f.routeStart)
 			}
-			f.router.removeLink(l.voter, l.heardAt)
+			f.router.removeLink(l.voter, l.lastMessageAt)
 			f.effects.Redials = append(f.effects.Redials, l.voter)
 		}
 	}

@@ -78,7 +78,7 @@ func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply R
 func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {
 	f.endOffset = max(f.endOffset, outcome.Receipt.Offset+event.Offset(outcome.Receipt.Count))
 	f.observeCommit(outcome.Commit)
-	f.finish(a, outcome)
+	f.finishAttempt(a, outcome)
 }
 
 func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], reply Reply) {
@@ -91,7 +91,7 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 	switch {
 	case code == problem.RequestIDConflict:
 		// Different content has committed under this request ID, so no copy ever can.
-		f.finish(a, reply.Outcome)
+		f.finishAttempt(a, reply.Outcome)
 	case reply.ID.Number != a.copyCount:
 		// The latest copy decides.
 	case isMisrouted && f.route.isIndirect && (!a.wasRelayed || a.copyCount > 1):
@@ -101,24 +101,24 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 		delay := retryDelayUnit << min(a.copyCount, maxRetryDelayShift)
 		f.pending.setDueTime(a, min(now.Add(delay), a.deadline))
 	default:
-		f.finish(a, reply.Outcome)
+		f.finishAttempt(a, reply.Outcome)
 	}
 }
 
-// abandon ends a with refusal, or as unknown if a copy may commit.
-func (f *Forwarder[Token]) abandon(a *attempt[Token], refusal *problem.Error) {
+// abandonAttempt ends a with refusal, or as unknown if a copy may commit.
+func (f *Forwarder[Token]) abandonAttempt(a *attempt[Token], refusal *problem.Error) {
 	if !a.mayCommit() {
-		f.finish(a, Outcome{Problem: refusal})
+		f.finishAttempt(a, Outcome{Problem: refusal})
 		return
 	}
 	detail := "the append was sent but not acknowledged in time, and may still be stored; retry with the same request ID"
 	if a.lastProblem != nil && a.lastProblem.Code != problem.OutcomeUnknown {
 		detail += " (one transmission was refused with " + a.lastProblem.Error() + ")"
 	}
-	f.finish(a, Outcome{Problem: &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}})
+	f.finishAttempt(a, Outcome{Problem: &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}})
 }
 
-func (f *Forwarder[Token]) finish(a *attempt[Token], outcome Outcome) {
+func (f *Forwarder[Token]) finishAttempt(a *attempt[Token], outcome Outcome) {
 	link := a.operation.Link
 	isSettled := outcome.Problem == nil || link.SkipsConflict && outcome.Problem.Code == problem.RequestIDConflict
 	if isSettled && !link.IsZero() {

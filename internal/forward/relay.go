@@ -79,7 +79,7 @@ func (f *Forwarder[Token]) closeDrainedRelay() {
 func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
 	f.relayingUntil = now.Add(relayingDuration)
 	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
-	f.admit(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
+	f.admitAttempt(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
 }
 
 // AnswerPing returns this member's answer, as a relay, to a ping that carries pingTime.
@@ -107,7 +107,7 @@ func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token]
 		}
 	case !a.markAnswered(1):
 	case reply.Problem == nil:
-		f.finish(a, Outcome{Receipt: reply.Receipt})
+		f.finishAttempt(a, Outcome{Receipt: reply.Receipt})
 	default:
 		f.pending.setRelayed(a, false)
 		f.handleProblem(now, a, reply)
@@ -126,7 +126,7 @@ func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
 	case relay.isResponsive:
 		relay.routeLossAt = min(relay.routeLossAt, now)
 		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
-		if f.route.isDirect() && f.router.findLink(f.route.voter).heardAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
+		if f.route.isDirect() && f.router.findLink(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
 			f.bypassRelay(now)
 		}
 	}

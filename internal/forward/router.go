@@ -29,9 +29,9 @@ func (r route) isDirect() bool { return r.exists() && !r.isIndirect }
 type link struct {
 	voter string
 	// view is the voter's latest announcement on this connection.
-	view    Announcement
-	heardAt clock.Instant
-	// stallAt is when the link is given up unless the voter is heard, or clock.Never.
+	view          Announcement
+	lastMessageAt clock.Instant
+	// stallAt is when the link is closed unless the voter sends a message, or clock.Never.
 	stallAt clock.Instant
 	// pingedAt is when the oldest unanswered ping was sent. probeAt is when the connection's TCP
 	// state is next examined, or clock.Never.
@@ -98,7 +98,7 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 	if current.term == r.term && r.reportsLeader(r.findLink(current.voter)) {
 		return current
 	}
-	// If the leader is cut off from everyone, copies in the other voters would only double its backlog.
+	// If the leader is partitioned from all members, copies in the other voters would only double its backlog.
 	candidates := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return !r.reportsLeader(l) || l.view.IsLeaderSilent })
 	if len(candidates) == 0 {
 		return route{}

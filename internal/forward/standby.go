@@ -10,7 +10,7 @@ import (
 
 // SelectStandbyRelay is SelectRelay while the leader is not busy. A sudden peak fills the leader's
 // queues before it can tell hundreds of gateways, so each keeps a connection to its relay and
-// decides by its own rate. That is often a false alarm, so the relay must be on the same host.
+// decides by its own rate. That is often a false positive, so the relay must be on the same host.
 func SelectStandbyRelay(self string, gateways []service.Endpoint) service.Endpoint {
 	if len(gateways) <= maxRelayCount {
 		return service.Endpoint{}

@@ -41,7 +41,7 @@ type fastConn struct {
 // serveSimpleRequests returns what net/http must serve further, or nil if conn is finished.
 func serveSimpleRequests(conn net.Conn, h *handler) net.Conn {
 	c := &fastConn{Conn: bypassMonitorThread(conn), handler: h}
-	stopInterrupt := context.AfterFunc(h.serving, c.interrupt)
+	stopInterrupt := context.AfterFunc(h.serving, c.interruptRead)
 	err := c.serveRequests()
 	// net/http explains a failed TLS handshake to a client that sent plain HTTP.
 	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
@@ -147,12 +147,12 @@ func (c *fastConn) setDeadline(deadline time.Time) {
 	c.deadline = deadline
 	_ = c.SetDeadline(deadline) // A closed connection fails the next read or write.
 	if c.handler.serving.Err() != nil {
-		c.interrupt()
+		c.interruptRead()
 	}
 }
 
-// interrupt ends the wait for a request, and leaves time to answer the one in progress.
-func (c *fastConn) interrupt() {
+// interruptRead ends the wait for a request, and leaves time to answer the one in progress.
+func (c *fastConn) interruptRead() {
 	_ = errors.Join(c.SetReadDeadline(time.Now()), c.SetWriteDeadline(time.Now().Add(drainTimeout))) // Both fail only on a closed connection.
 }
 

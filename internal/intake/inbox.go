@@ -43,7 +43,7 @@ type inputs struct {
 	controls []control
 	lookups  []completedLookup
 	requests []sequencer.Request
-	// refusedLinks belong to the appends for which the inbox had no room.
+	// refusedLinks belong to the appends for which the inbox had no capacity.
 	refusedLinks []chain.Link
 }
 

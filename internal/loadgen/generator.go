@@ -215,7 +215,7 @@ func (g *Generator) allocateNumber() history.AppendNumber {
 	return history.AppendNumber(g.lastNumber.Add(1))
 }
 
-func (g *Generator) noteError(err error) { g.lastError.Store(&err) }
+func (g *Generator) recordError(err error) { g.lastError.Store(&err) }
 
 func (g *Generator) describeLastError() string {
 	if err := g.lastError.Load(); err != nil {

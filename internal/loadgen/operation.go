@@ -108,10 +108,10 @@ func (s *shard) finishAttempt(current operation, reply appendReply, now clock.In
 		s.openCount--
 		s.abandonedCount++
 	case s.generator.config.SkipsRetries:
-		s.generator.noteError(reply.err)
+		s.generator.recordError(reply.err)
 		s.completeOperation(current, infiniteLatency)
 	default:
-		s.generator.noteError(reply.err)
+		s.generator.recordError(reply.err)
 		current.attemptStart = now.Add(drawBackoff(int(current.attemptCount) - 1))
 		heap.Push(&s.delayed, current)
 	}

@@ -27,7 +27,7 @@ type producer struct {
 	failureCount int
 	inFlight     attemptWindow
 	// withheldSlots lowers maxInFlight after a connection has failed, and each prompt acknowledgement
-	// returns one. A backlog that was resent at once would time out in the socket again, for ever.
+	// returns one. A backlog that was resent at once would time out in the socket again, indefinitely.
 	withheldSlots int
 }
 
@@ -52,7 +52,7 @@ func (p *producer) connect(serverIndex, failureCount int) {
 				return
 			}
 		}
-		g.noteError(err)
+		g.recordError(err)
 	}
 }
 
@@ -79,7 +79,7 @@ func (p *producer) attachConn(conn appendConn, serverIndex, failureCount int) er
 // reconnect ends every attempt in flight as unanswered, and dials in the background.
 func (p *producer) reconnect(cause error) {
 	g := p.shard.generator
-	g.noteError(cause)
+	g.recordError(cause)
 	p.shard.poller.removeSocket(p.conn.getSocket())
 	p.conn.getSocket().close()
 	now := clock.Now()

@@ -56,13 +56,13 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		processes:       map[string]*process{},
 		signaled:        map[*process]bool{},
 	}
-	if err := cluster.launch(ctx, config); err != nil {
+	if err := cluster.launchMembers(ctx, config); err != nil {
 		return nil, errors.Join(err, cluster.Kill(cluster.ListMembers().ListNames()...), cluster.Stop())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) launch(ctx context.Context, config Config) error {
+func (c *Cluster) launchMembers(ctx context.Context, config Config) error {
 	initial := slices.DeleteFunc(slices.Clone(c.planned), func(member Member) bool { return slices.Contains(config.DeferredNames, member.Name) })
 	voters := initial.FilterByRole(service.RoleVoter)
 	others := initial[len(voters):]

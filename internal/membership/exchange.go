@@ -30,7 +30,7 @@ func (s *Service) ServeConn(conn *transport.Conn) {
 	var reply []byte
 	s.updateNode(func(now clock.Instant) { reply, err = s.node.AnswerExchange(now, request.Payload) })
 	if err != nil {
-		s.exchangeWarning.log(s.config.Logger, "ignored a state exchange request", "peer", conn.Peer().Name, "error", err)
+		s.exchangeWarning.logIfDue(s.config.Logger, "ignored a state exchange request", "peer", conn.Peer().Name, "error", err)
 		return
 	}
 	if conn.Send(kindExchangeReply, reply) == nil {
@@ -53,7 +53,7 @@ func (s *Service) exchangeState(ctx context.Context, request swim.Message) {
 		return
 	}
 	if errors.Is(err, transport.ErrClusterMismatch) || slices.Contains(s.config.SeedAddresses, request.Address) {
-		s.exchangeWarning.log(s.config.Logger, "state exchange failed and will be retried", "address", request.Address, "error", err)
+		s.exchangeWarning.logIfDue(s.config.Logger, "state exchange failed and will be retried", "address", request.Address, "error", err)
 	}
 }
 

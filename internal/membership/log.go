@@ -18,7 +18,7 @@ type throttledWarning struct {
 	nextInstant atomic.Int64
 }
 
-func (w *throttledWarning) log(logger *slog.Logger, message string, attributes ...any) {
+func (w *throttledWarning) logIfDue(logger *slog.Logger, message string, attributes ...any) {
 	now, next := clock.Now(), w.nextInstant.Load()
 	if int64(now) >= next && w.nextInstant.CompareAndSwap(next, int64(now.Add(warningInterval))) {
 		logger.Warn(message, attributes...)

@@ -9,7 +9,7 @@ import (
 const (
 	// reorderTolerance is how many later packets of one sender make a delayed one count as a replay.
 	reorderTolerance = 8
-	// sessionsPerGeneration is how many other processes must be heard before a silent one is forgotten.
+	// sessionsPerGeneration is how many other processes must send a packet before a silent one is evicted.
 	sessionsPerGeneration = 1 << 14
 )
 

@@ -88,7 +88,7 @@ func (s *sender) sendToHostName(ctx context.Context, packet swim.Message) {
 func (s *sender) refreshResolution(ctx context.Context, address string, entry *resolution) {
 	destination, err := s.resolveAddress(ctx, address)
 	if err != nil && ctx.Err() == nil {
-		s.warning.log(s.logger, "cannot resolve a member's address", "address", address, "error", err)
+		s.warning.logIfDue(s.logger, "cannot resolve a member's address", "address", address, "error", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

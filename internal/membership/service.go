@@ -136,7 +136,7 @@ func (s *Service) runLoop(ctx context.Context) error {
 
 func (s *Service) handlePacket(payload []byte) {
 	if err := s.deliverPacket(payload); err != nil && !errors.Is(err, errDuplicatePacket) {
-		s.packetWarning.log(s.config.Logger, "ignored a gossip packet", "error", err)
+		s.packetWarning.logIfDue(s.config.Logger, "ignored a gossip packet", "error", err)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// maxQueueDelay is the age from which a saturated member refuses an append.
 	maxQueueDelay = 100 * time.Millisecond
-	// floodFrameCount frames in one read show that the member, and not the network, holds them up.
+	// floodFrameCount frames in one read show that the member, and not the network, delays them.
 	floodFrameCount = 64
 	// transitWindow is how long a minimum transit time is remembered at least. Clocks drift, and
 	// stop while a machine is suspended.
@@ -37,7 +37,7 @@ func (m *queueDelayMeter) measureDelay(sendTime, now clock.Instant) time.Duratio
 }
 
 // refuseIfStale refuses an append that has waited too long, without decoding its events. A member
-// that falls behind would otherwise serve only requests whose clients have given up.
+// that falls behind would otherwise serve only requests whose clients have timed out.
 //
 // The last frame of a read is always served. Refusing it saves no system call, and so every
 // connection makes progress whatever its clock says.

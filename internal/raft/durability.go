@@ -48,7 +48,7 @@ func (r *Replica) storeBatches(batches []event.Batch) {
 			r.writes.pending[i].lastIndex = min(r.writes.pending[i].lastIndex, keptIndex)
 		}
 	}
-	r.log.append(batches)
+	r.log.appendBatches(batches)
 	r.issueWrite(DiskWrite{Batches: batches})
 }
 
@@ -73,9 +73,9 @@ func (r *Replica) mergeBatches(previous event.Tip, batches []event.Batch) (end e
 
 func (r *Replica) commitThrough(index event.Index) {
 	if index > r.log.commitIndex {
-		r.effects.Committed = append(r.effects.Committed, r.log.slice(r.log.commitIndex, index, math.MaxInt64)...)
+		r.effects.Committed = append(r.effects.Committed, r.log.listBatches(r.log.commitIndex, index, math.MaxInt64)...)
 		r.log.commitIndex = index
-		r.log.trim(r.config.Limits.ResendBytes)
+		r.log.releaseOldBatches(r.config.Limits.ResendBytes)
 	}
 }
 
@@ -86,7 +86,7 @@ func (r *Replica) ReportSynced(now clock.Instant, sequence WriteSequence) {
 	count := int(sequence - r.writes.synced)
 	r.log.durableIndex = max(r.log.durableIndex, r.writes.pending[count-1].lastIndex)
 	r.writes.pending, r.writes.synced = slices.Delete(r.writes.pending, 0, count), sequence
-	r.log.trim(r.config.Limits.ResendBytes)
+	r.log.releaseOldBatches(r.config.Limits.ResendBytes)
 	switch r.phase {
 	case PhaseRetired:
 		return

@@ -9,12 +9,12 @@ import (
 const (
 	// rankDelay separates the candidacies of consecutive ranks, to avoid split votes.
 	rankDelay = 15 * time.Millisecond
-	// deferenceDelay is how long a voter lets another candidate go first.
-	deferenceDelay = 60 * time.Millisecond
+	// yieldDelay is how long a voter lets another candidate go first.
+	yieldDelay = 60 * time.Millisecond
 	// electionTimeout is the time that a campaign gets. It doubles with each consecutive failure.
 	electionTimeout     = 200 * time.Millisecond
 	maxTimeoutDoublings = 4
-	// startupDelay lets a restarted voter hear a working leader before it supports an election.
+	// startupDelay lets a restarted voter receive a working leader's heartbeat before it supports an election.
 	startupDelay = 200 * time.Millisecond
 	// preVoteLifetime bounds how old the evidence of a pre-vote majority can be.
 	preVoteLifetime = 250 * time.Millisecond
@@ -24,10 +24,10 @@ const (
 
 // election is a voter's state while it knows no leader. It is reset for each term.
 type election struct {
-	// standAt is when this voter starts to ask for pre-votes.
-	standAt clock.Instant
-	// quietUntil is when it starts to grant them.
-	quietUntil clock.Instant
+	// candidacyAt is when this voter starts to ask for pre-votes.
+	candidacyAt clock.Instant
+	// abstainUntil is when it starts to grant them.
+	abstainUntil clock.Instant
 
 	isPreVoting  bool
 	resendAt     clock.Instant
@@ -52,15 +52,15 @@ func (r *Replica) canLead() bool {
 	return r.phase == PhaseVerified && !r.health.IsUnfitToLead && r.getDiskDelay() < maxCandidateDiskDelay
 }
 
-// awaitLeader abstains from pre-votes for delay, and then stands in rank order.
+// awaitLeader abstains from pre-votes for delay, and then asks for pre-votes in rank order.
 func (r *Replica) awaitLeader(delay time.Duration) {
-	r.election.quietUntil = r.now.Add(delay)
+	r.election.abstainUntil = r.now.Add(delay)
 	r.postponeCandidacy(delay)
 }
 
 func (r *Replica) postponeCandidacy(delay time.Duration) {
 	r.election.isPreVoting = false
-	r.election.standAt = r.now.Add(delay + time.Duration(r.following.rank)*rankDelay)
+	r.election.candidacyAt = r.now.Add(delay + time.Duration(r.following.rank)*rankDelay)
 }
 
 func (r *Replica) tickElection() {
@@ -68,8 +68,8 @@ func (r *Replica) tickElection() {
 	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canLead() {
 		return
 	}
-	if !e.isPreVoting && r.now >= e.standAt {
-		e.isPreVoting, e.standAt, e.resendAt = true, r.now, r.now
+	if !e.isPreVoting && r.now >= e.candidacyAt {
+		e.isPreVoting, e.candidacyAt, e.resendAt = true, r.now, r.now
 		r.addNotice(NoticePreVoteStarted, NoVoter)
 	}
 	if r.now < e.resendAt {
@@ -77,20 +77,20 @@ func (r *Replica) tickElection() {
 	}
 	e.resendAt = r.now.Add(resendInterval)
 	if e.isCandidate {
-		r.broadcast(Message{Kind: KindVote})
+		r.broadcastMessage(Message{Kind: KindVote})
 	}
 	if e.isPreVoting {
 		// The other voters get their own evidence within milliseconds, so early retries are quick.
-		e.resendAt = r.now.Add(min(resendInterval, r.now.Sub(e.standAt)/4))
-		r.broadcast(Message{Kind: KindPreVote, Rank: r.following.rank})
+		e.resendAt = r.now.Add(min(resendInterval, r.now.Sub(e.candidacyAt)/4))
+		r.broadcastMessage(Message{Kind: KindPreVote, Rank: r.following.rank})
 		r.countPreVotes()
 	}
 }
 
 func (r *Replica) handlePreVote(message *Message) {
 	e := &r.election
-	// Of two equal voters that stand at the same moment, exactly one must yield.
-	hasPrecedence := e.isPreVoting && r.now.Sub(e.standAt) < deferenceDelay && message.Last == r.log.getLast() &&
+	// Of two equal voters that ask at the same moment, exactly one must yield.
+	hasPrecedence := e.isPreVoting && r.now.Sub(e.candidacyAt) < yieldDelay && message.Last == r.log.getLast() &&
 		(r.following.rank < message.Rank || r.following.rank == message.Rank && r.config.Self < message.From)
 	var answer NoticeKind
 	switch {
@@ -98,11 +98,11 @@ func (r *Replica) handlePreVote(message *Message) {
 		answer = NoticeDeclinedLeaderLive
 	case message.Last.IsBehind(r.log.getLast()):
 		answer = NoticeDeclinedLogBehind
-	case r.phase != PhaseVerified || r.now < e.quietUntil || hasPrecedence:
+	case r.phase != PhaseVerified || r.now < e.abstainUntil || hasPrecedence:
 		return
 	default:
 		answer = NoticePreVoteGranted
-		r.send(message.From, Message{Kind: KindPreVoteReply, Flags: FlagGranted})
+		r.sendMessage(message.From, Message{Kind: KindPreVoteReply, Flags: FlagGranted})
 	}
 	ballot := &e.ballots[message.From]
 	// A peer that asks again after an interval has a new suspicion, whose refusal gets its own notice.
@@ -113,7 +113,7 @@ func (r *Replica) handlePreVote(message *Message) {
 		r.addNotice(answer, message.From)
 		// Deferring only once keeps a candidate that reaches no majority from blocking this one.
 		if answer == NoticePreVoteGranted {
-			r.postponeCandidacy(deferenceDelay)
+			r.postponeCandidacy(yieldDelay)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (r *Replica) startCampaign() {
 func (r *Replica) castVote(candidate VoterID) {
 	r.state.HasVoted, r.state.VotedFor = true, candidate
 	r.election.voteWritten = r.persistState()
-	r.election.isPreVoting, r.election.quietUntil = false, clock.Never
+	r.election.isPreVoting, r.election.abstainUntil = false, clock.Never
 }
 
 // releaseVote acts on a vote once it is durable.
@@ -153,13 +153,13 @@ func (r *Replica) releaseVote() {
 	timeout := electionTimeout << min(e.failureCount, maxTimeoutDoublings)
 	e.voteWritten, e.failureCount = 0, e.failureCount+1
 	r.awaitLeader(timeout)
-	e.standAt = e.standAt.Add(time.Duration(r.config.Random.Int64N(int64(timeout / 2))))
+	e.candidacyAt = e.candidacyAt.Add(time.Duration(r.config.Random.Int64N(int64(timeout / 2))))
 	if e.isCandidate {
 		e.resendAt = r.now.Add(resendInterval)
-		r.broadcast(Message{Kind: KindVote})
+		r.broadcastMessage(Message{Kind: KindVote})
 		r.countVotes()
 	} else {
-		r.send(r.state.VotedFor, Message{Kind: KindVoteReply, Flags: FlagGranted})
+		r.sendMessage(r.state.VotedFor, Message{Kind: KindVoteReply, Flags: FlagGranted})
 	}
 }
 
@@ -172,7 +172,7 @@ func (r *Replica) handleVote(message *Message) {
 		r.castVote(message.From)
 		r.addNotice(NoticeVoteGranted, message.From)
 	case r.state.VotedFor == message.From && len(r.writes.pending) == 0:
-		r.send(message.From, Message{Kind: KindVoteReply, Flags: FlagGranted})
+		r.sendMessage(message.From, Message{Kind: KindVoteReply, Flags: FlagGranted})
 	}
 }
 

@@ -22,22 +22,22 @@ type following struct {
 }
 
 // SuspectLeader reports this voter's own evidence that the leader of term has failed. The voter
-// then asks for and grants pre-votes until it hears that leader again.
+// then asks for and grants pre-votes until that leader's next message.
 func (r *Replica) SuspectLeader(now clock.Instant, term event.Term) {
 	r.advanceTime(now)
 	if term == r.state.Term && r.following.leader != NoVoter {
-		r.forgetLeader(NoticeLeaderSuspected)
+		r.clearLeader(NoticeLeaderSuspected)
 		r.tickElection()
 	}
 }
 
 func (r *Replica) tickFollower() {
 	if r.following.leader != NoVoter && r.now.Sub(r.following.contactAt) >= PauseAllowance {
-		r.forgetLeader(NoticeLeaderSilent)
+		r.clearLeader(NoticeLeaderSilent)
 	}
 }
 
-func (r *Replica) forgetLeader(reason NoticeKind) {
+func (r *Replica) clearLeader(reason NoticeKind) {
 	r.addNotice(reason, r.following.leader)
 	r.following.leader = NoVoter
 	r.awaitLeader(0)
@@ -96,13 +96,13 @@ func (r *Replica) handleResign(message *Message) {
 		return
 	}
 	r.followCommit(message)
-	r.forgetLeader(NoticeLeaderResigned)
+	r.clearLeader(NoticeLeaderResigned)
 	r.following.hasResigned = true
 	switch {
 	case message.Successor == r.config.Self && r.canLead():
 		r.startCampaign()
 	case message.Successor != NoVoter:
-		r.awaitLeader(deferenceDelay)
+		r.awaitLeader(yieldDelay)
 	}
 }
 
@@ -119,7 +119,7 @@ func (r *Replica) acknowledgeDurable() {
 func (r *Replica) replyToLeader(kind MessageKind, round uint64) {
 	f := &r.following
 	f.acknowledgedIndex = r.getDurableMatch()
-	r.send(f.leader, Message{Kind: kind, Round: round, AcceptedIndex: f.acceptedIndex, DurableIndex: f.acknowledgedIndex})
+	r.sendMessage(f.leader, Message{Kind: kind, Round: round, AcceptedIndex: f.acceptedIndex, DurableIndex: f.acknowledgedIndex})
 }
 
 // getCatchUp decides whether the driver should pull committed batches from other members.

@@ -14,7 +14,7 @@ const NoVoter VoterID = -1
 // Nonce is a random non-zero number that distinguishes the processes that run under one name.
 type Nonce uint64
 
-// Incarnation identifies a period during which a voter forgot nothing. A voter that may have
+// Incarnation identifies a period during which a voter lost no state. A voter that may have
 // lost data takes a higher one, which cancels whatever others counted from the previous one.
 type Incarnation struct {
 	Number uint64

@@ -47,7 +47,7 @@ func (r *Replica) Propose(now clock.Instant, batch event.Batch) bool {
 	}
 	r.storeBatches([]event.Batch{batch})
 	for _, id := range r.peerIDs {
-		r.replicate(id)
+		r.sendNewBatches(id)
 	}
 	return true
 }
@@ -103,7 +103,7 @@ func (r *Replica) advanceCommit() {
 func (r *Replica) tickLeader() {
 	if !r.isMajorityWithSelf(r.isResponsive) {
 		r.addNotice(NoticeQuorumLost, NoVoter)
-		r.resign(NoVoter)
+		r.resignLeadership(NoVoter)
 		return
 	}
 	if r.now >= r.leading.heartbeatAt {
@@ -127,7 +127,7 @@ func (r *Replica) broadcastHeartbeat() {
 	for rank, id := range r.rankSuccessors() {
 		isLagging := r.leading.progress[id].isLagging
 		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent) | flagIf(isUnanswered, FlagUnanswered)
-		r.send(id, Message{Kind: KindHeartbeat, Round: uint64(r.heartbeatRound), Rank: uint8(rank), Flags: flags})
+		r.sendMessage(id, Message{Kind: KindHeartbeat, Round: uint64(r.heartbeatRound), Rank: uint8(rank), Flags: flags})
 	}
 	r.confirmRounds()
 }

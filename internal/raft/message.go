@@ -42,10 +42,10 @@ type Flags uint16
 // The flags up to FlagStorageFull describe the sender and are on every message.
 const (
 	FlagEstablished Flags = 1 << iota
-	// FlagTrusted means that the sender has forgotten nothing: it is verified, or attested.
+	// FlagTrusted means that the sender has lost no state: it is verified, or attested.
 	FlagTrusted
 	FlagLostData
-	// FlagProvisional means that the sender gave up a provisional cluster ID for this cluster's.
+	// FlagProvisional means that the sender replaced a provisional cluster ID with this cluster's.
 	FlagProvisional
 	// FlagCanLead means that the sender would accept a leadership transfer.
 	FlagCanLead

@@ -26,8 +26,8 @@ const (
 	ObstacleFounderLogs
 )
 
-// Diagnose returns the current obstacle and the voters whose absence causes it.
-func (r *Replica) Diagnose() (obstacle Obstacle, missing []VoterID) {
+// FindObstacle returns the current obstacle and the voters whose absence causes it.
+func (r *Replica) FindObstacle() (obstacle Obstacle, missing []VoterID) {
 	isMissing := func(id VoterID) bool {
 		return !r.isInContact(id) || r.phase == PhaseAsking && r.recovery.asked[id].nonce == 0
 	}

@@ -48,13 +48,13 @@ func (r *Replica) canServe(index event.Index) bool {
 	return index >= r.log.base.Index && r.log.countBytes(index, r.log.commitIndex) <= r.config.Limits.ResendBytes
 }
 
-// replicate sends new batches as far as the window allows.
-func (r *Replica) replicate(id VoterID) {
+// sendNewBatches sends new batches as far as the window allows.
+func (r *Replica) sendNewBatches(id VoterID) {
 	p, limits := &r.leading.progress[id], &r.config.Limits
 	p.isLagging = p.isLagging || !r.canServe(p.sentIndex)
 	for !p.isLagging && p.sentIndex < r.log.getLastIndex() && r.log.countBytes(p.windowStart, p.sentIndex) < limits.WindowBytes {
-		batches := r.log.slice(p.sentIndex, r.log.getLastIndex(), limits.MessageBytes)
-		r.send(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex), Batches: batches})
+		batches := r.log.listBatches(p.sentIndex, r.log.getLastIndex(), limits.MessageBytes)
+		r.sendMessage(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex), Batches: batches})
 		p.sentIndex += event.Index(len(batches))
 	}
 }
@@ -62,7 +62,7 @@ func (r *Replica) replicate(id VoterID) {
 func (r *Replica) sendEmptyAppend(id VoterID) {
 	p := &r.leading.progress[id]
 	if p.isLagging = p.isLagging || !r.canServe(p.sentIndex); !p.isLagging {
-		r.send(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex)})
+		r.sendMessage(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex)})
 	}
 }
 
@@ -75,9 +75,9 @@ func (r *Replica) probeForLoss(id VoterID) {
 	p.probedIndex = p.sentIndex
 }
 
-// rewind continues after the voter's last batch if the leader has it, or else after the voter's
+// rewindProgress continues after the voter's last batch if the leader has it, or else after the voter's
 // commit index, which needs no search for the point of divergence.
-func (r *Replica) rewind(reply *Message) {
+func (r *Replica) rewindProgress(reply *Message) {
 	p := &r.leading.progress[reply.From]
 	start := reply.Last
 	if !r.log.contains(start) {
@@ -100,9 +100,9 @@ func (r *Replica) handleFollowerReply(reply *Message) {
 	p.durableIndex, p.acceptedIndex = max(p.durableIndex, reply.DurableIndex), max(p.acceptedIndex, reply.AcceptedIndex)
 	p.windowStart = max(p.windowStart, min(reply.AcceptedIndex, p.sentIndex))
 	if reply.Kind == KindAppendRejection && reply.Round == p.epoch || reply.Kind == KindHeartbeatReply && p.isLagging {
-		r.rewind(reply)
+		r.rewindProgress(reply)
 	}
-	r.replicate(reply.From)
+	r.sendNewBatches(reply.From)
 	r.advanceCommit()
 	if reply.Kind == KindHeartbeatReply {
 		p.answeredRound = max(p.answeredRound, ReadRound(reply.Round))

@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// recovery lets a voter that may have forgotten votes and batches rejoin. A disk restored from
+// recovery lets a voter that may have lost votes and batches rejoin. A disk restored from
 // an old image looks like a clean restart, so every start without a freshness marker runs it.
 //
 //  1. Ask a sufficient set of voters for this voter's highest incarnation, and choose a higher one.
@@ -16,14 +16,14 @@ import (
 //  3. Adopt the highest term with its vote spent, and restore the log to the highest end (restore.go).
 //
 // A sufficient set intersects every quorum that counted the earlier incarnation in a voter that
-// forgot nothing. If that voter answered the quorum before the fence, its report covers the vote
+// lost no state. If that voter answered the quorum before the fence, its report covers the vote
 // or batch. If afterwards, its answer carried the new incarnation, which cancelled the old answer.
 type recovery struct {
 	attempt  uint64
 	resendAt clock.Instant
-	// isIntact is true when a marker or an operator vouches that the disk lost nothing.
+	// isIntact is true when a marker or an operator attests that the disk lost nothing.
 	isIntact bool
-	// isTakeoverAttested is true when an operator vouches that the previous machine is gone.
+	// isTakeoverAttested is true when an operator attests that the previous machine is gone.
 	isTakeoverAttested bool
 
 	asked, fenced      [MaxVoters]report
@@ -66,8 +66,8 @@ func (r *Replica) isTrusted() bool {
 }
 
 // isUnattestedTakeover reports whether this voter's latest incarnation belongs to another
-// machine. That machine may only be cut off, with the last copy of a committed batch, so this
-// one must not stand in for it in a set of all voters.
+// machine. That machine may only be partitioned, with the last copy of a committed batch, so this
+// one must not substitute for it in a set of all voters.
 func (r *Replica) isUnattestedTakeover() bool {
 	return r.phase == PhaseAsking && !r.recovery.isTakeoverAttested &&
 		r.announced != r.state.Vector[r.config.Self] && r.announced.Address != r.config.Address
@@ -105,13 +105,13 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	case !stored.isBefore(higher):
 		// The incarnation that is being written is higher still.
 	case stored.Address == r.config.Address && higher.Address != r.config.Address:
-		// Fencing in return would let two machines supersede each other for ever.
+		// Fencing in return would let two machines supersede each other indefinitely.
 		r.leaveRoles()
 		r.phase, r.state.IsRetired = PhaseRetired, true
 		r.persistState()
 	case r.phase == PhaseAsking:
 		// An equal number proves no loss: an earlier process may have abandoned it before this disk
-		// recovered. A false loss, beside a minority of true ones, would stop the cluster for ever.
+		// recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
 		r.state.HasLostData = r.state.HasLostData || higher.Number > stored.Number
 		r.persistState()
 	default:
@@ -142,13 +142,13 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) sendRecoveryRequests() {
 	r.recovery.resendAt = r.now.Add(resendInterval)
 	if r.phase == PhaseAsking {
-		r.broadcast(Message{Kind: KindAsk, Round: r.recovery.attempt})
+		r.broadcastMessage(Message{Kind: KindAsk, Round: r.recovery.attempt})
 	} else if r.recovery.incarnationWritten == 0 {
-		r.broadcast(Message{Kind: KindFence})
+		r.broadcastMessage(Message{Kind: KindFence})
 	}
 }
 
-// hasTrustedMajority reports whether a majority of all voters has replied and forgotten nothing.
+// hasTrustedMajority reports whether a majority of all voters has replied and lost no state.
 func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagTrusted) })
 	if r.isTrusted() {
@@ -221,7 +221,7 @@ func (r *Replica) releaseFenceReplies() {
 	for _, id := range r.peerIDs {
 		if r.isPassed(r.recovery.fenceRequests[id]) {
 			r.recovery.fenceRequests[id] = 0
-			r.send(id, Message{Kind: KindFenceReply})
+			r.sendMessage(id, Message{Kind: KindFenceReply})
 		}
 	}
 }

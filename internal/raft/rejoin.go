@@ -14,8 +14,8 @@ const (
 	maxRejoinDelay = 2 * time.Second
 )
 
-// deferRejoin reports whether a lagging voter, which the leader could serve after index, should go
-// on pulling from other members. The leader would send the remainder at once, and every commit
+// deferRejoin reports whether a lagging voter, which the leader could serve after index, should
+// continue to pull from other members. The leader would send the remainder at once, and every commit
 // would queue behind it on the leader's link.
 func (r *Replica) deferRejoin(p *progress, index event.Index) bool {
 	if p.isLagging && r.isMajorityWithSelf(r.isReplicating) &&

@@ -11,7 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// Phase is how far a voter is from having proof that it has forgotten nothing.
+// Phase is how far a voter is from having proof that it has lost no state.
 type Phase uint8
 
 // The phases, in the order that a voter passes them.
@@ -70,7 +70,7 @@ type Replica struct {
 	election  election
 	// leading is nil unless this voter leads state.Term.
 	leading *leading
-	// resignedTerm is the last term in which this process gave up leadership.
+	// resignedTerm is the last term in which this process resigned leadership.
 	resignedTerm event.Term
 	// heartbeatRound rises across terms, so that a ReadRound is never reused.
 	heartbeatRound ReadRound
@@ -137,9 +137,9 @@ func (r *Replica) Tick(now clock.Instant) {
 	}
 	if now >= r.presenceAt {
 		r.presenceAt = now.Add(presenceInterval)
-		r.broadcast(Message{Kind: KindPresence})
+		r.broadcastMessage(Message{Kind: KindPresence})
 		if r.resignedTerm != 0 && r.resignedTerm == r.state.Term {
-			r.broadcast(Message{Kind: KindResign, Successor: NoVoter}) // The first may have been lost.
+			r.broadcastMessage(Message{Kind: KindResign, Successor: NoVoter}) // The first may have been lost.
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (r *Replica) stepFenced(message *Message) {
 	}
 	if message.Term < r.state.Term {
 		if message.Kind == KindHeartbeat || message.Kind == KindPreVote || message.Kind == KindVote {
-			r.send(message.From, Message{Kind: KindVoteReply}) // A refusal, which carries the newer term.
+			r.sendMessage(message.From, Message{Kind: KindVoteReply}) // A refusal, which carries the newer term.
 		}
 		return
 	}
@@ -236,11 +236,11 @@ func (r *Replica) enterTerm(term event.Term) {
 	r.state.Term, r.state.HasVoted, r.state.IsEstablished = term, false, true
 }
 
-// leaveRoles forgets the leader, any leadership and any candidacy.
+// leaveRoles clears the leader, any leadership and any candidacy.
 func (r *Replica) leaveRoles() {
 	rank := r.following.rank
 	if r.leading != nil {
-		rank = MaxVoters // A deposed leader stands last.
+		rank = MaxVoters // A deposed leader has the last rank.
 	}
 	r.leading = nil
 	r.following = following{leader: NoVoter, contactAt: r.now, rank: rank}

@@ -60,20 +60,20 @@ func (r *Replica) lacksRestoreSource() bool {
 func (r *Replica) requestCopy(source VoterID) {
 	s := &r.recovery.restore
 	// A leader may have truncated the log below the cursor. A source that still has the cursor
-	// would then answer for ever with batches that do not extend this log.
+	// would then answer indefinitely with batches that do not extend this log.
 	if !r.log.contains(s.cursor) {
 		s.cursor = r.log.getLast()
 	}
 	r.recovery.resendAt, s.sourceSeenAt = r.now.Add(resendInterval), r.now
-	r.send(source, Message{Kind: KindCopy, Previous: s.cursor})
+	r.sendMessage(source, Message{Kind: KindCopy, Previous: s.cursor})
 }
 
 // handleCopy serves only the tail. The requester pulls older batches as committed history.
 func (r *Replica) handleCopy(message *Message) {
 	for _, previous := range []event.Tip{message.Previous, message.Commit} {
 		if previous.Index >= message.Commit.Index && r.log.contains(previous) {
-			batches := r.log.slice(previous.Index, r.log.getLastIndex(), r.config.Limits.MessageBytes)
-			r.send(message.From, Message{Kind: KindCopyReply, Previous: previous, Batches: batches})
+			batches := r.log.listBatches(previous.Index, r.log.getLastIndex(), r.config.Limits.MessageBytes)
+			r.sendMessage(message.From, Message{Kind: KindCopyReply, Previous: previous, Batches: batches})
 			return
 		}
 	}

@@ -1,9 +1,9 @@
 package raft
 
-// stamp fills the fields that describe the sender. Messages are never held back after this:
+// setSenderFields fills the fields that describe the sender. Messages are never held back after this:
 // an acknowledgement that left with a vector from before a fence would revive the fenced
 // voter's earlier acknowledgement at the leader.
-func (r *Replica) stamp(to VoterID, message Message) Message {
+func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 	message.To, message.From, message.Nonce = to, r.config.Self, r.nonce
 	message.ClusterID, message.Term, message.Vector = r.state.ClusterID, r.state.Term, r.state.Vector
 	message.Vector[r.config.Self] = r.announced
@@ -18,16 +18,16 @@ func (r *Replica) stamp(to VoterID, message Message) Message {
 	return message
 }
 
-func (r *Replica) send(to VoterID, message Message) {
-	r.effects.Messages = append(r.effects.Messages, r.stamp(to, message))
+func (r *Replica) sendMessage(to VoterID, message Message) {
+	r.effects.Messages = append(r.effects.Messages, r.setSenderFields(to, message))
 }
 
-func (r *Replica) broadcast(message Message) {
+func (r *Replica) broadcastMessage(message Message) {
 	for _, id := range r.peerIDs {
-		r.send(id, message)
+		r.sendMessage(id, message)
 	}
 }
 
 func (r *Replica) replyToProcess(request *Message, reply Message) {
-	r.effects.Replies = append(r.effects.Replies, r.stamp(request.From, reply))
+	r.effects.Replies = append(r.effects.Replies, r.setSenderFields(request.From, reply))
 }

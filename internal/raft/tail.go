@@ -23,7 +23,7 @@ type tailEntry struct {
 
 func newTail(image DiskImage) tail {
 	log := tail{base: image.Committed, commitIndex: image.Committed.Index}
-	log.append(image.Tail)
+	log.appendBatches(image.Tail)
 	log.durableIndex = log.getLastIndex()
 	return log
 }
@@ -59,8 +59,8 @@ func (t *tail) countBytes(after, through event.Index) int64 {
 	return t.getPosition(through) - t.getPosition(after)
 }
 
-// slice returns a prefix of the batches in (after, through]: the first, and more up to maxBytes.
-func (t *tail) slice(after, through event.Index, maxBytes int64) []event.Batch {
+// listBatches returns a prefix of the batches in (after, through]: the first, and more up to maxBytes.
+func (t *tail) listBatches(after, through event.Index, maxBytes int64) []event.Batch {
 	var batches []event.Batch
 	for index := after + 1; index <= through && (batches == nil || t.countBytes(after, index) <= maxBytes); index++ {
 		batches = append(batches, t.getEntry(index).batch)
@@ -68,7 +68,7 @@ func (t *tail) slice(after, through event.Index, maxBytes int64) []event.Batch {
 	return batches
 }
 
-func (t *tail) append(batches []event.Batch) {
+func (t *tail) appendBatches(batches []event.Batch) {
 	position := t.getPosition(t.getLastIndex())
 	for _, batch := range batches {
 		position += int64(len(batch))
@@ -85,8 +85,8 @@ func (t *tail) truncateAfter(index event.Index) {
 	t.durableIndex = min(t.durableIndex, index)
 }
 
-// trim releases durable batches that are more than retainedBytes behind the commit index.
-func (t *tail) trim(retainedBytes int64) {
+// releaseOldBatches releases durable batches that are more than retainedBytes behind the commit index.
+func (t *tail) releaseOldBatches(retainedBytes int64) {
 	for t.base.Index < t.durableIndex && t.countBytes(t.base.Index, t.commitIndex) > retainedBytes {
 		t.base, t.basePosition = t.entries[0].batch.Tip(), t.entries[0].endPosition
 		t.entries[0] = tailEntry{}

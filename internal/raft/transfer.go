@@ -103,12 +103,12 @@ func (r *Replica) finishTransfer() {
 	}
 	if r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
 		r.addNotice(NoticeTransferred, successor)
-		r.resign(successor)
+		r.resignLeadership(successor)
 	}
 }
 
-func (r *Replica) resign(successor VoterID) {
-	r.broadcast(Message{Kind: KindResign, Successor: successor})
+func (r *Replica) resignLeadership(successor VoterID) {
+	r.broadcastMessage(Message{Kind: KindResign, Successor: successor})
 	r.leaveRoles()
 	r.resignedTerm = r.state.Term
 	r.postponeCandidacy(electionTimeout)

@@ -54,21 +54,21 @@ func (l *attemptList) pushFront(added *attempt) { l.insertBetween(added, nil, l.
 
 func (l *attemptList) insertBetween(added, previous, next *attempt) {
 	added.list = l
-	l.link(previous, added)
-	l.link(added, next)
+	l.linkNeighbors(previous, added)
+	l.linkNeighbors(added, next)
 	l.count++
 	l.byteCount += added.byteCount
 }
 
 func (l *attemptList) remove(removed *attempt) {
-	l.link(removed.previous, removed.next)
+	l.linkNeighbors(removed.previous, removed.next)
 	removed.list, removed.previous, removed.next = nil, nil, nil
 	l.count--
 	l.byteCount -= removed.byteCount
 }
 
-// link makes two attempts adjacent. nil denotes an end of the list.
-func (l *attemptList) link(previous, next *attempt) {
+// linkNeighbors makes two attempts adjacent. nil denotes an end of the list.
+func (l *attemptList) linkNeighbors(previous, next *attempt) {
 	if previous == nil {
 		l.first = next
 	} else {

@@ -75,7 +75,7 @@ func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 }
 
 // refuseAttempt answers with refusal, unless another copy has committed or still can. A duplicate
-// in a chain is refused too, because its acknowledgement would vouch for the earlier appends.
+// in a chain is refused too, because its acknowledgement would imply that of the earlier appends.
 func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
 	if current.state.status == statusCommitted && current.Link.IsZero() {
 		s.acknowledgeAttempt(current)

@@ -23,7 +23,7 @@ func (c *cluster) readArchive(from event.Index) []event.Batch {
 	if c.archive.isDown || from > c.archive.endIndex {
 		return nil
 	}
-	return feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes).Trim(c.checker.log[from-1 : c.archive.endIndex])
+	return feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes).TrimBatches(c.checker.log[from-1 : c.archive.endIndex])
 }
 
 // removeArchivedPrefix keeps one sealed segment. It honors no hold, so that checkpoints go stale.
@@ -47,7 +47,7 @@ func (v *voter) removeArchivedPrefix() {
 func (v *voter) fetchCheckpoint() {
 	c, commitIndex := v.cluster, v.summary.Commit.Index
 	source := drawElement(c.random, c.voters...)
-	c.network.call(v.host, source.host, func() func() {
+	c.network.sendRequest(v.host, source.host, func() func() {
 		if source.disk.store.Log().Base().Index <= commitIndex {
 			return func() {}
 		}

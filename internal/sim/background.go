@@ -24,7 +24,7 @@ func (v *voter) runBackgroundWork() {
 	v.advanceSequencer()
 	if v.summary.CatchUp != raft.CatchUpNone {
 		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {
-			v.step(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
+			v.applyReplicaInput(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
 		})
 	}
 	v.runArchiveWork(v.summary.CatchUp != raft.CatchUpNone)
@@ -56,7 +56,7 @@ func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
 	if source == v {
 		return
 	}
-	v.cluster.network.call(v.host, source.host, func() func() {
+	v.cluster.network.sendRequest(v.host, source.host, func() func() {
 		batches := source.readCommitted(from)
 		return func() {
 			if len(batches) > 0 {

@@ -57,7 +57,7 @@ func (c *cluster) hasConverged() bool {
 func (c *cluster) describeMembers() string {
 	var description strings.Builder
 	for _, v := range c.machines {
-		obstacle, missing := v.replica.Diagnose()
+		obstacle, missing := v.replica.FindObstacle()
 		fmt.Fprintf(&description, "%s: running %t, %+v, obstacle %d %v, indexed %d, damage %v\n",
 			v.name, v.isRunning, v.summary, obstacle, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())
 	}

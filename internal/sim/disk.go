@@ -107,5 +107,5 @@ func (v *voter) applyWrites(count int) {
 	}
 	c.checker.checkDurability()
 	d.queued, d.isWriting = d.queued[count:], false
-	v.step(func(now clock.Instant) { v.replica.ReportSynced(now, writes[count-1].Sequence) })
+	v.applyReplicaInput(func(now clock.Instant) { v.replica.ReportSynced(now, writes[count-1].Sequence) })
 }

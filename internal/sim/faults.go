@@ -105,7 +105,7 @@ func (f *faultInjector) partitionHosts() {
 	side := []*host{f.drawVoter().host, f.drawHost(), drawElement(f.random, f.uplinks...).host}
 	side = side[:1+f.random.IntN(len(side))]
 	f.tracef("%s and %d more hosts are isolated", side[0].name, len(side)-1)
-	f.network.isolate(side...)
+	f.network.isolateHosts(side...)
 	f.scheduleUndo(f.network.healCuts)
 }
 
@@ -180,7 +180,7 @@ func (f *faultInjector) loseQuorumOverlap() {
 		f.network.healCuts()
 		for _, id := range ids {
 			f.tracef("%s is isolated", f.voters[id].name)
-			f.network.isolate(f.voters[id].host)
+			f.network.isolateHosts(f.voters[id].host)
 		}
 	}
 	isolateVoters(order[:minority])
@@ -226,11 +226,13 @@ func (c *cluster) accuseLeader() {
 }
 
 func (v *voter) suspectLeader() {
-	v.step(func(now clock.Instant) { v.replica.SuspectLeader(now, v.summary.Term) })
+	v.applyReplicaInput(func(now clock.Instant) { v.replica.SuspectLeader(now, v.summary.Term) })
 }
 
 func (f *faultInjector) transferLeadership() {
 	for _, target := range f.voters {
-		target.execute(func() { target.step(func(now clock.Instant) { target.replica.StartTransfer(now, raft.NoVoter) }) })
+		target.executeAction(func() {
+			target.applyReplicaInput(func(now clock.Instant) { target.replica.StartTransfer(now, raft.NoVoter) })
+		})
 	}
 }

@@ -29,8 +29,8 @@ func newFollower(member *uplink) *follower {
 func (f *follower) startFollower() {
 	f.startUplink()
 	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.ParentSelector{}
-	f.repeat(feedplan.ConfirmInterval, func() { f.confirmCommit(func(tip event.Tip) { f.view.Confirm(f.getTime(), tip) }) })
-	f.repeat(feedInterval, f.pollParents)
+	f.scheduleRepeatedly(feedplan.ConfirmInterval, func() { f.confirmCommit(func(tip event.Tip) { f.view.RecordConfirmedTip(f.getTime(), tip) }) })
+	f.scheduleRepeatedly(feedInterval, f.pollParents)
 }
 
 func (f *follower) pollParents() {
@@ -42,7 +42,7 @@ func (f *follower) pollParents() {
 	for _, source := range c.followers {
 		topology.Followers = append(topology.Followers, service.Endpoint{Name: source.name})
 	}
-	selection := f.selector.Select(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.Confirmed().Index)
+	selection := f.selector.SelectSubscriptions(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.GetConfirmedTip().Index)
 	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate} {
 		for _, source := range c.voters {
 			f.pollSource(subscription, source.host, &source.view)
@@ -58,7 +58,7 @@ func (f *follower) pollSource(subscription feedplan.Subscription, source *host, 
 		return
 	}
 	from := f.view.Tip().Index + 1
-	f.cluster.network.call(f.host, source, func() func() {
+	f.cluster.network.sendRequest(f.host, source, func() func() {
 		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes)), (*view).Tip()
 		return func() {
 			f.cluster.checker.requireSuccess(f.view.Append(f.getTime(), batches))
@@ -78,7 +78,7 @@ func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer 
 		answer(f.view.Tip())
 	case feedplan.StepConfirm:
 		f.confirmCommit(func(tip event.Tip) {
-			f.view.Confirm(f.getTime(), tip)
+			f.view.RecordConfirmedTip(f.getTime(), tip)
 			read.Confirmed = &tip
 			f.serveRead(read, remainingPollCount, answer)
 		})
@@ -87,6 +87,6 @@ func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer 
 			f.schedule(feedInterval, func() { f.serveRead(read, remainingPollCount-1, answer) })
 		}
 	case feedplan.StepFail:
-		f.cluster.checker.requireSuccess(f.view.Divergence())
+		f.cluster.checker.requireSuccess(f.view.CheckDivergence())
 	}
 }

@@ -48,8 +48,8 @@ func (h *host) resume() {
 	}
 }
 
-// execute runs an action in whichever process is running.
-func (h *host) execute(run func()) {
+// executeAction runs an action in whichever process is running.
+func (h *host) executeAction(run func()) {
 	if h.isPaused {
 		h.deferred = append(h.deferred, run)
 	} else if h.isRunning {
@@ -57,22 +57,24 @@ func (h *host) execute(run func()) {
 	}
 }
 
-// bind restricts an action to the current process.
-func (h *host) bind(run func()) func() {
+// bindToProcess restricts an action to the current process.
+func (h *host) bindToProcess(run func()) func() {
 	processID := h.processID
 	return func() {
 		if h.processID == processID {
-			h.execute(run)
+			h.executeAction(run)
 		}
 	}
 }
 
-func (h *host) schedule(delay time.Duration, run func()) { h.cluster.schedule(delay, h.bind(run)) }
+func (h *host) schedule(delay time.Duration, run func()) {
+	h.cluster.schedule(delay, h.bindToProcess(run))
+}
 
-// repeat runs an action periodically for the life of the current process.
-func (h *host) repeat(interval time.Duration, run func()) {
+// scheduleRepeatedly runs an action periodically for the life of the current process.
+func (h *host) scheduleRepeatedly(interval time.Duration, run func()) {
 	var runAndRepeat func()
-	runAndRepeat = h.bind(func() {
+	runAndRepeat = h.bindToProcess(func() {
 		h.cluster.schedule(interval, runAndRepeat)
 		run()
 	})

@@ -112,7 +112,7 @@ func (v *voter) advanceSequencer() {
 	for draft := buildBatch(); draft != nil; draft = buildBatch() {
 		batch := draft.Encode(event.CodecNone).ChainTo(v.intake.tip)
 		v.intake.tip = batch.Tip()
-		v.step(func(now clock.Instant) { v.replica.Propose(now, batch) })
+		v.applyReplicaInput(func(now clock.Instant) { v.replica.Propose(now, batch) })
 	}
 	for requestID, exists := current.NextLookup(); exists; requestID, exists = current.NextLookup() {
 		// The result is stale by the time that it arrives, so the sequencer must check again.
@@ -135,7 +135,7 @@ func (v *voter) bindLookup(requester *sequencer.Sequencer, requestID string, res
 func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome)) {
 	switch {
 	case request.Kind == forward.KindConfirmCommit:
-		v.step(func(now clock.Instant) {
+		v.applyReplicaInput(func(now clock.Instant) {
 			if round, isLeader := v.replica.RequestRead(now); isLeader {
 				v.intake.reads = append(v.intake.reads, pendingRead{round: round, reply: reply})
 			} else {

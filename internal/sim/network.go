@@ -38,7 +38,7 @@ func (n *network) sendOnce(from, to *host, deliver func()) {
 	if c.drawChance(n.longDelayRatio) {
 		delay = c.drawDuration(0, maxLongDelay)
 	}
-	c.schedule(delay, func() { to.execute(deliver) })
+	c.schedule(delay, func() { to.executeAction(deliver) })
 }
 
 // send is sendOnce that may also duplicate.
@@ -49,12 +49,12 @@ func (n *network) send(from, to *host, deliver func()) {
 	}
 }
 
-// call runs serve on the receiver, and the action that it returns in the calling process.
-func (n *network) call(from, to *host, serve func() (receive func())) {
+// sendRequest runs serve on the receiver, and the action that it returns in the calling process.
+func (n *network) sendRequest(from, to *host, serve func() (receive func())) {
 	processID := from.processID
 	n.sendOnce(from, to, func() {
 		if receive := serve(); from.processID == processID {
-			n.send(to, from, from.bind(receive))
+			n.send(to, from, from.bindToProcess(receive))
 		}
 	})
 }
@@ -63,8 +63,8 @@ func (n *network) cutBothWays(a, b *host) {
 	n.isCut[a.index][b.index], n.isCut[b.index][a.index] = true, true
 }
 
-// isolate cuts the hosts of side from all others.
-func (n *network) isolate(side ...*host) {
+// isolateHosts cuts the hosts of side from all others.
+func (n *network) isolateHosts(side ...*host) {
 	var isInside [maxHostCount]bool
 	for _, inside := range side {
 		isInside[inside.index] = true

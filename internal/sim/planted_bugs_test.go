@@ -58,7 +58,7 @@ var plantedBugs = []plantedBug{
 	{"superseded-sender-is-accepted", "raft/replica.go",
 		"message.Vector[message.From].isBefore(r.state.Vector[message.From])", "false"},
 	{"fence-is-answered-before-it-is-durable", "raft/recovery.go",
-		"r.recovery.fenceRequests[message.From] = r.persistState()", "r.send(message.From, Message{Kind: KindFenceReply})"},
+		"r.recovery.fenceRequests[message.From] = r.persistState()", "r.sendMessage(message.From, Message{Kind: KindFenceReply})"},
 	{"takeover-needs-no-attestation", "raft/recovery.go",
 		"!r.recovery.isTakeoverAttested", "false"},
 	{"cluster-id-ignores-nonces", "raft/bootstrap.go",

@@ -37,7 +37,7 @@ func formatEventData(requestID string) []byte { return []byte("<" + requestID + 
 func (s *script) submitAppend(gateway *uplink, requestID, after string) *appendCall {
 	call, operation := &appendCall{}, s.buildOperation(requestID, after)
 	observeOutcome := s.checker.observeAttempt(operation.Append)
-	gateway.submit(operation, appendTimeout, func(outcome forward.Outcome) {
+	gateway.submitOperation(operation, appendTimeout, func(outcome forward.Outcome) {
 		observeOutcome(outcome)
 		call.Outcome, call.isDone = outcome, true
 	})

@@ -143,7 +143,7 @@ func (s *script) expectTerm(expected event.Term) {
 
 func (s *script) expectObstacle(v *voter, expected raft.Obstacle, expectedMissing ...*voter) {
 	s.t.Helper()
-	obstacle, missing := v.replica.Diagnose()
+	obstacle, missing := v.replica.FindObstacle()
 	if obstacle != expected || !slices.EqualFunc(missing, expectedMissing, func(id raft.VoterID, peer *voter) bool { return id == peer.id }) {
 		s.t.Errorf("%s reports obstacle %d and missing voters %v; expected obstacle %d and %d voters", v.name, obstacle, missing, expected, len(expectedMissing))
 	}
@@ -182,7 +182,7 @@ func (s *script) partitionVoters(side ...*voter) {
 		hosts = append(hosts, v.host)
 	}
 	s.network.healCuts()
-	s.network.isolate(hosts...)
+	s.network.isolateHosts(hosts...)
 }
 
 func applyToEach(action func(*voter), voters ...*voter) {

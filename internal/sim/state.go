@@ -64,7 +64,7 @@ func (v *voter) serveStateWrite(request forward.Request, reply func(forward.Outc
 // writeState puts a unique value or deletes a key, and repeats that later through any gateway.
 func (c *cluster) writeState() {
 	gateway := drawElement(c.random, c.gateways...)
-	gateway.execute(func() {
+	gateway.executeAction(func() {
 		gateway.confirmCommit(func(commit event.Tip) {
 			record := event.ControlRecord{Ticket: event.WriteTicket{Nonce: c.random.Uint64(), BaseIndex: commit.Index}}
 			if record.Key = drawElement(c.random, "cursor/a", "cursor/b"); c.drawChance(0.8) {
@@ -76,7 +76,7 @@ func (c *cluster) writeState() {
 			observeOutcome := c.checker.observeStateWrite(record)
 			for range 2 {
 				sender := drawElement(c.random, c.gateways...)
-				sender.schedule(drawElement(c.random, 0, time.Second), func() { sender.submit(operation, time.Second, observeOutcome) })
+				sender.schedule(drawElement(c.random, 0, time.Second), func() { sender.submitOperation(operation, time.Second, observeOutcome) })
 			}
 		})
 	})

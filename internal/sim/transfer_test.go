@@ -73,7 +73,7 @@ func TestAppendsContinueWhileDiskOfLeaderHangs(t *testing.T) {
 func TestLostResignationIsRepeated(t *testing.T) {
 	runScript(t, func(s *script) {
 		resignations := s.holdMessages(raft.KindResign, s.a, anyVoter)
-		s.a.step(func(now clock.Instant) { s.a.replica.StartTransfer(now, raft.NoVoter) })
+		s.a.applyReplicaInput(func(now clock.Instant) { s.a.replica.StartTransfer(now, raft.NoVoter) })
 		s.waitUntil("A resigns", func() bool { return !s.a.isLeading() })
 		resignations.stopCollecting()
 		resignedAt := s.now
@@ -83,7 +83,7 @@ func TestLostResignationIsRepeated(t *testing.T) {
 }
 
 func (s *script) startTransferTo(successor *voter) {
-	s.a.step(func(now clock.Instant) {
+	s.a.applyReplicaInput(func(now clock.Instant) {
 		s.expectTrue(s.a.replica.StartTransfer(now, successor.id), "the transfer starts")
 	})
 }

@@ -33,11 +33,11 @@ func (u *uplink) startUplink() {
 	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64(), ReceiptKey: u.receiptKey}, u.getTime())
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
 	u.relayProcessID, u.tickAt = 0, clock.Never
-	u.repeat(redialInterval, u.maintainConnections)
-	u.repeat(forward.AnnouncementInterval, func() {
+	u.scheduleRepeatedly(redialInterval, u.maintainConnections)
+	u.scheduleRepeatedly(forward.AnnouncementInterval, func() {
 		for _, source := range c.voters {
 			if source.summary.IsServing {
-				source.execute(func() { u.receiveAnnouncement(source) })
+				source.executeAction(func() { u.receiveAnnouncement(source) })
 			}
 		}
 	})
@@ -51,15 +51,15 @@ func (u *uplink) maintainConnections() {
 		switch connected := &u.connectedProcessIDs[target.id]; {
 		case *connected != 0 && (*connected != target.processID || !target.isRunning):
 			*connected = 0
-			u.step(func(now clock.Instant) { u.forwarder.Disconnect(now, target.name) })
+			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Disconnect(now, target.name) })
 		case *connected == 0 && target.isRunning && !target.isPaused:
 			*connected = target.processID
-			u.step(func(now clock.Instant) { u.forwarder.Connect(now, target.name) })
+			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Connect(now, target.name) })
 			u.receiveAnnouncement(target)
 		}
 	}
-	u.step(u.maintainRelayConnection)
-	u.step(u.tick)
+	u.applyUplinkInput(u.maintainRelayConnection)
+	u.applyUplinkInput(u.tick)
 }
 
 func (u *uplink) tick(now clock.Instant) {
@@ -80,7 +80,7 @@ func (u *uplink) scheduleTick() {
 		u.schedule(max(delay, 0), func() {
 			if u.tickAt == deadline {
 				u.tickAt = clock.Never
-				u.step(u.tick)
+				u.applyUplinkInput(u.tick)
 			}
 		})
 	}
@@ -94,20 +94,20 @@ func (u *uplink) receiveAnnouncement(source *voter) {
 		return
 	}
 	announcement := forward.Announcement{Leadership: source.getLeadership()}
-	u.cluster.network.send(source.host, u.host, u.bind(func() {
-		u.step(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
+	u.cluster.network.send(source.host, u.host, u.bindToProcess(func() {
+		u.applyUplinkInput(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
 	}))
 }
 
-func (u *uplink) submit(operation forward.Operation, timeout time.Duration, callback outcomeCallback) {
-	u.step(func(now clock.Instant) { u.forwarder.Submit(now, operation, now.Add(timeout), callback) })
+func (u *uplink) submitOperation(operation forward.Operation, timeout time.Duration, callback outcomeCallback) {
+	u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Submit(now, operation, now.Add(timeout), callback) })
 }
 
 // confirmCommit calls receive only on success.
 func (u *uplink) confirmCommit(receive func(event.Tip)) {
 	checker := &u.cluster.checker
 	expected := checker.getCommit()
-	u.submit(forward.Operation{Kind: forward.KindConfirmCommit}, 2*time.Second, func(outcome forward.Outcome) {
+	u.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, 2*time.Second, func(outcome forward.Outcome) {
 		if outcome.Problem == nil {
 			checker.observeLeaderRead(expected, outcome.Commit)
 			receive(outcome.Commit)
@@ -115,7 +115,7 @@ func (u *uplink) confirmCommit(receive func(event.Tip)) {
 	})
 }
 
-func (u *uplink) step(input func(now clock.Instant)) {
+func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	c := u.cluster
 	input(u.getTime())
 	effects := u.forwarder.TakeEffects()
@@ -145,13 +145,13 @@ func (u *uplink) sendRequest(target *voter, request forward.Request) {
 		outcome.Tag = u.cluster.computeTag(request.Operation, outcome)
 		network.send(target.host, u.host, func() {
 			if u.processID == processID {
-				u.step(func(now clock.Instant) {
+				u.applyUplinkInput(func(now clock.Instant) {
 					u.forwarder.ReceiveReply(now, target.name, forward.Reply{ID: request.ID, Outcome: outcome})
 				})
 			}
 		})
 	}
-	network.sendOnce(u.host, target.host, target.bind(func() {
+	network.sendOnce(u.host, target.host, target.bindToProcess(func() {
 		if !request.IsIndirect || target.summary.Leader == raft.NoVoter {
 			target.serveRequest(request, reply)
 			return

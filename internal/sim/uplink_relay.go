@@ -62,13 +62,13 @@ func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) 
 	answer := func(input func(now clock.Instant)) {
 		network.send(relay.host, u.host, func() {
 			if u.processID == processID {
-				u.step(input)
+				u.applyUplinkInput(input)
 			}
 		})
 	}
 	for _, request := range effects.RelaySends {
 		network.sendOnce(u.host, relay.host, func() {
-			relay.step(func(now clock.Instant) {
+			relay.applyUplinkInput(func(now clock.Instant) {
 				relay.forwarder.SubmitForGateway(now, u.name, request, func(outcome forward.Outcome) {
 					answer(func(now clock.Instant) {
 						u.forwarder.ReceiveRelayReply(now, forward.Reply{ID: request.ID, Outcome: outcome})

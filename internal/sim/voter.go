@@ -49,13 +49,13 @@ func (v *voter) startVoter() {
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
 	v.openIndex()
 	v.openState()
-	v.step(func(clock.Instant) {})
-	v.repeat(raft.TickInterval, func() { v.step(v.replica.Tick) })
-	v.repeat(backgroundInterval, v.runBackgroundWork)
+	v.applyReplicaInput(func(clock.Instant) {})
+	v.scheduleRepeatedly(raft.TickInterval, func() { v.applyReplicaInput(v.replica.Tick) })
+	v.scheduleRepeatedly(backgroundInterval, v.runBackgroundWork)
 }
 
-// step gives the replica an input and performs its effects.
-func (v *voter) step(input func(now clock.Instant)) { v.stepForPeer(nil, input) }
+// applyReplicaInput gives the replica an input and performs its effects.
+func (v *voter) applyReplicaInput(input func(now clock.Instant)) { v.stepForPeer(nil, input) }
 
 func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	c := v.cluster
@@ -129,7 +129,7 @@ func (v *voter) getObstacle() raft.Obstacle {
 	if !v.isRunning {
 		return raft.ObstacleNone
 	}
-	obstacle, _ := v.replica.Diagnose()
+	obstacle, _ := v.replica.FindObstacle()
 	return obstacle
 }
 

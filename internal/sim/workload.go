@@ -71,10 +71,10 @@ func (w *workload) sendConflict() { w.sendAttempt(w.buildAppend(w.drawSent().Req
 // sendAttempt sends request through a random gateway. onAcknowledged may be nil.
 func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 	gateway := drawElement(c.random, c.gateways...)
-	gateway.execute(func() {
+	gateway.executeAction(func() {
 		observeOutcome := c.checker.observeAttempt(request)
 		timeout := drawElement(c.random, 100*time.Millisecond, time.Second, 5*time.Second)
-		gateway.submit(forward.Operation{Kind: forward.KindAppend, Append: request}, timeout, func(outcome forward.Outcome) {
+		gateway.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request}, timeout, func(outcome forward.Outcome) {
 			if observeOutcome(outcome); outcome.Problem == nil && onAcknowledged != nil {
 				onAcknowledged()
 			}
@@ -93,7 +93,7 @@ func (c *cluster) readLeader() {
 
 func (c *cluster) readVoter(target *voter, onConfirmed func(event.Tip)) {
 	expected := c.checker.getCommit()
-	target.execute(func() {
+	target.executeAction(func() {
 		target.serveRequest(forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}}, func(outcome forward.Outcome) {
 			if outcome.Problem == nil {
 				c.checker.observeLeaderRead(expected, outcome.Commit)
@@ -107,7 +107,7 @@ func (w *workload) readFollower() {
 	target, commit := drawElement(w.random, w.followers...), w.checker.getCommit()
 	from := drawElement(w.random, 0, w.seenEndOffset, event.Offset(w.random.Uint64N(uint64(commit.EndOffset)+1)))
 	read := feedplan.Read{Start: feedplan.AtOffset(from), MinEndOffset: drawElement(w.random, 0, w.seenEndOffset), IsLeaderRead: w.drawChance(0.2)}
-	target.execute(func() {
+	target.executeAction(func() {
 		target.serveRead(read, 40, func(tip event.Tip) {
 			w.checker.requireCommitted(target.name, tip)
 			if minimum := max(read.MinEndOffset, target.shownEndOffset); tip.EndOffset < minimum {

@@ -107,9 +107,9 @@ func (n *Node) sendGossip() {
 	}
 	n.queue.hasUnsent, n.lastGossip = element != nil, n.now
 	if endsRecord && n.successor != nil {
-		n.multicastPacket(append(n.livePeers.sample(n.random, gossipFanout-1, n.successor), n.successor), builder.packet)
+		n.multicastPacket(append(n.livePeers.sampleMembers(n.random, gossipFanout-1, n.successor), n.successor), builder.packet)
 	} else if len(builder.packet.records) > 0 {
-		n.multicastPacket(n.livePeers.sample(n.random, gossipFanout, nil), builder.packet)
+		n.multicastPacket(n.livePeers.sampleMembers(n.random, gossipFanout, nil), builder.packet)
 	}
 }
 

@@ -184,14 +184,14 @@ func (n *Node) runTick() {
 	n.sendHeartbeats()
 	// Random probes find a member whose observers all failed with it.
 	if n.tickCount%randomProbeTicks == 0 {
-		for _, m := range n.livePeers.sample(n.random, 1, nil) {
+		for _, m := range n.livePeers.sampleMembers(n.random, 1, nil) {
 			n.startProbe(m, reasonProbeFailed)
 		}
 	}
 	n.purgeDeparted(n.now)
 	// Pings to departed members end a partition. Each gets about one per tick from the whole cluster.
 	if n.random.IntN(len(n.livePeers.members)+1) < len(n.departedPeers.members) {
-		n.sendToMember(n.departedPeers.sample(n.random, 1, nil)[0], packet{kind: kindPing})
+		n.sendToMember(n.departedPeers.sampleMembers(n.random, 1, nil)[0], packet{kind: kindPing})
 	}
 }
 
@@ -247,6 +247,6 @@ func (n *Node) Leave() []Message {
 	n.setRecord(n.self, left)
 	// The observers come first, because they are about to find the port closed.
 	n.multicastPacket(n.observers, packet{kind: kindGossip})
-	n.multicastPacket(n.livePeers.sample(n.random, leaveFanout, nil), packet{kind: kindGossip})
+	n.multicastPacket(n.livePeers.sampleMembers(n.random, leaveFanout, nil), packet{kind: kindGossip})
 	return n.effects.Packets
 }

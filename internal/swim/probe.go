@@ -52,7 +52,7 @@ func (n *Node) startProbe(target *member, cause reason) {
 func (n *Node) sendAttempt(p *probe) {
 	n.sendToMember(p.target, packet{kind: kindPing, sequence: p.sequence})
 	if p.attemptCount > 0 {
-		relays := n.livePeers.sample(n.random, relaysPerAttempt, p.target)
+		relays := n.livePeers.sampleMembers(n.random, relaysPerAttempt, p.target)
 		n.multicastPacket(relays, packet{kind: kindIndirectPing, sequence: p.sequence, target: p.target.Name, records: []record{p.target.record}})
 		if p.attemptCount == 1 {
 			p.isNackMissing = len(relays) > 0

@@ -100,7 +100,7 @@ type record struct {
 	// accusations has distinct accusers. Its elements are never modified.
 	accusations []accusation
 	// age is the time since a member died or left, on the wire only. Without it, members
-	// that joined at different times would pass an expired record back and forth for ever.
+	// that joined at different times would pass an expired record back and forth indefinitely.
 	age time.Duration
 }
 

@@ -19,7 +19,7 @@ type nearestMembers struct {
 	distances [ringWindow]uint64
 }
 
-func (n *nearestMembers) offer(m *member, distance uint64) {
+func (n *nearestMembers) addCandidate(m *member, distance uint64) {
 	for i := ringWindow - 1; i >= 0 && (n.members[i] == nil || distance < n.distances[i]); i-- {
 		if i+1 < ringWindow {
 			n.members[i+1], n.distances[i+1] = n.members[i], n.distances[i]
@@ -41,8 +41,8 @@ func (v *view) findRingNeighbors(center *member) (observers, subjects []*member)
 		origin := mixBits(center.nameHash + ring)
 		for _, m := range others {
 			distance := mixBits(m.nameHash+ring) - origin
-			successors.offer(m, distance)
-			predecessors.offer(m, -distance)
+			successors.addCandidate(m, distance)
+			predecessors.addCandidate(m, -distance)
 		}
 		slices.Reverse(predecessors.members[:])
 		arc := slices.Concat(predecessors.members[:], []*member{center}, successors.members[:])

@@ -19,7 +19,7 @@ const (
 	minSilenceRounds = probeAttempts*probeAttemptRounds + missedHeartbeatRounds + minSuspicionRounds
 )
 
-// suspicion is the timer of this node's own accusation. Members that only heard of a suspicion
+// suspicion is the timer of this node's own accusation. Members that only received a suspicion
 // run none: among hundreds, one would miss the refutation and declare a false death.
 type suspicion struct {
 	target *member
@@ -96,7 +96,7 @@ func (n *Node) accuseMember(target *member, cause reason) {
 			receivers = appendDistinct(receivers, accuser)
 		}
 	}
-	receivers = appendDistinct(receivers, n.livePeers.sample(n.random, maxAccusations-len(target.accusations), target)...)
+	receivers = appendDistinct(receivers, n.livePeers.sampleMembers(n.random, maxAccusations-len(target.accusations), target)...)
 	n.multicastPacket(receivers, packet{kind: kindAccusation, target: target.Name, records: []record{target.exportRecord(n.now)}})
 }
 

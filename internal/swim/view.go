@@ -81,8 +81,8 @@ func (s *peerSet) swap(i, j int) {
 	s.members[i].setIndex, s.members[j].setIndex = int32(i), int32(j)
 }
 
-// sample returns up to count distinct members other than excluded, which may be nil.
-func (s *peerSet) sample(random *rand.Rand, count int, excluded *member) []*member {
+// sampleMembers returns up to count distinct members other than excluded, which may be nil.
+func (s *peerSet) sampleMembers(random *rand.Rand, count int, excluded *member) []*member {
 	var sampled []*member
 	for draws := 2 * len(s.members); draws > 0 && len(sampled) < count; draws-- {
 		if s.sampledCount >= len(s.members) {

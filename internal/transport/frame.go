@@ -17,7 +17,7 @@ const (
 	checksumField    = 4
 	kindField        = 8
 
-	// MaxPayloadBytes bounds a frame's payload. It leaves room for the largest batch.
+	// MaxPayloadBytes bounds a frame's payload. It leaves capacity for the largest batch.
 	MaxPayloadBytes = 8 << 20
 )
 

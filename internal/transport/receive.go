@@ -38,7 +38,7 @@ func (c *Conn) SetReceiveDeadline(deadline time.Time) {
 	_ = c.socket.SetReadDeadline(deadline) // Fails only on a closed socket, which Receive reports.
 }
 
-// SetReceiveBudget charges incomplete frames to memory. Receive fails if there is no room, and an
+// SetReceiveBudget charges incomplete frames to memory. Receive fails if it has no capacity, and an
 // eviction aborts the connection. Only the receiving goroutine may call it.
 func (c *Conn) SetReceiveBudget(memory *budget.Budget) {
 	c.receiver.memory = memory.NewReservation(c.Abort)

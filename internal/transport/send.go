@@ -150,7 +150,7 @@ func (c *Conn) FlushAsync() {
 // FlushAfterYield is FlushAsync that lets the runnable goroutines add their frames first. A new
 // goroutine runs ahead of them, so on one thread each would otherwise make its own write.
 func (c *Conn) FlushAfterYield() {
-	// In an overloaded process a yield can last for a second, which must not hold up a long queue.
+	// In an overloaded process a yield can last for a second, which must not delay a long queue.
 	const maxHeldBytes = 16 << 10
 	if c.QueuedBytes() >= maxHeldBytes {
 		c.FlushAsync()

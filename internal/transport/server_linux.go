@@ -38,7 +38,7 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 			return
 		}
 		accepted := reserveDescriptor(socket.(*net.TCPConn))
-		goroutines.Go(func() { accepted.serve(ctx, admission, handlers) })
+		goroutines.Go(func() { accepted.serveConn(ctx, admission, handlers) })
 	}
 }
 
@@ -59,7 +59,7 @@ func reserveDescriptor(socket *net.TCPConn) *acceptedSocket {
 	return accepted
 }
 
-func (a *acceptedSocket) serve(ctx context.Context, admission *admission, handlers Handlers) {
+func (a *acceptedSocket) serveConn(ctx context.Context, admission *admission, handlers Handlers) {
 	defer a.descriptor.Release()
 	conn, err := newConn(a.socket)
 	if err != nil {

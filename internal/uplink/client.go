@@ -114,7 +114,7 @@ func (c *Client) Append(request event.Append, deadline time.Time, callback servi
 
 // AppendLinked implements chain.Appender.
 func (c *Client) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	c.submit(forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}, deadline, appendCompletion(callback))
+	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}, deadline, appendCompletion(callback))
 }
 
 // GetLeadership returns what the voters have announced. It names a leader only while this member
@@ -132,7 +132,7 @@ func (c *Client) GetEndOffset() event.Offset {
 	return c.forwarder.GetEndOffset()
 }
 
-func (c *Client) submit(operation forward.Operation, deadline time.Time, receiver completion) {
+func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
 	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
 }
 
@@ -150,7 +150,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 		c.timer.Reset(deadline.Sub(now))
 	}
 	c.mutex.Unlock()
-	work.perform()
+	work.flushAndComplete()
 	deferredWorkPool.Put(work)
 }
 

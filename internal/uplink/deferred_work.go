@@ -23,7 +23,7 @@ func (w *deferredWork) addFlush(conn *transport.Conn) {
 	}
 }
 
-func (w *deferredWork) perform() {
+func (w *deferredWork) flushAndComplete() {
 	w.flushAll()
 	for i := range w.results {
 		w.results[i].Token.complete(w.results[i].Outcome)

@@ -31,7 +31,7 @@ const (
 	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
 	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
 	replicaRedialDelay = 2 * time.Second
-	// sendQueueBytes leaves room for copies whose attempts have already ended.
+	// sendQueueBytes leaves capacity for copies whose attempts have already ended.
 	sendQueueBytes = 2 * forward.DefaultMaxPendingBytes
 )
 

@@ -41,7 +41,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (event.Recei
 	}
 	lookup := newQuery()
 	operation := forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}}
-	c.submit(operation, time.Now().Add(service.DefaultTimeout), lookup)
+	c.submitOperation(operation, time.Now().Add(service.DefaultTimeout), lookup)
 	outcome, err := lookup.waitForOutcome(ctx)
 	return outcome.Receipt, err
 }
@@ -82,7 +82,7 @@ func (c *Client) sendNextRound() {
 		return
 	}
 	deadline := time.Now().Add(service.DefaultTimeout)
-	c.submit(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
+	c.submitOperation(forward.Operation{Kind: forward.KindConfirmCommit}, deadline, outcomeCompletion(func(outcome forward.Outcome) {
 		round.complete(outcome)
 		c.sendNextRound()
 	}))
@@ -95,7 +95,7 @@ func (c *Client) CallState(ctx context.Context, request []byte) ([]byte, error) 
 		deadline = contextDeadline
 	}
 	call := newQuery()
-	c.submit(forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: request}}, deadline, call)
+	c.submitOperation(forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: request}}, deadline, call)
 	outcome, err := call.waitForOutcome(ctx)
 	return []byte(outcome.Document), err
 }

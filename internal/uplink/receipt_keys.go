@@ -21,7 +21,7 @@ func generateReceiptKey() (key forward.ReceiptKey) {
 }
 
 // receiptKeyTable holds a voter's latest forward.ReceiptKey of each member. A key outlasts its
-// connection, so that a gateway that is cut off from the leader can keep its relay.
+// connection, so that a gateway that is partitioned from the leader can keep its relay.
 type receiptKeyTable struct {
 	// byMember maps a name to a *sharedAuthenticator.
 	byMember sync.Map

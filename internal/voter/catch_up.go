@@ -59,7 +59,7 @@ func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
 			return err
 		}
 		isInstalled := false
-		if c.step(func(now clock.Instant) { isInstalled = c.replica.InstallCommitted(now, batches) }); !isInstalled {
+		if c.applyInput(func(now clock.Instant) { isInstalled = c.replica.InstallCommitted(now, batches) }); !isInstalled {
 			return errInstallRefused
 		}
 		return nil

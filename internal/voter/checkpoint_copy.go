@@ -98,7 +98,7 @@ func (c *consensus) renewHolds(ctx context.Context) []peerRange {
 			continue
 		}
 		requests.Go(func() {
-			_ = c.useCheckpointConn(ctx, id, func(conn *transport.Conn) error { // A voter that fails is left out.
+			_ = c.useCheckpointConn(ctx, id, func(conn *transport.Conn) error { // A voter that fails is omitted.
 				baseIndex, storedIndex, err := requestHold(conn, c.getSummary().Commit.Index)
 				if err == nil {
 					peers[id] = peerRange{id: id, baseIndex: baseIndex, storedIndex: storedIndex}

@@ -75,8 +75,8 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 	return c
 }
 
-// step gives the replica an input and performs its effects.
-func (c *consensus) step(input func(now clock.Instant)) {
+// applyInput gives the replica an input and performs its effects.
+func (c *consensus) applyInput(input func(now clock.Instant)) {
 	var connArray [4 * raft.MaxVoters]*transport.Conn
 	c.mutex.Lock()
 	now := clock.Now()
@@ -206,13 +206,13 @@ func (c *consensus) runClock(ctx context.Context) {
 	ticker := time.NewTicker(raft.TickInterval)
 	defer ticker.Stop()
 	for notify.Wait(ctx, ticker.C) {
-		c.step(c.replica.Tick)
+		c.applyInput(c.replica.Tick)
 	}
 }
 
-// receive processes a message that arrived on conn.
-func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
-	c.step(func(now clock.Instant) {
+// handleMessage processes a message that arrived on conn.
+func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
+	c.applyInput(func(now clock.Instant) {
 		c.replica.Step(now, message)
 		c.links.requestConn = conn
 		isFromLeader := message.Term == c.summary.Term && message.From == c.summary.Leader
@@ -230,8 +230,8 @@ func (c *consensus) receive(conn *transport.Conn, message *raft.Message) {
 	}
 }
 
-func (c *consensus) propose(batch event.Batch) (isAccepted bool) {
-	c.step(func(now clock.Instant) {
+func (c *consensus) proposeBatch(batch event.Batch) (isAccepted bool) {
+	c.applyInput(func(now clock.Instant) {
 		if isAccepted = c.replica.Propose(now, batch); isAccepted {
 			c.commitTimer.RecordProposal(now, batch.Tip())
 		}
@@ -240,7 +240,7 @@ func (c *consensus) propose(batch event.Batch) (isAccepted bool) {
 }
 
 func (c *consensus) suspectLeader(term event.Term, _ failover.Evidence) {
-	c.step(func(now clock.Instant) { c.replica.SuspectLeader(now, term) })
+	c.applyInput(func(now clock.Instant) { c.replica.SuspectLeader(now, term) })
 }
 
 func (c *consensus) listElectionEvents() []service.ElectionEvent {

@@ -22,7 +22,7 @@ func (l leaderService) ConfirmCommit(ctx context.Context) (event.Tip, error) {
 	c := l.consensus
 	var round raft.ReadRound
 	isLeader := false
-	c.step(func(now clock.Instant) { round, isLeader = c.replica.RequestRead(now) })
+	c.applyInput(func(now clock.Instant) { round, isLeader = c.replica.RequestRead(now) })
 	if !isLeader {
 		return event.Tip{}, sequencer.ErrNotLeader
 	}

@@ -177,6 +177,6 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if frame.Kind != frameMessage || message.From != id {
 			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
 		}
-		l.consensus.receive(conn, &message)
+		l.consensus.handleMessage(conn, &message)
 	}
 }

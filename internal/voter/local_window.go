@@ -15,7 +15,7 @@ import (
 const holdDuration = 10 * time.Second
 
 // holdTable has the commit index of each voter that is catching up. Without it, the segments
-// after a checkpoint could be removed during its copy, and the copy would start again for ever.
+// after a checkpoint could be removed during its copy, and the copy would start again indefinitely.
 type holdTable struct {
 	mutex       sync.Mutex
 	indexes     [raft.MaxVoters]event.Index

@@ -33,15 +33,15 @@ var remedies = map[raft.Obstacle]remedy{
 	},
 	raft.ObstacleLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it"},
-	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, cut off or recovering: MISSING"},
+	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
 	raft.ObstacleRetired:    {text: "another machine has taken over this voter's name; stop this process"},
 }
 
 // Attest implements service.Recoverer.
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
-	c.step(func(clock.Instant) {
-		obstacle, _ := c.replica.Diagnose()
+	c.applyInput(func(clock.Instant) {
+		obstacle, _ := c.replica.FindObstacle()
 		switch {
 		case attestation == "" || attestation != remedies[obstacle].attestation:
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)

@@ -77,7 +77,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	default:
 		status.State = service.StateReplica
 	}
-	obstacle, missing := c.replica.Diagnose()
+	obstacle, missing := c.replica.FindObstacle()
 	for _, id := range missing {
 		status.WaitingFor = append(status.WaitingFor, c.names[id])
 	}

@@ -70,7 +70,7 @@ func (s *storage) applyWrites(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.step(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) })
+		c.applyInput(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) })
 		clear(group)
 	}
 	return nil
@@ -99,7 +99,7 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		}
 		s.isFull.Store(!hasFreeSpace)
 		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
-		c.step(func(clock.Instant) { c.replica.SetHealth(health) })
+		c.applyInput(func(clock.Instant) { c.replica.SetHealth(health) })
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func (c *consensus) TransferLeadership(ctx context.Context, successorName string
 		return name, nil
 	}
 	hasStarted := false
-	if c.step(func(now clock.Instant) { hasStarted = c.replica.StartTransfer(now, successor) }); !hasStarted {
+	if c.applyInput(func(now clock.Instant) { hasStarted = c.replica.StartTransfer(now, successor) }); !hasStarted {
 		return "", problem.Errorf(problem.Lagging, "%s still leads, because a successor must be reachable, current and healthy; see `quorlog status`", name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*raft.TransferTimeout)

@@ -139,7 +139,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.log = host.NewFeed(c.history, image.Committed)
 	c.pipeline, err = intake.New(intake.Config{
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
-		Log: c.log, Codec: config.Codec, Propose: c.propose, Logger: config.Logger,
+		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)

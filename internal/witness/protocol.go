@@ -75,14 +75,14 @@ func dialLeader(ctx context.Context, dialer transport.Dialer, address string) (*
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
 	probe := &probeConn{Conn: conn}
-	if err := probe.initialize(); err != nil {
+	if err := probe.finishHandshake(); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return probe, nil
 }
 
-func (c *probeConn) initialize() error {
+func (c *probeConn) finishHandshake() error {
 	frame, err := c.Receive()
 	if err != nil {
 		return err
