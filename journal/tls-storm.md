@@ -60,3 +60,8 @@ These runs also had later changes to overload control and relays, whose effect w
 
 In the first, replies took over 2.5 s, so producers reconnected, and those handshakes kept the gateways saturated. No run with that change had this
 feedback, so "Restore the handshake's own goroutine and raw system calls" brings it back. One run is weak evidence.
+
+## The thread limit was an easier workload
+
+Four threads in each generator slowed the clients' dials until the last connections opened after the storm, and the scenario failed without that limit.
+It changed the test and not the product, so it is removed again. The passing runs above had it. Spreading the appends evenly stays, because that corrects the load.

@@ -44,7 +44,7 @@ func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (er
 			scenarios[i] = scenario.AddFillerLog()
 		}
 	}
-	loadgen.LimitThreads(loadgen.Config{Rate: loadgen.PeakRate})
+	loadgen.LimitThreads(loadgen.PeakRate)
 	var allSeries []chaos.Series
 	// An interrupted invocation also summarizes the runs that it completed.
 	defer func() { err = errors.Join(err, chaos.PrintFigures(os.Stdout, allSeries), o.config.History.Remove()) }()

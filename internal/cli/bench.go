@@ -58,7 +58,7 @@ append failed.`,
 			return err
 		}
 		config.EventBytes, config.Timeout, config.Progress = int(eventSize.byteSize), connection.timeout, command.ErrOrStderr()
-		loadgen.LimitThreads(config)
+		loadgen.LimitThreads(config.Rate)
 		result, err := loadgen.Run(command.Context(), config)
 		switch {
 		case result.Timeline == nil:
