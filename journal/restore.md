@@ -53,3 +53,10 @@ every API, and skipped two events. `TestReadersThatMissedTwoRestoresCannotContin
 | The lowest point of all clusters in the archive | Also covers abandoned branches, but only those that uploaded an object. A rehearsal would lower the point, and voters that restore at different times could disagree. |
 
 An abandoned branch remains a documented limit: its readers are protected only by their cluster ID.
+
+## A restored voter under the old cluster ID
+
+`TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter` failed once under the race detector: a voter replicated the new cluster's log, and stated the old ID.
+A process had two sources for its ID: its replica, and the first leader announced on its uplink. A restored replica has no ID until all voters are restored,
+so an old leader that was still running supplied one. The old cluster's members then accepted that voter, and only the checksum chain kept their feed apart.
+A voter now takes its ID from its replica alone. `TestRestoredVoterDoesNotTakeTheClusterIDOfTheOldLeader` keeps the old leader running, and fails without the change.

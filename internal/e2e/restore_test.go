@@ -142,6 +142,32 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	})
 }
 
+// installCopies restarts the named voters on copies of dataDirectory.
+func (c testCluster) installCopies(dataDirectory string, names ...string) {
+	requireNoError(c.t, c.Kill(names...))
+	for _, name := range names {
+		directory := c.GetMember(name).DataDirectory
+		requireNoError(c.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(dataDirectory))))
+	}
+	requireNoError(c.t, c.Restart(names...))
+}
+
+func TestRestoredVoterDoesNotTakeTheClusterIDOfTheOldLeader(t *testing.T) {
+	t.Parallel()
+	config := planArchiveCluster(t, newArchiveDirectory(t))
+	cluster := startPlannedCluster(t, config)
+	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
+	restored := filepath.Join(t.TempDir(), "restored")
+	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored}).waitForExit(0, "")
+	leader, replicas := cluster.findLeader()
+	cluster.installCopies(restored, replicas[0])
+	time.Sleep(time.Second) // The old leader keeps its majority, and announces itself to that voter.
+	cluster.installCopies(restored, leader, replicas[1])
+	if status := cluster.waitForStatus(func(s service.Status) bool { return s.IsReady }, replicas[0]); status.ClusterID == oldID {
+		t.Errorf("%s serves the restored log under the old cluster ID %s", status.Name, oldID)
+	}
+}
+
 func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
@@ -149,20 +175,12 @@ func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(4))).ClusterID
 	restored := filepath.Join(t.TempDir(), "restored")
 	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored, "--json"}).waitForExit(0, `"end_offset":4`)
-	installCopies := func(names ...string) {
-		requireNoError(t, cluster.Kill(names...))
-		for _, name := range names {
-			directory := cluster.GetMember(name).DataDirectory
-			requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(restored))))
-		}
-		requireNoError(t, cluster.Restart(names...))
-	}
-	installCopies("voter-1", "voter-2")
+	cluster.installCopies(restored, "voter-1", "voter-2")
 	time.Sleep(time.Second)
 	cluster.waitForStatus(hasWarning("start voter-3"), "voter-1", "voter-2")
 	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.RemoveAll(cluster.GetMember("voter-3").DataDirectory), cluster.Reboot("voter-3")))
 	cluster.waitForStatus(hasWarning("the same `quorlog restore`"))
-	installCopies("voter-3")
+	cluster.installCopies(restored, "voter-3")
 	cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && s.ClusterID != oldID && s.EndOffset == 4 })
 
 	// The old gateway and follower still run, and serve nothing of the new cluster.

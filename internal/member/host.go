@@ -69,6 +69,7 @@ func Open(config Config) (*Host, error) {
 	h.Membership = membership.New(gossip)
 	h.Uplink = uplink.NewClient(uplink.ClientConfig{
 		Dialer:       h.Dialer,
+		IsVoter:      config.Role == service.RoleVoter,
 		ListVoters:   func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
 		ListGateways: func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
 		RelayMode:    config.RelayMode,

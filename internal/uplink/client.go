@@ -22,8 +22,11 @@ const burstInterval = 100 * time.Microsecond
 
 // ClientConfig holds a Client's dependencies.
 type ClientConfig struct {
-	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader.
+	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader, unless IsVoter is set.
 	Dialer transport.Dialer
+	// IsVoter leaves the cluster ID to this process's own replica. A restored voter that heard the old
+	// cluster's leader would otherwise serve the new history to the old cluster's members and clients.
+	IsVoter bool
 	// ListVoters returns the known voters. Call Client.RefreshVoters when the answer changes.
 	ListVoters func() []service.Endpoint
 	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.

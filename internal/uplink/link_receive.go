@@ -62,7 +62,7 @@ func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error
 		return forward.Announcement{}, err
 	}
 	identity := c.config.Dialer.Identity
-	if received.Leader != "" {
+	if received.Leader != "" && !c.config.IsVoter {
 		err = identity.AdoptClusterID(received.clusterID)
 	} else {
 		err = identity.CheckClusterID(received.clusterID)

@@ -81,6 +81,7 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 	c.mutex.Lock()
 	now := clock.Now()
 	input(now)
+	c.adoptClusterID()
 	effects := c.replica.TakeEffects()
 	conns := c.links.queueMessages(connArray[:0], &effects)
 	if len(effects.Writes) > 0 {
@@ -128,7 +129,6 @@ func (c *consensus) applySummary(current raft.Summary) {
 		c.pipeline.StepDown()
 	}
 	if current.Term != previous.Term || current.Phase != previous.Phase {
-		c.adoptClusterID()
 		c.watcher.ClearLeader()
 	}
 	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring {
@@ -153,9 +153,10 @@ func getAdmission(summary *raft.Summary) intake.Admission {
 	return sequencer.SelectAdmission(summary.IsStorageExhausted, summary.IsTransferring || summary.IsBacklogged)
 }
 
+// adoptClusterID is the only source of a voter's cluster ID, and a replica never changes its own.
 func (c *consensus) adoptClusterID() {
 	if err := c.identity.AdoptClusterID(c.replica.GetClusterID()); err != nil {
-		c.logger.Error("this voter's peers belong to two clusters; check --voters and their data directories", "error", err)
+		panic(err)
 	}
 }
 
