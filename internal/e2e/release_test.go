@@ -17,7 +17,7 @@ const modulePath = "github.com/quorlog/quorlog"
 
 // publishScript commits the source tree to a new repository at $CHECKOUT, as $COMMIT.
 const publishScript = `git init -q "$CHECKOUT"
-(cd "$SOURCE"; cp -r go.mod go.sum README.md client cmd deploy docs examples internal scripts "$CHECKOUT")
+(cd "$SOURCE"; cp -r go.mod go.sum README.md CHANGELOG.md client cmd deploy docs examples internal journal scripts "$CHECKOUT")
 git -C "$CHECKOUT" add .
 git -C "$CHECKOUT" -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false commit -qm test
 COMMIT=$(git -C "$CHECKOUT" rev-parse HEAD)
