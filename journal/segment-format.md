@@ -63,3 +63,9 @@ the roll, direct I/O, and a cold directory at start-up.
   modified the shared last segment. The link count now decides.
 - "Repair can always start a new file where the size limit says." After the segment size was lowered, the old file still
   held records beyond that point and then looked like another chain.
+
+## A stale sparse index
+
+`TestCrashAtEveryOperation` failed once, with an intact batch reported as damaged. A truncation had reopened a sealed segment, a smaller batch then fitted into it,
+and a power loss restored the index file from before the truncation, whose removal is not synced. That index was valid for a prefix of the segment.
+Syncing the index directory would cover only this path, so the reader checks instead: an index that ends early is rebuilt if an intact record follows its end.

@@ -126,7 +126,7 @@ func (c *catalog) loadIndex(reader *fileReader, segment descriptor, end event.Ti
 	if c.isCache() && (!fileHeader.isIntact || fileHeader.clusterID != c.cacheClusterID) {
 		return summary{header: fileHeader, index: newSparseIndex(segment)}, nil
 	}
-	if index, isValid := c.readSavedIndex(segment, reader); isValid && fileHeader.isIntact {
+	if index, isValid := c.readSavedIndex(segment, reader, end); isValid && fileHeader.isIntact {
 		saved := summary{header: fileHeader, index: index}
 		saved.checkEnd(segment, end)
 		return saved, nil

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"sort"
 
@@ -115,8 +117,15 @@ func (d directory) saveIndex(segment descriptor, index sparseIndex) {
 }
 
 // readSavedIndex returns the segment's index file if it is intact and the segment ends as it
-// says. The second check exposes a segment file that was replaced by an older version.
-func (d directory) readSavedIndex(segment descriptor, reader *fileReader) (index sparseIndex, isValid bool) {
+// says. The second check exposes a segment file that was replaced by an older version, and an
+// older index file:
+//
+//  1. A truncation makes a sealed segment the last again, and removes its index without a sync.
+//  2. The segment takes more batches, and is sealed again.
+//  3. A power loss restores the old index, which would report those batches as damaged.
+//
+// end is the tip that the next segment follows.
+func (d directory) readSavedIndex(segment descriptor, reader *fileReader, end event.Tip) (index sparseIndex, isValid bool) {
 	payload, err := vfs.ReadChecksummedFile(d.fileSystem, d.getIndexPath(segment))
 	if err != nil {
 		return sparseIndex{}, false
@@ -131,7 +140,13 @@ func (d directory) readSavedIndex(segment descriptor, reader *fileReader) (index
 			return sparseIndex{}, false
 		}
 		if current.batch.Tip() == index.end.tip {
-			return index, true
+			return index, index.end.tip == end || hasNoRecordAfter(reader, index.end.position)
 		}
 	}
+}
+
+func hasNoRecordAfter(reader *fileReader, position int64) bool {
+	records := scanner{reader: reader, position: position, limit: reader.size}
+	_, err := records.readRecord()
+	return errors.Is(err, io.EOF)
 }
