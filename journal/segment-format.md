@@ -69,3 +69,6 @@ the roll, direct I/O, and a cold directory at start-up.
 `TestCrashAtEveryOperation` failed once, with an intact batch reported as damaged. A truncation had reopened a sealed segment, a smaller batch then fitted into it,
 and a power loss restored the index file from before the truncation, whose removal is not synced. That index was valid for a prefix of the segment.
 Syncing the index directory would cover only this path, so the reader checks instead: an index that ends early is rebuilt if an intact record follows its end.
+
+Five thousand runs of the cache's property test found the same kind of fault: a power loss restored a removed cache segment beside its replacement, and the
+follower refused to start. It now keeps one of the two.

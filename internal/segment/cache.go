@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -65,6 +66,9 @@ func (c *Cache) loadSegments() (err error) {
 	if c.segments, err = c.prepareDirectory(); err != nil {
 		return err
 	}
+	if err := c.removeDuplicateSegments(); err != nil {
+		return err
+	}
 	for len(c.segments) > 0 && c.lastIndex.isEmpty() {
 		if err := c.loadLastSegment(); err != nil {
 			return err
@@ -79,6 +83,20 @@ func (c *Cache) loadSegments() (err error) {
 		c.segmentSizes, c.usedBytes = append(c.segmentSizes, reader.size), c.usedBytes+reader.size
 	}
 	return c.evictSegments(0)
+}
+
+// removeDuplicateSegments keeps one segment for each first index. A Cache never syncs, so a power
+// loss can restore a removed file beside its replacement. Both hold only committed batches.
+func (c *Cache) removeDuplicateSegments() error {
+	for i := len(c.segments) - 1; i > 0; i-- {
+		if c.segments[i].getFirstIndex() == c.segments[i-1].getFirstIndex() {
+			if err := c.removeSegment(c.segments[i]); err != nil {
+				return err
+			}
+			c.segments = slices.Delete(c.segments, i, i+1)
+		}
+	}
+	return nil
 }
 
 // loadLastSegment takes the tip from the last segment, or removes it if it has no intact batch.

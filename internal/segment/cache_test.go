@@ -79,6 +79,20 @@ func TestCacheStaysCorrectAndBounded(t *testing.T) {
 	})
 }
 
+func TestCacheOpensWithTwoSegmentsAtOneIndex(t *testing.T) {
+	memory, batches := vfs.NewMemory(), ExtendLog(nil, 1, 6, 0)
+	cache := openTestCache(t, memory, 32_000)
+	RequireNoError(t, errors.Join(cache.Append(batches[:3]), cache.Close()))
+	RequireNoError(t, vfs.WriteFile(memory, cache.getSegmentPath(descriptor{sequence: 7}), nil))
+
+	cache = openTestCache(t, memory, 32_000)
+	if paths := ListPaths(t, memory, testDirectory, cacheSuffix); len(paths) != 1 {
+		t.Errorf("the cache has the files %v, expected one", paths)
+	}
+	RequireNoError(t, cache.Append(batches))
+	RequireStored(t, cache, batches)
+}
+
 func TestCacheKeepsTheNewestBatchesAcrossHolesAndRestarts(t *testing.T) {
 	memory, batches := vfs.NewMemory(), ExtendLog(nil, 1, 200, 0)
 	cache := openTestCache(t, memory, 32_000)

@@ -114,7 +114,7 @@ func (d directory) parseNames(sortedNames []string) ([]descriptor, error) {
 		if !isValid {
 			return nil, fmt.Errorf("%q in %s is not a valid segment name; restore its name or move it away", name, d.path)
 		}
-		if len(segments) > 0 && segments[len(segments)-1].getFirstIndex() == segment.getFirstIndex() {
+		if !d.isCache() && len(segments) > 0 && segments[len(segments)-1].getFirstIndex() == segment.getFirstIndex() {
 			return nil, fmt.Errorf("two segments in %s start at index %d; do not mix files from different directories or backups",
 				d.path, segment.getFirstIndex())
 		}
