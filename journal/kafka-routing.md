@@ -32,3 +32,9 @@ subscriptions in a namespace of 1 MiB.
 
 Leader epochs are Kafka's way to report truncation, but only franz-go was seen to use them at these protocol versions, and they do
 not cover a consumer that restarts from a stored offset. The guard for HTTP readers therefore applies too, with the cluster ID in `client.id`.
+
+## A member that dies during a client's set-up
+
+A soak failed after 16 minutes: franz-go failed a producer's first record with "broker closed the connection immediately after a dial". A follower had been
+killed just as that round's clients connected. Its kernel closes in order once all bytes are read, and franz-go takes an end of stream before the first response
+for a wrong TLS or SASL setting. It retries after a reset. Kafka connections now have `SO_LINGER` 0 until the member closes them itself.

@@ -38,6 +38,8 @@ type connection struct {
 	lastRedirectTime time.Time
 	historyWarning   sync.Once
 	fetcher          fetcher
+	// isSetUp is true from the first request that is neither version negotiation nor login.
+	isSetUp bool
 }
 
 // respondFunc runs on the responder. It returns a nil response if the request gets none, and an
@@ -52,6 +54,8 @@ type pendingResponse struct {
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
 	c := &connection{server: s, socket: socket, reader: bufio.NewReader(socket)}
+	mode, serving := enableReset(socket), ctx
+	defer func() { mode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
 	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
@@ -104,6 +108,8 @@ func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingRe
 
 func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
 	defer c.memory.release(pending.request.reservedBytes)
+	key := pending.request.key
+	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
 	response, err := pending.respond(ctx)
 	if response == nil {
 		return err

@@ -60,6 +60,9 @@ func (c *gatedConn) Close() error {
 	return c.Conn.Close()
 }
 
+// NetConn returns the wrapped connection, as tls.Conn does.
+func (c *gatedConn) NetConn() net.Conn { return c.Conn }
+
 type gatedListener struct{ net.Listener }
 
 func (l gatedListener) Accept() (net.Conn, error) {
