@@ -3,6 +3,8 @@
 At peak load every fault of the leader meets its target. Catch-up meets its rate, and its p99 in two runs of three. The steady p99 misses
 1.7 times the bare commit path, and followers lag far too much when events do not compress. Bold figures miss their targets.
 
+In [a repetition](#a-repetition-on-17-machines) with later code on other machines, one kill of the leader and the rate of all three catch-ups missed their targets.
+
 ## Method
 
 Commit `d868519`, with TLS and default settings except for 8 GiB follower caches. Five 8-core AMD EPYC virtual machines had one voter each.
@@ -115,6 +117,55 @@ In the first catch-up the p99 doubled after two minutes, and stayed there after 
 began with 10 s of retransmissions, again after a deletion. Against all 13 s the ratios are 1.52, 0.20 and 0.17.
 
 A source used to read each reply from disk while it held its window. Reading first raised the rate from 78 to 86 MB/s, in single runs of about 25 s.
+
+## A repetition on 17 machines
+
+Commit `409fb69`, with the same method but twelve hosts beside the five voters. Each had 50 gateways and two or three followers, and ran the generator with
+`--rate 5834 --producers 750`. Only the generators were patched. No append failed, and each run was verified. The [reconnect storm](tls-storm.md#on-separate-machines) and the
+[steady p99](latency-on-separate-machines.md#control-windows-on-17-machines) have their own entries.
+
+| Fault of the leader | Rise of the term | Gap, ms | Target, ms |
+|---|---|---|---|
+| fsync stalls for 900 ms, three times | 0 | 6, 15, 7 | 50 |
+| Paused for 900 ms, three times | 0 | 913, 914, 907 | 950 |
+| Loses its link to one voter | 0 | 7, 8, under 5 | |
+| Loses its links to 50 gateways | 0 | under 5, 12, 5 | |
+| Disk hangs | 1 | 18, 19, 11 | 100 |
+| Killed | 1 | **171**, 69, 51 | 150 |
+| SIGTERM | 1 | 11, 14, 16 | 50 |
+| Paused permanently | 1 | 1,102, 1,105, 1,115 | 1,300 |
+| Host vanishes | 1 | 303, 289, 309 | 450 |
+| All links drop | 1 | 305, 272, 306 | 450 |
+| Rolling restart | 2, 1, 2 | 28, 18, 26 | 50 |
+| Links drop for 900 ms, ten times | 1 | 300, 291, 311 | |
+| Can only send | 1 | 1,219, 1,217, 1,213 | 1,300 |
+| Can only receive | 1 | 1,117, 1,116, 1,114 | 1,300 |
+
+In the kill that missed, the first voter reported a refused connection 146 ms after the signal, against 35 ms in the next run. The election then took 21 ms. We did not
+record how long the process took to exit. The second kill measured 34 ms, because one generator recorded acknowledgements until 39 ms after the signal; 69 is the shortest gap of the other hosts.
+
+A pause's backlog was gone within about 0.6 s. The slowest append of the 50 gateways took 540 ms. Single hosts had gaps of up to 64 ms for SIGTERM, 101 ms for the rolling restart,
+and 1,339 ms for a leader that could only receive.
+
+The history was smaller, for lack of time: 22 million events, which are 11.5 GB of events, 4.0 GB of batches and 4.5 GB on disk. The voters' links were capped at 112 MB/s. There was no election.
+
+| | Runs | Target |
+|---|---|---|
+| Catch-up: seconds | 71, 67, 63 | |
+| Copy rate, MB/s | 73, 77, 82 | |
+| Share of the spare link | **61%, 65%, 69%** | 70% |
+| From the leader | 0 | under 1% |
+| p99 in the 12 s before, ms | 31, 20, 37 | |
+| p99 during and after it, ms | 28 and 26, 46 and 52, 31 and 27 | |
+| During over before | 0.90, **2.32**, 0.84 | 1.5 |
+| Replay by 30 readers for 20 s: MB/s of batches | 146, 206, 148 | |
+| p99 over that of the 10 s before | 0.92, 1.06, 1.04 | 1.5 |
+
+- The copy is about 15% slower than before. The code, the machines and the history's size all differ, and we did not run the old code here, so the cause is unknown.
+- The 2.32 comes from one gateways' host, from which its hypervisor took up to 3.1 cores, and which stayed slow after the copy. The other eleven had a ratio of 1.20.
+- Through a defect in the script, the first catch-up began without the voter's state file, so it included the recovery of an empty disk. One host's samples and verification from that run are lost.
+  A fourth run was stopped in its first seconds, before any copy, to repair the script.
+- The replays and the first catch-up had no suspicion. The script failed to count suspicions in the other two catch-ups.
 
 ## The first attempt
 

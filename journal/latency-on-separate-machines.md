@@ -30,6 +30,21 @@ and a p99 of 97 to 161 ms. We do not use those, or two earlier ones of 27 and 17
 
 One run with faults had gaps of 914 ms for a paused leader, 58 for a killed one, 324 for a vanished host, 13 for SIGTERM and 17 for a rolling restart.
 
+## Control windows on 17 machines
+
+These are the windows of steady peak load before each fault of [the repetition](failover-on-separate-machines.md#a-repetition-on-17-machines) at `409fb69`, with JSON events.
+It had twelve gateways' hosts instead of twenty, and no run of the bare commit path, so it gives no ratio. All figures are in ms.
+
+| Window | p50 | p99 | Follower lag p99 (target 20) |
+|---|---|---|---|
+| 9 s before a storm (5 s in the last) | 9.4, 14.0, 10.8, 9.9 | 17.8, 48.3, 21.3, 15.8 | 10, 17, 17, 9 |
+| The same, gateways with `--threads 1` | 8.8, 10.4, 9.8 | 17.1, 105, 27.0 | 8, **145**, 10 |
+| Seconds 1 to 4, before the leader's faults, with its fsync intercepted | 10.6, 18.1, 10.8 | 38.0, 38.0, 31.1 | **37**, 11, **27** |
+| 10 s before a replay, voters at 896 Mbit/s | 16.1, 22.1, 11.9 | 31.1, 38.8, 22.6 | 13, 15, 10 |
+| 12 s before a catch-up, four voters at 896 Mbit/s | 14.5, 10.8, 11.7 | 30.5, 20.0, 37.2 | 17, 10, 13 |
+
+Wherever p50 was 14 ms or more, the leader was losing 0.4 to 1.6 cores to its hypervisor at the start of the run. The run with 105 ms began right after a deletion of earlier runs' data.
+
 ## Settings
 
 | Change | p50, ms | p99, ms | Leader's packets, 1,000/s | Kept |

@@ -39,9 +39,11 @@ A build probably started on the machine then, and the load generator itself was 
 One `history-voter-catch-up` used 89% of the spare link, with a p50 ratio of 1.85, as before.
 
 A scenario that paused two followers for 7 s at peak load on one machine gave a lag p99 of 2.5 s with both versions. It did not reproduce the problem,
-so it was removed. The fix has not been measured on separate machines.
+so it was removed. On [separate machines](failover-on-separate-machines.md#a-repetition-on-17-machines), 30 replays took 146 to 206 MB/s
+with p99 ratios of 0.92 to 1.06. Before the change, other machines gave 50 to 158 MB/s and 0.91 to 1.30. Those runs paused no follower.
 
 ## Storms
 
 In `reconnect-storm` a voter's memory holds 1.5 s, and commits are slow throughout, so a follower that stalls for that long is in the same state.
 The p99 of follower lag had been 0.8, 8.6 and 9.3 s, and was 0.36 s in one run with the credit. That fits the same cause, but we did not trace it.
+On [separate machines](tls-storm.md#on-separate-machines) whose CPUs the storm saturated, it was 0.4 to 4.2 s, and under 25 ms again at most 8 s after the storm.

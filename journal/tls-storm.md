@@ -1,6 +1,6 @@
 # The reconnect storm with TLS
 
-`quorlog-chaos run --peak --secure reconnect-storm` failed: 46,300 appends timed out. Every figure below is from a single run on 32 virtual CPUs,
+`quorlog-chaos run --peak --secure reconnect-storm` failed: 46,300 appends timed out. Except in the last section, every figure is from a single run on 32 virtual CPUs,
 which hold all members and generators. Their speed varied between runs. Profiles are `perf record -a -g` over the storm's first 6 s.
 
 ## Cause
@@ -22,7 +22,7 @@ Members cache verified tokens, and the native port never used Go's hybrid key ex
 |---|---|
 | P-256 instead of X25519, for which Go's key generation has no precomputed table | The key exchange falls from 39% to 22% at a gateway |
 | A client caches the chains that it has verified | From 15% to 0 at the client |
-| The accepting side on its own goroutine, with raw system calls | No gain: the runtime's monitor thread stayed at 10% of the gateways' samples, and stack growth at 3%. "Remove the handshake's own goroutine and raw system calls" deleted it; see the last section. |
+| The accepting side on its own goroutine, with raw system calls | No gain: the runtime's monitor thread stayed at 10% of the gateways' samples, and stack growth at 3%. "Remove the handshake's own goroutine and raw system calls" deleted it; see "A wrong removal". |
 | Session resumption | Not built. Go repeats the key exchange, so a gateway would save only its signature (18%), and pay for a ticket. A session would also outlive its certificate. |
 
 The cache mostly helps a process with many connections, such as the generator. In the generator every handshake is still a full one for the gateway.
@@ -46,7 +46,7 @@ The cache mostly helps a process with many connections, such as the generator. I
 
 **The scenario has no slack on one machine.** The generators still send 2 to 6 s late, which is most of the latency, and their last connections open
 after the storm's 10 s. A fifth of the voters' CPU time stays idle while threads wait on other CPUs, even when each generator has its own CPUs. We have
-not found why the kernel leaves it so, and have not run the storm on separate machines.
+not found why the kernel leaves it so.
 
 ## A wrong removal
 
@@ -65,3 +65,32 @@ feedback, so "Restore the handshake's own goroutine and raw system calls" brings
 
 Four threads in each generator slowed the clients' dials until the last connections opened after the storm, and the scenario failed without that limit.
 It changed the test and not the product, so it is removed again. The passing runs above had it. Spreading the appends evenly stays, because that corrects the load.
+
+## On separate machines
+
+**With default settings the backlog misses its target in all three runs.** With `--threads 1` on the gateways, as local clusters have, it meets it in all three.
+No run had an election, a suspicion, a failed append, or a refused or unanswered attempt, and every generator verified its appends.
+
+Commit `409fb69` ran on [17 machines](failover-on-separate-machines.md#a-repetition-on-17-machines): each voter alone, and 50 gateways on each of twelve 8-core hosts.
+On top of peak load, each host ran
+
+    quorlog bench --credentials ADMIN_DIR --servers VOTERS --member-host HOST --connect-under-load --rate 11667 --producers 7584 --readers 0 --duration 10s
+
+That makes 100,008 connections and 210,000 appends/s. Both ends of a handshake still share a host, though not with a voter. Producers on other hosts were not tried.
+Unlike the scenario's, the peak load was not the mixed workload, and the storm's generators read the log back only after it had ended.
+
+| | Defaults | Gateways with `--threads 1` | Defaults, storm generators at nice -10 |
+|---|---|---|---|
+| Backlog, s (target 5) | **6.7, 5.3, 5.9** | 3.2, 3.2, 4.9 | 1.6 |
+| Hosts whose storm drained within 1 s, of 12 | 6, 8, 8 | 10, 10, 10 | 12 |
+| All connected, s | 6.6, 4.9, 5.0 | 3.5, 4.4, 4.7 | 3.5 |
+| The storm's p99 on the worst host, s | 7.71, 6.62, 6.61 | 4.57, 4.65, 5.80 | 2.46 |
+| The p99 of that generator's own send delay, s | 7.56, 6.53, 6.52 | 4.50, 4.56, 5.71 | 2.32 |
+| The peak load's p99 during the storm, ms | 445, 794, 501 | 212, 286, 292 | 1,599 |
+| Follower lag p99 during the storm, s | 4.2, 2.2, 2.8 | 0.4, 1.0, 1.6 | 2.4 |
+| Busy cores on a gateways' host, mean | 7.0, 6.8, 6.9 | 6.3, 6.0, 6.0 | 6.8 |
+| Busy cores on the leader's host | 4.6, 4.3, 4.5 | 4.5, 4.2, 4.6 | 5.0 |
+
+The limit is the CPU time of the gateways' hosts, of which peak load alone takes 3.6 to 4.2 cores with default settings. The backlog is in the generators: each sends from one goroutine,
+which competes with its own dials and with 50 gateways of eight threads each. The last column, a single run, tests that explanation and is not a result for the target. Once the
+generators got the CPU time, the storm drained within 0.2 s, and the delay moved to the peak load.
