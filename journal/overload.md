@@ -168,3 +168,9 @@ The idle cluster takes 0.74 cores there, and 0.82 beside other jobs (`scripts/me
 
 On a loaded machine, 500 stalled uploads once took 396 MiB of heap against a budget of 256. A refused upload kept its 128 KiB read buffer while its body was
 discarded, and a long line grew by a quarter at a time, so each upload in progress left four times its size as garbage. The buffer is now released, and lines double.
+
+## A refusal after an outage
+
+`TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs` got 429 for its repeated append in two of ten runs under the race detector on 8 cores. In one the outage had lasted 5 s,
+so the open-loop load's backlog probably overloaded the new leader; we did not trace the queue. The refusal is documented, and the test now retries it. A model's review found the
+test as strict on deduplication, and looser on how soon the refusals end. `uplink/false_overload_test.go` covers that.

@@ -72,3 +72,4 @@ Syncing the index directory would cover only this path, so the reader checks ins
 
 Five thousand runs of the cache's property test found the same kind of fault: a power loss restored a removed cache segment beside its replacement, and the
 follower refused to start. It now keeps one of the two.
+A restored file that starts inside its replacement still turns the replacement into a hole, which costs only cached data.

@@ -26,6 +26,7 @@ const (
 type connection struct {
 	*server
 	socket     net.Conn
+	closeMode  closeMode
 	clientHost string
 	memory     connectionMemory
 
@@ -53,9 +54,9 @@ type pendingResponse struct {
 
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
-	c := &connection{server: s, socket: socket, reader: bufio.NewReader(socket)}
-	mode, serving := enableReset(socket), ctx
-	defer func() { mode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
+	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket)}
+	serving := ctx
+	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
 	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
@@ -88,7 +89,10 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 }
 
 // abort never blocks, although closing a TLS connection can.
-func (c *connection) abort() { go c.socket.Close() }
+func (c *connection) abort() {
+	c.closeMode.prepareClose(false)
+	go c.socket.Close()
+}
 
 func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingResponse) error {
 	for {

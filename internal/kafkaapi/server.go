@@ -54,6 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 		}
 		descriptor := budget.ClientDescriptors.NewReservation(nil)
 		if !descriptor.Resize(1) {
+			enableReset(socket)
 			socket.Close()
 			continue
 		}
