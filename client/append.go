@@ -37,7 +37,6 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 		if err != nil {
 			hasUnknownAttempt = hasUnknownAttempt || isSent && !isRefusal(err)
 			c.sessions.reportError(current, err)
-			request.RetryCount++
 		}
 		receipt = reply.Receipt
 		return err

@@ -174,3 +174,20 @@ discarded, and a long line grew by a quarter at a time, so each upload in progre
 `TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs` got 429 for its repeated append in two of ten runs under the race detector on 8 cores. In one the outage had lasted 5 s,
 so the open-loop load's backlog probably overloaded the new leader; we did not trace the queue. The refusal is documented, and the test now retries it. A model's review found the
 test as strict on deduplication, and looser on how soon the refusals end. `uplink/false_overload_test.go` covers that.
+
+## What the short queue costs in a storm
+
+With the generators' threads restored, `reconnect-storm --peak` failed one of three runs, with 4 appends, and two of three with TLS, with 4,859 and 2,466. Each was refused
+until the generator's timeout of 10 s. The generators share the voters' CPUs, so the leader really is overloaded. A refused append then loses its position: at about 22 attempts
+that each fail half of the time, a few in a million never pass (derived). With TLS the generators also send up to 7 s late, which leaves few attempts.
+
+| Trial | Storm with TLS: failed appends | `overload-leader`: goodput, worst gateway | Controller's model tests |
+|---|---|---|---|
+| A window of 600 ms of replies, not 100 | 0, with 373 refusals | 80%, 39% | Not run |
+| 350 ms of replies and 300 ms of submissions | 0 | 100%, 62%; 100%, 72% | Five fail; 8.5 s of latency at ten times the capacity |
+| No overload below a delay of 600 ms | 19, 26 | 100%, 84% | Two fail; 6.2 s at ten times |
+| The frame carries a retry count, and old appends pass first ("Admit retried appends first in an overload") | 0, 134, 0 | Not run | Pass |
+
+These are single runs on another machine than the first figures, with no control runs, so none shows a gain. Four storms without TLS passed with these variants and had under
+300 refusals each, so they did not reach the case. The longer queues give up bounded latency, and the retry count would fix an unproven field in the released protocol. All four are removed.
+The retry count is the one to try again, with producers on their own machines.

@@ -33,9 +33,6 @@ type Append struct {
 	EventCount int
 	// Payload is the concatenated encoded events. It is immutable.
 	Payload []byte
-	// RetryCount is the number of the client's earlier attempts. It only orders admission in an
-	// overload, and Encode omits it.
-	RetryCount uint32
 }
 
 // Receipt locates a committed append.

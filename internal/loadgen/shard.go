@@ -249,7 +249,6 @@ func (s *shard) writeTransmissions(transmissions []transmission, buffers *connBu
 		if current.kind == kindAltered {
 			events[len(events)-1].Data[0]++
 		}
-		buffers.retryCount = uint32(current.attemptCount - 1)
 		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events, buffers)
 	}
 	for _, current := range transmissions {

@@ -18,7 +18,7 @@ import (
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
-//	KindAppend  send time ms uvarint | retry count uvarint | event.Append | [chain.Link]
+//	KindAppend  send time ms uvarint | event.Append | [chain.Link]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint | [event.Filter]
 //	KindTail    from uvarint | [event.Filter]
@@ -58,7 +58,6 @@ func (r *Request) Encode(buffer []byte) []byte {
 	switch r.Kind {
 	case KindAppend:
 		encodeDuration(&encoder, r.SendTime.Sub(0))
-		encoder.PutUvarint(uint64(r.Append.RetryCount))
 		r.Append.Encode(&encoder)
 		r.Link.Encode(&encoder)
 	case KindRead:
@@ -90,11 +89,10 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	switch frame.Kind {
 	case KindAppend:
 		request.SendTime = decodeSendTime(decoder)
-		retryCount := uint32(min(decoder.ReadUvarint(), math.MaxUint32))
 		if request.Append, err = event.DecodeAppend(decoder); err == nil {
 			err = event.CheckUnreserved(request.Append.RequestID)
 		}
-		request.Append.RetryCount, request.Link = retryCount, chain.DecodeLink(decoder)
+		request.Link = chain.DecodeLink(decoder)
 	case KindRead:
 		request.Read, err = decodeRead(decoder).Normalize()
 	case KindTail:

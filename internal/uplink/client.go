@@ -136,12 +136,7 @@ func (c *Client) GetEndOffset() event.Offset {
 }
 
 func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
-	c.applyInput(func(now clock.Instant) {
-		if retryCount := operation.Append.RetryCount; retryCount > 0 {
-			c.forwarder.SetCongested(c.routeWindow.isFull(now, retryCount))
-		}
-		c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver)
-	})
+	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
 }
 
 // applyInput runs input under the mutex, and then performs the forwarder's effects.
@@ -149,7 +144,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
-	c.forwarder.SetCongested(c.routeWindow.isFull(now, 0))
+	c.forwarder.SetCongested(c.routeWindow.isFull(now))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.

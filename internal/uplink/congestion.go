@@ -55,7 +55,7 @@ func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
 	}
 }
 
-func (w *congestionWindow) isFull(now clock.Instant, retryCount uint32) bool {
-	return w.fairShare.isFull(now, discountForRetries(w.unansweredCount, retryCount)) ||
+func (w *congestionWindow) isFull(now clock.Instant) bool {
+	return w.fairShare.isFull(now, w.unansweredCount) ||
 		w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
 }

@@ -14,8 +14,6 @@ const (
 	submissionInterval = 125 * time.Millisecond
 	// maxOverloadFactor bounds submitted / answered, and so the delay, when clients retry quickly.
 	maxOverloadFactor = 4
-	// Each retry of an append raises its window, to twice the size after maxRetryCount.
-	maxRetryCount = 16
 	// minFairWindowCopies exempts a member with little load.
 	minFairWindowCopies   = 16
 	rateSmoothingInterval = 500 * time.Millisecond
@@ -65,12 +63,6 @@ func (w *fairWindow) isFull(now clock.Instant, unansweredCount int) bool {
 	}
 	submissionRate := min(w.submissionRate.perSecond, maxOverloadFactor*w.replyRate.perSecond)
 	return float64(unansweredCount) >= w.replyRate.perSecond*(w.baseLatency+replyInterval).Seconds()+submissionRate*submissionInterval.Seconds()
-}
-
-// discountForRetries admits old appends before new ones. With equal odds for each attempt, a few
-// in a million are refused until their clients' timeout, although the mean wait is a second.
-func discountForRetries(unansweredCount int, retryCount uint32) int {
-	return unansweredCount * maxRetryCount / (maxRetryCount + int(min(retryCount, maxRetryCount)))
 }
 
 // getFlushInterval moves a part of the queue from the leader to this member, where it saves the leader system calls.

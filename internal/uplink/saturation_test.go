@@ -13,14 +13,14 @@ import (
 func TestFairWindowAppliesOnlyWhileTheLeaderIsSaturated(t *testing.T) {
 	now := clock.Now()
 	window := congestionWindow{unansweredCount: minFairWindowCopies}
-	if window.isFull(now, 0) {
+	if window.isFull(now) {
 		t.Error("the window is full before any saturated reply")
 	}
 	window.fairShare.observeOverload(now)
-	if !window.isFull(now, 0) {
+	if !window.isFull(now) {
 		t.Error("the window is not full after a saturated reply")
 	}
-	if window.isFull(now.Add(overloadTimeout), 0) {
+	if window.isFull(now.Add(overloadTimeout)) {
 		t.Errorf("the window is still full %s after a saturated reply", overloadTimeout)
 	}
 }
@@ -78,22 +78,6 @@ func TestQueueThatKeepsExpiringIsAnOverload(t *testing.T) {
 		detector.observeArrival()
 		if actual, expected := detector.observeReply(clock.Instant(elapsed), timeout, problem.Overloaded), elapsed == timeout; actual != expected {
 			t.Errorf("isOverloaded is %t after %s, expected %t", actual, elapsed, expected)
-		}
-	}
-}
-
-func TestRetriesPassAFullWindowInOrderOfAge(t *testing.T) {
-	var window congestionWindow
-	window.fairShare.observeOverload(0)
-	const windowCopies = 100
-	window.fairShare.replyRate.perSecond = windowCopies / replyInterval.Seconds()
-	for _, test := range []struct {
-		unansweredCount int
-		retryCount      uint32
-		isFull          bool
-	}{{101, 0, true}, {101, 1, false}, {149, 7, true}, {149, 8, false}, {199, 16, false}, {202, 1000, true}} {
-		if window.unansweredCount = test.unansweredCount; window.isFull(0, test.retryCount) != test.isFull {
-			t.Errorf("isFull is %t, expected %+v", !test.isFull, test)
 		}
 	}
 }
