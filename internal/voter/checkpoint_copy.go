@@ -68,16 +68,14 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 // selectCheckpointSources returns nothing if the peers' disks together continue this voter's log.
 // Its order is stable, so that an interrupted copy resumes at the same source, and the leader is last.
 func selectCheckpointSources(peers []peerRange, own raft.Summary) []peerRange {
-	reachableIndex := own.Commit.Index
-	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }) {
-		if peer.baseIndex <= reachableIndex {
-			reachableIndex = max(reachableIndex, peer.storedIndex)
-		}
+	if isContinuedByPeers(own.Commit.Index, peers) {
+		return nil
 	}
 	var replicas, leader []peerRange
 	for _, peer := range peers {
 		switch {
-		case peer.baseIndex <= reachableIndex:
+		case !isContinuedByPeers(peer.baseIndex, peers):
+			// That peer needs a checkpoint itself. After installing its one, this voter would copy another in full.
 		case peer.id == own.Leader:
 			leader = append(leader, peer)
 		default:
@@ -85,6 +83,17 @@ func selectCheckpointSources(peers []peerRange, own raft.Summary) []peerRange {
 		}
 	}
 	return append(replicas, leader...)
+}
+
+// isContinuedByPeers reports whether the peers' disks together have all batches from index to the highest base.
+func isContinuedByPeers(index event.Index, peers []peerRange) bool {
+	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }) {
+		if peer.baseIndex > index {
+			return false
+		}
+		index = max(index, peer.storedIndex)
+	}
+	return true
 }
 
 // renewHolds asks every other voter to keep the batches that this one lacks, and returns the answers.
