@@ -86,7 +86,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [simulator](simulator.md): The deterministic simulator
 - [planted-bugs](planted-bugs.md): Whether the simulator detects a removed safety rule
-- [soak](soak.md): Measuring growth through an hour of faults, and the leaks found
+- [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [fault-injection](fault-injection.md): Faults in an unmodified binary
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [audit](audit.md): Checks of the promises with an independent client

@@ -183,7 +183,7 @@ With the same lack of space, three recoveries then took 21, 42 and 56 s, the las
 - After their host was paused or cut off for 7 s, followers' tailing readers fell further behind, to 10 to 15 s, and recovered up to 17 s later. We suspect that they read the gap at the priority of a replay.
 - A voter that was away needs room for two indexes. It reports a full disk, and the manual now says so.
 - Voters that had 600 MiB free reported a full disk for 1 to 3 s during a copy.
-- 45 HTTP answers took over 5.6 s, against a limit of 5 s. Ten fell in minutes with no pause or partition, while the replacements kept reopening; the time includes connecting, and we did not find the cause.
+- 45 HTTP answers took over 5.6 s, against a limit of 5 s. Ten fell in minutes with no pause or partition, while the replacements kept reopening. The next section has the cause.
 
 | Members that never restarted | Resident MiB, minute 5 to 17 | Goroutines | File descriptors |
 |---|---|---|---|
@@ -192,3 +192,66 @@ With the same lack of space, three recoveries then took 21, 42 and 56 s, the las
 | The median of 414 gateways | 26 to 28 | 49 to 49 | 42 to 42 |
 
 Once the load ended, the gateways that we inspected had as many goroutines as at their start, and at most one more descriptor.
+
+## An hour at peak load, from `409fb69` to `ed79396`
+
+A further model repeated that audit as the [soak](soak.md#an-hour-on-18-machines), with the same machines, load and checkers.
+
+It first explained the ten late answers. Each followed a restart in which a voter had waited 0.75 to 1.6 s for its list of revoked tokens, and the 5 s had begun only after that wait.
+HTTP and native requests now count it. Kafka requests do not, nor do requests that are queued behind a held one on the same connection.
+
+Other fixes landed during the run, and each member took the newest build when it next restarted. One voter ran `409fb69` until minute 61, and one host's 79 members ran it throughout.
+
+| From minute | Build | Change |
+|---|---|---|
+| 0 | `409fb69` | |
+| 11 | `451c4fc` | A voter's cluster ID; stale sparse indexes |
+| 25 | `2332689` | Duplicate cache segments; Kafka resets |
+| 34 | `2b2f1b8` | Kafka's close paths |
+| 55 | `ed79396` | The choice of a checkpoint's source, below |
+
+| Fault | Count in 66 minutes |
+|---|---|
+| Power loss | 21 on one voter, 12 on four, 20 on a host of gateways and followers, and finally one on all five voters at `ed79396` |
+| A voter's machine destroyed and replaced | 4, one of them an unplanned loss of the leader's |
+| Partitions | 16 of a minority, 20 one-way, 2 with no majority |
+| Pauses | 24 of voters, 22 of gateways and followers, 14 of the archive |
+| Killed or stopped | 18 voters, and 8 groups of gateways and followers |
+| Wiped | 13 voters, and 5 such groups |
+| Operator procedures | 7 leadership transfers, 2 rotations of all keys |
+
+No promise from P1 to P5 was violated in 271 million events and 27 million recorded operations, and the checker caught 72 doctored records. No member crashed, the revoked token
+was never served, and `verify` found all five directories intact. Of the bulk appends, 244 million were acknowledged, and 18.7 million were not sent because 3 s of load were pending.
+604,800 failed in the partition and the stall below, and 176 on new clients that had never reached a server.
+
+Two rounds of the recorder failed their first check, both through our own errors:
+
+| Round | Report | Cause | Second check |
+|---|---|---|---|
+| 26 | Successes without a majority | A delayed command of ours healed the partition 1.3 s before the end of the marked interval. The first success followed that heal and an election. | Passed, with the interval ended before the heal |
+| 27 | The checker crashed | The round lay within the stall below, and had no file of events | Passed, with an empty file |
+
+### No commits for 220 s
+
+In minute 50 we replaced a fault schedule before its last heal, so two voters stayed partitioned for 99 s and fell behind the others' local window. Each then needed
+a checkpoint of 4.4 GB beside its old index, had 3.7 GB free, and reported a full disk, as the manual says. Half a minute later the schedule destroyed a third voter, and commits stopped.
+
+Its replacement should have ended the stall. But it took the first voter that had removed any batch as its source, which was one of the lagging two. It installed that obsolete checkpoint,
+and then needed room for two indexes itself. A source's checkpoint must now be continued by the other voters' disks. We wiped two voters onto that build while the lagging one still ran;
+both chose a current source, and commits resumed 43 s later. Nothing acknowledged was lost.
+
+### Still open
+
+- A voter that lacks room for two indexes repeats its copy until an operator wipes it or enlarges its disk. Meanwhile its holds keep the others' segments, and their free space fell from 3.1 to 0.9 GB.
+- **The last two replaced voters never recovered,** so the run ended on three. Each installed a checkpoint, fell behind again, and lacked room for a second one. The sources then had a 5 GB index on 8.4 GB,
+  far less room than the manual asks for. We derive that their holds were at the limit, so that they removed segments as fast as the log grew, and a checkpoint at their base expired during its installation.
+  A copy that reused the installed index's files would need neither the time nor the room.
+- The choice of source considers only the voters that answer within 1 s. A change of source discards the progress of a copy.
+- For the first two minutes of the stall the leader reported a quorum, since the lagging voters answered it. Appends got `overloaded` or an unknown outcome, instead of `no_quorum`.
+- Beyond 170 million request IDs, six failovers were followed by 6 to 42 s of reduced throughput, down to 16,000 appends a second. The index had an eighth of its default memory, which left under 3 bits of filter for each ID,
+  so we suspect a new leader's disk reads. That is unproven: a leadership transfer did not reproduce it, and voters lost up to 17% of their CPU to steal. Voters that restarted after minute 55 had the default. Later failovers cost at most 8 s beyond their fault.
+- After their host was paused or cut off for 7 s, tailing readers' lag peaked at 8.5 to 13 s, from 10 to 15 s before. The hosts' CPUs were up to 94% busy.
+- Eight appends were answered after 5.7 to 5.9 s by gateways that were not paused or cut off. Their hosts were working off a backlog of retries, so we suspect a lack of CPU.
+
+This run did not cover restores, corrupt or rolled-back disks, takeovers at a new address, or compromised members. Input limits got one probe each: the sizes of an event and a request ID, and the events of an append.
+These machines keep direct writes through a power loss.
