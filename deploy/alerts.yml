@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No voter leads, so appends are refused. Run `quorlog status`.
+      - alert: QuorlogCommitsStalled
+        expr: quorlog_commit_stalled == 1 and quorlog_is_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No majority of the voters can store appends, so they are refused. Run `quorlog status`.
       - alert: QuorlogVoterDown
         expr: min(sum by (instance) (quorlog_members{role="voter", state!="alive"})) > 0
         for: 2m

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -113,6 +114,26 @@ var diskScenarios = []Scenario{{
 			injectFor(100*time.Millisecond, stallFsync, selectVoters("CDE")), expectProgress, sleepFor(100*time.Millisecond),
 		),
 		injectFor(2*time.Second, stallFsync, selectVoters("ABC")), expectProgress, expectFsyncFaults(allVoters),
+	},
+}, {
+	Name:            "commit-stall-fsync",
+	Description:     "Three voters answer heartbeats while their fsync hangs. Appends get no_quorum, and the status says why.",
+	Targets:         []Target{noFailedAppend, noElection},
+	appendsToVoters: true,
+	steps: []step{
+		injectFault(stallFsync, selectVoters("CDE")), expectBlockers(raft.BlockerDiskStalled, selectVoters("CDE")),
+		expectCommitStall, healMembers(allVoters), expectProgress,
+	},
+}, {
+	Name:        "commit-stall-catch-up",
+	Description: "The same while one voter is dead, and two cannot finish their catch-up.",
+	Targets:     []Target{noFailedAppend, noElection},
+	steps: []step{
+		injectFault(stallFsync, selectVoters("DE")),
+		injectDuring(func(r *run) error { return r.appendBytes(int(4 * raft.DefaultLimits.ResendBytes)) }, isolate, selectVoters("DE")),
+		expectStatus(isCatchingUp, selectVoters("DE")), injectFault(kill, selectVoters("C")),
+		expectBlockers(raft.BlockerCatchingUp, selectVoters("DE")), expectBlockers(raft.BlockerUnreachable, selectVoters("C")),
+		expectCommitStall, healMembers(selectVoters("D")), expectProgress,
 	},
 }, {
 	Name:        "wipe-follower",

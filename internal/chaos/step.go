@@ -58,7 +58,12 @@ func injectFault(injected fault, members selector) step {
 
 // injectFor starts a fault, and heals it after duration.
 func injectFor(duration time.Duration, injected fault, members selector) step {
-	return chainSteps(injectFault(injected, members), sleepFor(duration), func(r *run) error {
+	return injectDuring(sleepFor(duration), injected, members)
+}
+
+// injectDuring starts a fault, and heals it after action, which must start no fault.
+func injectDuring(action step, injected fault, members selector) step {
+	return chainSteps(injectFault(injected, members), action, func(r *run) error {
 		newest := r.activeFaults[len(r.activeFaults)-1:]
 		return r.healFaults(newest, newest[0].names)
 	})

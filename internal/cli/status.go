@@ -16,7 +16,7 @@ import (
 )
 
 // errNoQuorum selects exitNoQuorum.
-var errNoQuorum = errors.New("the cluster has no quorum and refuses appends; start the missing voters, or see `quorlog recover`")
+var errNoQuorum = errors.New("the cluster has no quorum and refuses appends; start or repair the voters that it waits for, or see `quorlog recover`")
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{

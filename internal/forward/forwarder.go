@@ -131,6 +131,8 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errNoDirectRoute
 	case !f.route.exists() && now >= f.refusalStart:
 		return errNoQuorum
+	case f.isCongested && a.operation.Kind == KindAppend && f.isCommitStalled():
+		return errNoQuorum // The stall has filled the window.
 	case f.isCongested && a.operation.Kind == KindAppend:
 		return errCongested
 	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
@@ -184,7 +186,7 @@ func (f *Forwarder[Token]) TakeEffects() Effects[Token] {
 
 // GetLeadership returns the member's view. It names a leader only while a route to it exists.
 func (f *Forwarder[Token]) GetLeadership() service.Leadership {
-	leadership := service.Leadership{Term: f.router.term, Commit: f.commit}
+	leadership := service.Leadership{Term: f.router.term, Commit: f.commit, IsCommitStalled: f.isCommitStalled()}
 	if f.route.exists() {
 		leadership.Leader, leadership.HasQuorum = f.router.leader, true
 	}

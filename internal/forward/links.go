@@ -93,6 +93,12 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	}
 }
 
+// isCommitStalled returns IsCommitStalled of the latest announcement on the route.
+func (f *Forwarder[Token]) isCommitStalled() bool {
+	l := f.router.findLink(f.route.voter)
+	return l != nil && l.view.IsCommitStalled
+}
+
 // isUrgent reports whether this member is one of the few that carry a busy leader's load. A new
 // leader needs tens of milliseconds to announce itself to all the others, so such a member pings
 // the voters after each of the leader's announcements.

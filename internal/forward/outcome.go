@@ -83,7 +83,9 @@ func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {
 
 func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], reply Reply) {
 	code := reply.Problem.Code
-	isMisrouted := code == problem.NotLeader || code == problem.NoQuorum
+	// While commits are stalled, no other route or later copy would get a better answer.
+	isStallRefusal := a.operation.Kind == KindAppend && f.isCommitStalled()
+	isMisrouted := code == problem.NotLeader || code == problem.NoQuorum && !isStallRefusal
 	a.hasUnknownReply = a.hasUnknownReply || code == problem.OutcomeUnknown
 	if code != problem.NotLeader {
 		a.lastProblem = reply.Problem

@@ -98,6 +98,22 @@ func TestNotLeaderIsRetriedAndEndsAsNoQuorum(t *testing.T) {
 	h.requireResult("x", problem.NoQuorum)
 }
 
+func TestNoQuorumIsFinalOnceAStallIsAnnounced(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitAppends("x")
+	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
+	h.requirePending("x")
+	stalled := makeView(1, "a")
+	stalled.IsCommitStalled = true
+	h.announceView("a", stalled)
+	h.advanceTime(10 * time.Millisecond)
+	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
+	h.requireResult("x", problem.NoQuorum)
+	h.SetCongested(true)
+	h.submitAppends("y")
+	h.requireResult("y", problem.NoQuorum)
+}
+
 func TestUnansweredQueryEndsAsNoQuorum(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.Submit(h.now, Operation{Kind: KindConfirmCommit}, h.now.Add(time.Second), "query")

@@ -29,6 +29,9 @@ func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, 
 	if status.IsReady {
 		return writeDocument(response, map[string]bool{"ready": true})
 	}
+	if status.IsCommitStalled {
+		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
+	}
 	code := problem.NoQuorum
 	if status.HasQuorum {
 		code = problem.Lagging

@@ -116,18 +116,20 @@ func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 }
 
 // GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
-// leader is reachable. It is a gateway's whole status; other roles override what they know better.
+// leader can serve it. It is a gateway's whole status; other roles override what they know better.
 func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{
-		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing, Term: leadership.Term,
-		EndOffset: h.Uplink.GetEndOffset(), HasQuorum: leadership.HasQuorum, IsReady: leadership.HasQuorum, WaitingFor: []string{},
+		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing,
+		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{},
 	}
+	status.SetLeadership(leadership)
+	// A follower serves only reads, which need no commit.
+	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
 	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
 		status.ClusterID = clusterID.String()
 	}
 	if leadership.HasQuorum {
-		status.Leader = &leadership.Leader
 		return status
 	}
 	for _, peer := range h.Membership.ListMembers() {

@@ -19,6 +19,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cursor: billing}
             exp_annotations: {summary: Cursor billing is over 15 minutes behind the log.}
+  - name: commits stall under a leader
+    interval: 1m
+    input_series:
+      - {series: 'quorlog_is_leader{instance="a"}', values: 1x10}
+      - {series: 'quorlog_commit_stalled{instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: QuorlogCommitsStalled}
+      - eval_time: 7m
+        alertname: QuorlogCommitsStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "No majority of the voters can store appends, so they are refused. Run `quorlog status`."}
   - name: a growing log is no alert until the archive fails
     interval: 1m
     input_series:

@@ -42,7 +42,12 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 	w.writeGauge("quorlog_member_info", "This member's name, role and version.", 1,
 		prometheus.Labels{"name": status.Name, "role": string(status.Role), "version": status.Version})
 	w.writeFlag("quorlog_ready", "1 if this member can serve the requests of its role.", status.IsReady)
-	w.writeFlag("quorlog_has_quorum", "1 if this member knows a leader that reaches a majority.", status.HasQuorum)
+	w.writeFlag("quorlog_has_quorum", "1 if this member knows a leader that can commit on a majority.", status.HasQuorum)
+	w.writeFlag("quorlog_commit_stalled", "1 while the leader hears a majority that cannot store its batches.", status.IsCommitStalled)
+	for _, blocker := range status.CommitBlockers {
+		w.writeGauge("quorlog_commit_blocker", "1 on the leader for each voter that a stalled commit waits for.", 1,
+			prometheus.Labels{"voter": blocker.Name, "cause": blocker.Cause})
+	}
 	w.writeFlag("quorlog_is_leader", "1 on the leader.", status.State == service.StateLeader)
 	w.writeGauge("quorlog_term", "The highest term that this member knows.", float64(status.Term), nil)
 	w.writeGauge("quorlog_end_offset", "The end of this member's committed log.", float64(status.EndOffset), nil)

@@ -20,12 +20,14 @@ type leading struct {
 	confirmedRound ReadRound
 	// requestedRound is the last round that a read waits for.
 	requestedRound ReadRound
-	transfer       transfer
+	// unblockedAt is when a batch last committed, or a responsive majority last had every batch.
+	unblockedAt clock.Instant
+	transfer    transfer
 }
 
 func (r *Replica) becomeLeader() {
 	r.election = election{}
-	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1, transfer: transfer{fitAt: r.now}}
+	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1, unblockedAt: r.now, transfer: transfer{fitAt: r.now}}
 	for _, id := range r.peerIDs {
 		r.resetProgress(id)
 	}
@@ -92,6 +94,7 @@ func (r *Replica) advanceCommit() {
 		return
 	}
 	r.commitThrough(index)
+	r.leading.unblockedAt = r.now
 	if index == r.log.getLastIndex() {
 		// No batch is about to carry the new commit index, and the followers' feeds wait for it.
 		for _, id := range r.peerIDs {
@@ -106,6 +109,7 @@ func (r *Replica) tickLeader() {
 		r.resignLeadership(NoVoter)
 		return
 	}
+	r.tickCommitStall()
 	if r.now >= r.leading.heartbeatAt {
 		r.leading.heartbeatAt = r.now.Add(HeartbeatInterval - TickInterval/2)
 		for _, id := range r.peerIDs {
@@ -123,10 +127,10 @@ func (r *Replica) isResponsive(id VoterID) bool {
 func (r *Replica) broadcastHeartbeat() {
 	r.heartbeatRound++
 	isQuorumWaiting := !r.isMajorityWithSelf(r.isReplicating)
-	isUnanswered := !r.isMajorityWithSelf(r.hasRecentReply)
+	commonFlags := flagIf(!r.isMajorityWithSelf(r.hasRecentReply), FlagUnanswered) | flagIf(r.isCommitStalled(), FlagCommitStalled)
 	for rank, id := range r.rankSuccessors() {
 		isLagging := r.leading.progress[id].isLagging
-		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent) | flagIf(isUnanswered, FlagUnanswered)
+		flags := flagIf(isLagging, FlagLagging) | flagIf(isLagging && isQuorumWaiting, FlagUrgent) | commonFlags
 		r.sendMessage(id, Message{Kind: KindHeartbeat, Round: uint64(r.heartbeatRound), Rank: uint8(rank), Flags: flags})
 	}
 	r.confirmRounds()

@@ -62,6 +62,8 @@ const (
 	FlagUrgent
 	// FlagUnanswered, on KindHeartbeat, means that no majority has replied within recentReplyAge.
 	FlagUnanswered
+	// FlagCommitStalled, on KindHeartbeat, is the leader's Summary.IsCommitStalled.
+	FlagCommitStalled
 )
 
 // Has reports whether flag is set.

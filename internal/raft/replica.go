@@ -252,6 +252,9 @@ func (r *Replica) advanceTime(now clock.Instant) {
 	if gap := now.Sub(r.now); gap > ownPauseThreshold {
 		pause := gap - HeartbeatInterval
 		r.following.contactAt = r.following.contactAt.Add(pause)
+		if r.leading != nil {
+			r.leading.unblockedAt = r.leading.unblockedAt.Add(pause)
+		}
 		for _, id := range r.peerIDs {
 			r.contacts[id].expiresAt = r.contacts[id].expiresAt.Add(pause)
 			if r.leading != nil {

@@ -26,6 +26,8 @@ type Summary struct {
 	StoredIndex  event.Index
 	BacklogBytes int64
 	CatchUp      CatchUp
+	// IsCommitStalled is true while Leader hears a majority, but none has been able to commit for CommitStallTimeout.
+	IsCommitStalled bool
 
 	// IsServing is true once this voter leads and has committed its term's first batch. The
 	// fields below are zero otherwise.
@@ -43,7 +45,7 @@ func (r *Replica) GetSummary() Summary {
 		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader,
 		IsCandidate: r.election.isCandidate || r.election.isPreVoting,
 		Commit:      r.log.getCommit(), StoredIndex: min(r.log.commitIndex, r.log.durableIndex),
-		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(),
+		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(), IsCommitStalled: r.isCommitStalled(),
 	}
 	if l := r.leading; l != nil {
 		summary.Leader = r.config.Self

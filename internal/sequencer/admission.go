@@ -11,15 +11,31 @@ const (
 	AdmissionPaused
 	// AdmissionStorageFull refuses new request IDs.
 	AdmissionStorageFull
+	// AdmissionCommitStalled refuses new request IDs, because no majority stores batches.
+	AdmissionCommitStalled
 )
 
 // SelectAdmission converts the state of the replicated log to an Admission.
-func SelectAdmission(isStorageFull, isPaused bool) Admission {
+func SelectAdmission(isStorageFull, isCommitStalled, isPaused bool) Admission {
 	switch {
 	case isStorageFull:
 		return AdmissionStorageFull
+	case isCommitStalled:
+		return AdmissionCommitStalled
 	case isPaused:
 		return AdmissionPaused
 	}
 	return AdmissionOpen
+}
+
+// getRefusal returns the answer to a new request ID, or nil if it is admitted.
+func (a Admission) getRefusal() error {
+	switch a {
+	case AdmissionStorageFull:
+		return errStorageFull
+	case AdmissionCommitStalled:
+		return errCommitStalled
+	default:
+		return nil
+	}
 }

@@ -29,7 +29,7 @@ func (q *ControlQueue) Add(record event.ControlRecord) error {
 }
 
 // NextControlBatch is NextBatch for the records of queue. Only one such batch is uncommitted at a
-// time, so state writes cannot starve appends. AdmissionStorageFull does not stop them: the
+// time, so state writes cannot starve appends. Only AdmissionPaused stops them: the
 // record of an archived segment is what permits its deletion.
 func (s *Sequencer) NextControlBatch(queue *ControlQueue, timestamp event.Timestamp) *event.Draft {
 	isInflight := queue.lastTerm == s.term && queue.lastIndex > s.commitIndex

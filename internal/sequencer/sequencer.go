@@ -137,8 +137,8 @@ func (s *Sequencer) routeAttempt(current *attempt) {
 		// A conflict with an uncommitted original waits too, since the original may be lost.
 		s.lookups.addIfUnresolved(state)
 		state.waiters.pushBack(current)
-	case s.admission == AdmissionStorageFull:
-		s.refuseAttempt(current, errStorageFull)
+	case s.admission.getRefusal() != nil:
+		s.refuseAttempt(current, s.admission.getRefusal())
 	default:
 		s.ready.pushBack(current)
 	}
@@ -153,7 +153,7 @@ func (s *Sequencer) routeAttempts(list *attemptList) {
 
 // SetAdmission changes the admission state, which is initially AdmissionOpen.
 func (s *Sequencer) SetAdmission(admission Admission) {
-	if s.admission = admission; admission == AdmissionStorageFull {
+	if s.admission = admission; admission.getRefusal() != nil {
 		s.routeAttempts(&s.ready)
 	}
 }

@@ -35,7 +35,12 @@ type Status struct {
 	Leader    *string      `json:"leader"`
 	Term      event.Term   `json:"term"`
 	EndOffset event.Offset `json:"end_offset"`
-	HasQuorum bool         `json:"has_quorum"`
+	// HasQuorum is true while the member knows a leader whose commits are not stalled.
+	HasQuorum bool `json:"has_quorum"`
+	// IsCommitStalled is as in Leadership.
+	IsCommitStalled bool `json:"commit_stalled,omitempty"`
+	// CommitBlockers is set on the leader while IsCommitStalled is.
+	CommitBlockers []CommitBlocker `json:"commit_blockers,omitempty"`
 	// WaitingFor names the voters whose absence blocks this member. It is never nil.
 	WaitingFor []string `json:"waiting_for"`
 	// IsReady is true when the member can serve the requests of its role.
@@ -62,6 +67,22 @@ type Status struct {
 	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }
 
+// SetLeadership sets Leader, Term, HasQuorum and IsCommitStalled.
+func (s *Status) SetLeadership(leadership Leadership) {
+	s.Leader, s.Term = nil, leadership.Term
+	if leadership.HasQuorum {
+		s.Leader = &leadership.Leader
+	}
+	s.HasQuorum, s.IsCommitStalled = leadership.HasQuorum && !leadership.IsCommitStalled, leadership.IsCommitStalled
+}
+
+// CommitBlocker is a voter that a stalled commit waits for.
+type CommitBlocker struct {
+	Name string `json:"name"`
+	// Cause is "unreachable", "disk_full", "disk_stalled" or "catching_up".
+	Cause string `json:"cause"`
+}
+
 // CatchUpProgress describes a running copy of history.
 type CatchUpProgress struct {
 	EndOffset        event.Offset `json:"end_offset"`
@@ -79,6 +100,9 @@ type Leadership struct {
 	Leader string
 	// HasQuorum is true while that leader is believed to reach a majority.
 	HasQuorum bool
+	// IsCommitStalled is true while no majority stores that leader's batches. The leader then refuses
+	// new appends, and still answers queries.
+	IsCommitStalled bool
 	// Commit is a recent committed tip. It is a hint that may be stale.
 	Commit event.Tip
 }

@@ -22,12 +22,13 @@ func (v *voter) runBackgroundWork() {
 	v.updateIndex()
 	v.updateState()
 	v.advanceSequencer()
-	if v.summary.CatchUp != raft.CatchUpNone {
+	isCatchingUp := v.summary.CatchUp != raft.CatchUpNone && !d.isCatchUpStalled
+	if isCatchingUp {
 		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {
 			v.applyReplicaInput(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
 		})
 	}
-	v.runArchiveWork(v.summary.CatchUp != raft.CatchUpNone)
+	v.runArchiveWork(isCatchingUp)
 	if d.pendingScrubCount > 0 {
 		progress, err := d.store.ScrubNext(16 * historyChunkBytes)
 		if err == nil && progress.IsPassComplete && d.hasMarker && v.isVerified() && len(d.store.ListDamage()) == 0 {

@@ -14,7 +14,7 @@ func (c *cluster) healFaults() {
 	c.archive.isDown = false
 	c.network.networkConditions = healthyNetwork
 	for _, v := range c.machines {
-		v.disk.isStalled, v.disk.isRepairStalled = false, false
+		v.disk.isStalled, v.disk.isRepairStalled, v.disk.isCatchUpStalled = false, false, false
 		v.disk.data.SetCapacity(-1)
 	}
 	for _, current := range c.hosts {

@@ -24,6 +24,8 @@ type disk struct {
 	isStalled bool
 	// isRepairStalled keeps damage unrepaired, and so the voter unfit to lead.
 	isRepairStalled bool
+	// isCatchUpStalled keeps a lagging voter from copying batches or a checkpoint.
+	isCatchUpStalled bool
 
 	store     *voterstore.Store
 	queued    []raft.DiskWrite

@@ -100,7 +100,7 @@ func (v *voter) advanceSequencer() {
 	if current == nil {
 		return
 	}
-	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsTransferring || v.summary.IsBacklogged))
+	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsCommitStalled, v.summary.IsTransferring || v.summary.IsBacklogged))
 	current.SetIndexedOffset(v.intake.index.GetIndexedOffset())
 	timestamp := event.Timestamp(v.getTime().Add(time.Hour + v.wallClockError))
 	buildBatch := func() *event.Draft {

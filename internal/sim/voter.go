@@ -86,7 +86,7 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 		c.tracef("%s is %s in term %d", v.name, v.summary.Phase, v.summary.Term)
 		c.checker.checkDurability()
 	}
-	if v.summary.Term != previous.Term || v.summary.Leader != previous.Leader || v.summary.IsServing != previous.IsServing {
+	if v.summary.Term != previous.Term || v.summary.Leader != previous.Leader || v.summary.IsServing != previous.IsServing || v.summary.IsCommitStalled != previous.IsCommitStalled {
 		for _, member := range c.uplinks {
 			member.receiveAnnouncement(v)
 		}
@@ -134,7 +134,7 @@ func (v *voter) getObstacle() raft.Obstacle {
 }
 
 func (v *voter) getLeadership() service.Leadership {
-	leadership := service.Leadership{Term: v.summary.Term, Commit: v.summary.Commit}
+	leadership := service.Leadership{Term: v.summary.Term, Commit: v.summary.Commit, IsCommitStalled: v.summary.IsCommitStalled}
 	if leader := v.summary.Leader; v.summary.IsServing || leader != raft.NoVoter && leader != v.id {
 		leadership.Leader, leadership.HasQuorum = v.cluster.voters[leader].name, true
 	}

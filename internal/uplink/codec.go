@@ -22,7 +22,7 @@ import (
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
-//	                              busy bool | leader silent bool
+//	                              busy bool | leader silent bool | commit stalled bool
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
 //	                saturated reply (the same, from an overloaded leader; see overloadDetector)
@@ -66,6 +66,7 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	a.Commit.Encode(encoder)
 	encoder.PutBool(a.IsBusy)
 	encoder.PutBool(a.IsLeaderSilent)
+	encoder.PutBool(a.IsCommitStalled)
 }
 
 func decodeAnnouncement(payload []byte) (announcement, error) {
@@ -77,7 +78,7 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		HasQuorum: decoder.ReadBool(),
 		Commit:    event.DecodeTip(decoder),
 	}
-	decoded.IsBusy, decoded.IsLeaderSilent = decoder.ReadBool(), decoder.ReadBool()
+	decoded.IsBusy, decoded.IsLeaderSilent, decoded.IsCommitStalled = decoder.ReadBool(), decoder.ReadBool(), decoder.ReadBool()
 	return decoded, decoder.Finish()
 }
 

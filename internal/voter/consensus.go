@@ -137,7 +137,10 @@ func (c *consensus) applySummary(current raft.Summary) {
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
-	if current.Term != previous.Term || current.Leader != previous.Leader || current.IsServing != previous.IsServing {
+	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
+		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
+	}
+	if current.Term != previous.Term || current.Leader != previous.Leader || current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled {
 		c.announcer.Announce()
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
@@ -150,7 +153,7 @@ func (c *consensus) applySummary(current raft.Summary) {
 }
 
 func getAdmission(summary *raft.Summary) intake.Admission {
-	return sequencer.SelectAdmission(summary.IsStorageExhausted, summary.IsTransferring || summary.IsBacklogged)
+	return sequencer.SelectAdmission(summary.IsStorageExhausted, summary.IsCommitStalled, summary.IsTransferring || summary.IsBacklogged)
 }
 
 // adoptClusterID is the only source of a voter's cluster ID, and a replica never changes its own.
@@ -196,7 +199,7 @@ func (c *consensus) getName(id raft.VoterID) string {
 
 func (c *consensus) getLeadership() service.Leadership {
 	summary := c.getSummary()
-	leadership := service.Leadership{Term: summary.Term, Commit: summary.Commit}
+	leadership := service.Leadership{Term: summary.Term, Commit: summary.Commit, IsCommitStalled: summary.IsCommitStalled}
 	if summary.IsServing || summary.Leader != raft.NoVoter && summary.Leader != c.self {
 		leadership.Leader, leadership.HasQuorum = c.getName(summary.Leader), true
 	}

@@ -28,11 +28,8 @@ type statusReporter struct {
 func (r *statusReporter) getStatus() service.Status {
 	c := r.consensus
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
-	status.Term, status.EndOffset, status.HasQuorum = leadership.Term, leadership.Commit.EndOffset, leadership.HasQuorum
-	status.Leader, status.WaitingFor, status.CatchUp = nil, []string{}, c.log.GetCatchUpProgress()
-	if leadership.HasQuorum {
-		status.Leader = &leadership.Leader
-	}
+	status.SetLeadership(leadership)
+	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
 	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
 	status.Cursors = cursor.DescribeEntries(c.state.List(logstate.CursorPrefix))
 	r.addReplicaStatus(&status)
@@ -85,6 +82,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.AcceptedAttestation = remedy.attestation
 		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(status.WaitingFor, ", ")))
 	}
+	c.addCommitBlockersLocked(status)
 	for id, name := range c.names {
 		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
 		listed.Address = cmp.Or(c.links.peers[id][laneControl].statedAddress, listed.Address)

@@ -16,8 +16,8 @@ export function renderSummary(status, leader, replicas) {
   const statuses = [status, ...replicas.flatMap((replica) => (replica.name !== status.name && replica.status) || [])];
   const waitingFor = [...new Set(statuses.flatMap((reported) => reported.waiting_for))].sort();
   Object.assign(getElement("summary"), {
-    className: leader ? "alive" : "dead",
-    textContent: leader
+    className: leader?.has_quorum ? "alive" : "dead",
+    textContent: leader?.has_quorum
       ? `${leader.name} leads term ${leader.term} with a quorum`
       : `No quorum${waitingFor.length ? `: waiting for ${waitingFor.join(", ")}` : ""}`,
   });
