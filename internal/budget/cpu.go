@@ -21,6 +21,9 @@ const (
 // CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 var CPURefusalCount atomic.Uint64
 
+// GetThreadLimit returns GOMAXPROCS as it was before ScaleThreads.
+var GetThreadLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+
 var processSaturation saturation
 
 // IsCPUSaturated reports whether goroutines keep waiting for a CPU. It measures only while it is

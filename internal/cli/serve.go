@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/ballast"
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/follower"
@@ -113,6 +114,9 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	runtime.GOMAXPROCS(int(o.threadCount))
 	if config.Role == service.RoleVoter {
 		defer runtime.KeepAlive(ballast.PrepareHeap(o.prefaultsHeap || !config.ListensOnLoopback()))
+	}
+	if config.Role == service.RoleGateway {
+		go budget.ScaleThreads(command.Context())
 	}
 	// The exit of a log collector must not end the member.
 	signal.Ignore(syscall.SIGPIPE)

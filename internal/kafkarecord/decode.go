@@ -15,13 +15,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"runtime"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 )
 
@@ -48,7 +48,7 @@ const (
 var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
 
 // getDecoderSlots bounds the memory of decoding by the thread count, and not by the connection count.
-var getDecoderSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, runtime.GOMAXPROCS(0)) })
+var getDecoderSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, budget.GetThreadLimit()) })
 
 // Batch is a producer's batch of which only the header has been read.
 type Batch struct {

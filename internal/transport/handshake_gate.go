@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/credentials"
 )
 
@@ -22,7 +23,7 @@ var errGateTimeout = errors.New("too many TLS handshakes are waiting")
 type handshakeGate struct{ slots chan struct{} }
 
 func newHandshakeGate() *handshakeGate {
-	return &handshakeGate{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	return &handshakeGate{slots: make(chan struct{}, max(1, budget.GetThreadLimit()/4))}
 }
 
 // gatedConn holds a slot from the ClientHello until the server's answer is computed. It never holds
