@@ -33,6 +33,7 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 		if err != nil {
 			return err
 		}
+		request.AttemptNumber++
 		reply, isSent, err := current.roundTrip(ctx, native.Request{Kind: native.KindAppend, Append: request, SendTime: clock.Now()})
 		if err != nil {
 			hasUnknownAttempt = hasUnknownAttempt || isSent && !isRefusal(err)

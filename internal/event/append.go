@@ -1,6 +1,7 @@
 package event
 
 import (
+	"math"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -33,6 +34,9 @@ type Append struct {
 	EventCount int
 	// Payload is the concatenated encoded events. It is immutable.
 	Payload []byte
+	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
+	// It only orders admission in an overload, and is not stored.
+	AttemptNumber uint32
 }
 
 // Receipt locates a committed append.
@@ -130,22 +134,24 @@ func (a Append) Size() int { return len(a.RequestID) + len(a.After) + len(a.Payl
 
 // Encode writes:
 //
-//	request ID bytes | after bytes | event count uvarint | payload bytes
+//	request ID bytes | after bytes | event count uvarint | payload bytes | attempt number uvarint
 func (a Append) Encode(encoder *wire.Encoder) {
 	encoder.PutString(a.RequestID)
 	encoder.PutString(a.After)
 	encoder.PutUvarint(uint64(a.EventCount))
 	encoder.PutBytes(a.Payload)
+	encoder.PutUvarint(uint64(a.AttemptNumber))
 }
 
 // DecodeAppend reads and validates what Append.Encode wrote. Payload aliases the decoder's
 // buffer. Its errors are *problem.Error.
 func DecodeAppend(decoder *wire.Decoder) (Append, error) {
 	request := Append{
-		RequestID:  decoder.ReadString(),
-		After:      decoder.ReadString(),
-		EventCount: decoder.ReadCount(),
-		Payload:    decoder.ReadBytes(),
+		RequestID:     decoder.ReadString(),
+		After:         decoder.ReadString(),
+		EventCount:    decoder.ReadCount(),
+		Payload:       decoder.ReadBytes(),
+		AttemptNumber: uint32(min(decoder.ReadUvarint(), math.MaxUint32)),
 	}
 	if err := decoder.Err(); err != nil {
 		return Append{}, problem.Convert(err, problem.InvalidRequest)

@@ -64,9 +64,10 @@ type Forwarder[Token any] struct {
 	lastAttemptID uint64
 	commit        event.Tip
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
-	endOffset             event.Offset
-	isClosed, isCongested bool
-	submissionCount       int
+	endOffset        event.Offset
+	isClosed         bool
+	minAttemptNumber int
+	submissionCount  int
 
 	// relayName is the argument of SetRelay.
 	relayName       string
@@ -131,9 +132,9 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errNoDirectRoute
 	case !f.route.exists() && now >= f.refusalStart:
 		return errNoQuorum
-	case f.isCongested && a.operation.Kind == KindAppend && f.isCommitStalled():
+	case f.exceedsWindow(now, a) && f.isCommitStalled():
 		return errNoQuorum // The stall has filled the window.
-	case f.isCongested && a.operation.Kind == KindAppend:
+	case f.exceedsWindow(now, a):
 		return errCongested
 	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
 		return &problem.Error{Code: problem.Overloaded, Detail: fmt.Sprintf(
@@ -141,11 +142,6 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 	}
 	return nil
 }
-
-var errCongested = &problem.Error{Code: problem.Overloaded, Detail: "the leader, or this member's connection to it, is overloaded; retry later or through another member"}
-
-// SetCongested makes new appends fail with problem.Overloaded while isCongested is true.
-func (f *Forwarder[Token]) SetCongested(isCongested bool) { f.isCongested = isCongested }
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
 func (f *Forwarder[Token]) Tick(now clock.Instant) {

@@ -109,7 +109,7 @@ func TestNoQuorumIsFinalOnceAStallIsAnnounced(t *testing.T) {
 	h.advanceTime(10 * time.Millisecond)
 	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
 	h.requireResult("x", problem.NoQuorum)
-	h.SetCongested(true)
+	h.SetMinAttemptNumber(maxAttemptNumber + 1)
 	h.submitAppends("y")
 	h.requireResult("y", problem.NoQuorum)
 }

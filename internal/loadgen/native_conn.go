@@ -30,7 +30,9 @@ type connBuffers struct {
 	replies          []appendReply
 	// stepTime is the start of the attempts that are being queued.
 	stepTime clock.Instant
-	response bufio.Reader
+	// attemptNumber belongs to the attempt that is being queued.
+	attemptNumber uint32
+	response      bufio.Reader
 }
 
 type appendReply struct {
@@ -69,7 +71,7 @@ type nativeConn struct {
 
 func (c *nativeConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, buffers *connBuffers) {
 	buffers.payload = event.AppendPayload(buffers.payload[:0], events)
-	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: buffers.payload}
+	encoded := event.Append{RequestID: requestID, EventCount: len(events), Payload: buffers.payload, AttemptNumber: buffers.attemptNumber}
 	request := native.Request{Kind: native.KindAppend, ID: id, Timeout: c.timeout, Append: encoded, SendTime: buffers.stepTime}
 	buffers.request = request.Encode(buffers.request[:0])
 	if c.conn.Queue(request.Kind, buffers.request) != nil {

@@ -249,6 +249,7 @@ func (s *shard) writeTransmissions(transmissions []transmission, buffers *connBu
 		if current.kind == kindAltered {
 			events[len(events)-1].Data[0]++
 		}
+		buffers.attemptNumber = uint32(current.attemptCount)
 		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events, buffers)
 	}
 	for _, current := range transmissions {

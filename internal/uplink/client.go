@@ -144,7 +144,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
-	c.forwarder.SetCongested(c.routeWindow.isFull(now))
+	c.forwarder.SetMinAttemptNumber(c.routeWindow.getMinAttemptNumber(now))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.

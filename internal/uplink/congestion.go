@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -55,7 +56,10 @@ func (w *congestionWindow) observeReplies(now clock.Instant, count int) {
 	}
 }
 
-func (w *congestionWindow) isFull(now clock.Instant) bool {
-	return w.fairShare.isFull(now, w.unansweredCount) ||
-		w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval
+// getMinAttemptNumber returns the argument of forward.Forwarder.SetMinAttemptNumber.
+func (w *congestionWindow) getMinAttemptNumber(now clock.Instant) int {
+	if w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval {
+		return math.MaxInt
+	}
+	return w.fairShare.getMinAttemptNumber(now, w.unansweredCount)
 }

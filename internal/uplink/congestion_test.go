@@ -10,7 +10,7 @@ import (
 // offerCopies runs in steps of a millisecond, and returns the number of refused copies.
 func offerCopies(window *congestionWindow, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
 	for end := now.Add(duration); *now < end; *now = now.Add(time.Millisecond) {
-		if window.isFull(*now) {
+		if window.getMinAttemptNumber(*now) > 1 {
 			refusedCount += offeredPerStep
 		} else {
 			window.unansweredCount += offeredPerStep

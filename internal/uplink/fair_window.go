@@ -14,6 +14,8 @@ const (
 	submissionInterval = 125 * time.Millisecond
 	// maxOverloadFactor bounds submitted / answered, and so the delay, when clients retry quickly.
 	maxOverloadFactor = 4
+	// Each retry of an append raises its window by 1/retryShareDivisor.
+	retryShareDivisor = 32
 	// minFairWindowCopies exempts a member with little load.
 	minFairWindowCopies   = 16
 	rateSmoothingInterval = 500 * time.Millisecond
@@ -57,12 +59,19 @@ func (w *fairWindow) observeCounts(now clock.Instant, replyCount, submissionCoun
 	w.submissionRate.addCount(now, submissionCount)
 }
 
-func (w *fairWindow) isFull(now clock.Instant, unansweredCount int) bool {
-	if now >= w.overloadedUntil || unansweredCount < minFairWindowCopies {
-		return false
+// getMinAttemptNumber returns 0 unless the window is full. Retries then pass in order of age. With
+// equal odds for each attempt, some appends are refused until their timeout while most never wait.
+func (w *fairWindow) getMinAttemptNumber(now clock.Instant, unansweredCount int) int {
+	if now >= w.overloadedUntil {
+		return 0
 	}
 	submissionRate := min(w.submissionRate.perSecond, maxOverloadFactor*w.replyRate.perSecond)
-	return float64(unansweredCount) >= w.replyRate.perSecond*(w.baseLatency+replyInterval).Seconds()+submissionRate*submissionInterval.Seconds()
+	limit := w.replyRate.perSecond*(w.baseLatency+replyInterval).Seconds() + submissionRate*submissionInterval.Seconds()
+	excessShare := float64(unansweredCount)/max(limit, minFairWindowCopies) - 1
+	if excessShare < 0 {
+		return 0
+	}
+	return 2 + int(excessShare*retryShareDivisor)
 }
 
 // getFlushInterval moves a part of the queue from the leader to this member, where it saves the leader system calls.

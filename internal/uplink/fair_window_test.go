@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
 )
 
 type modelMember struct {
@@ -37,7 +38,7 @@ func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answer
 	random := rand.New(rand.NewPCG(uint64(m.now), 0))
 	for end := m.now.Add(duration); m.now < end; m.now = m.now.Add(time.Millisecond) {
 		for range submittedPerStep {
-			m.submitCopy(&m.members[max(0, random.IntN(len(m.members)+6)-6)])
+			m.submitCopy(&m.members[max(0, random.IntN(len(m.members)+6)-6)], 1)
 		}
 		if m.isPaused {
 			continue
@@ -54,16 +55,17 @@ func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answer
 	}
 }
 
-func (m *leaderModel) submitCopy(member *modelMember) {
+func (m *leaderModel) submitCopy(member *modelMember, attemptNumber uint32) (isAdmitted bool) {
 	member.submittedCount++
 	member.newSubmissionCount++
-	if member.window.isFull(m.now, member.unansweredCount) {
+	if forward.GetPriority(m.now, attemptNumber) < member.window.getMinAttemptNumber(m.now, member.unansweredCount) {
 		m.refusedCount++
-		return
+		return false
 	}
 	member.admittedCount++
 	member.unansweredCount++
 	m.unread = append(m.unread, modelCopy{member: member, sentAt: m.now})
+	return true
 }
 
 func (m *leaderModel) answerCopy(answered modelCopy) {

@@ -13,14 +13,14 @@ import (
 func TestFairWindowAppliesOnlyWhileTheLeaderIsSaturated(t *testing.T) {
 	now := clock.Now()
 	window := congestionWindow{unansweredCount: minFairWindowCopies}
-	if window.isFull(now) {
+	if window.getMinAttemptNumber(now) > 1 {
 		t.Error("the window is full before any saturated reply")
 	}
 	window.fairShare.observeOverload(now)
-	if !window.isFull(now) {
+	if window.getMinAttemptNumber(now) <= 1 {
 		t.Error("the window is not full after a saturated reply")
 	}
-	if window.isFull(now.Add(overloadTimeout)) {
+	if window.getMinAttemptNumber(now.Add(overloadTimeout)) > 1 {
 		t.Errorf("the window is still full %s after a saturated reply", overloadTimeout)
 	}
 }
@@ -52,7 +52,7 @@ func TestOnlyASaturatedReplyMarksTheLeaderAsSaturated(t *testing.T) {
 func TestAppendThatWaitedInAGrowingQueueGetsASaturatedReply(t *testing.T) {
 	server := NewServer(ServerConfig{})
 	for index, expected := range []transport.Kind{kindReply, kindSaturatedReply} {
-		for range 1000 {
+		for range minOverloadLength {
 			server.overload.observeArrival()
 		}
 		if kind := server.selectReplyKind(clock.Instant(index+1)*clock.Instant(300*time.Millisecond), 0, nil); kind != expected {
