@@ -44,3 +44,33 @@ func TestFewExpiringLookupsAreNoOverload(t *testing.T) {
 		}
 	}
 }
+
+// A leader that other processes starve of CPU is slow at any load. Windows that shrank to shorten
+// that delay would refuse most of a load that the leader can take.
+func TestDelayOfAShortQueueDoesNotProlongAnOverload(t *testing.T) {
+	t.Parallel()
+	model := new(leaderModel)
+	model.applyLoad(3*time.Second, 200, 100)
+	model.commitLatency = 800 * time.Millisecond
+	applyLightLoad := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			model.submitCopy(&model.members[0], 1)
+			model.applyLoad(time.Millisecond, 0, 100)
+		}
+	}
+	applyLightLoad(4 * overloadTimeout)
+	model.refusedCount = 0
+	if applyLightLoad(10 * time.Second); model.refusedCount > 0 {
+		t.Errorf("%d of 10,000 appends were refused", model.refusedCount)
+	}
+}
+
+func TestRisingDelayOfAShortQueueIsNoOverload(t *testing.T) {
+	t.Parallel()
+	model := new(leaderModel)
+	for _, model.commitLatency = range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		if model.applyLoad(2*time.Second, 1, 100); model.detector.isOverloaded(model.now) {
+			t.Fatalf("isOverloaded is true at 1,000 appends a second and a latency of %s", model.commitLatency)
+		}
+	}
+}

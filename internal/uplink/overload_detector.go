@@ -18,6 +18,8 @@ const (
 	// An overload exceeds the backlog's initial length by 1/queueGrowthDivisor, and by minQueueGrowth appends.
 	queueGrowthDivisor = 4
 	minQueueGrowth     = 256
+	// A queue below minOverloadLength does not explain a delay, and refusals would not shorten that.
+	minOverloadLength = 2048
 	// minDelayGrowth is required too, because more load on a slow disk also lengthens the queue.
 	minDelayGrowth = 100 * time.Millisecond
 	// overloadTimeout without a delayed reply ends an overload. It outlasts the stalls of an overloaded leader.
@@ -86,7 +88,8 @@ func (d *overloadDetector) observeBacklog(now clock.Instant, delay time.Duration
 	// A queue that is as long as the appends' timeout cannot grow. In a short queue, appends expire
 	// for another reason, such as a lookup in an archive that is down.
 	isStillExpiring := hasExpired && now >= d.initialPeriodEnd && queueLength >= minQueueGrowth
-	if hasGrown && delay >= d.initialDelay+minDelayGrowth || isStillExpiring || d.isOverloaded(now) {
+	isGrowing := hasGrown && delay >= d.initialDelay+minDelayGrowth
+	if queueLength >= minOverloadLength && (isGrowing || d.isOverloaded(now)) || isStillExpiring {
 		d.overloadedUntil.Store(int64(now.Add(overloadTimeout)))
 	}
 }
