@@ -35,12 +35,13 @@ type session struct {
 	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
 	isHistoryVerified bool
 
-	mutex     sync.Mutex
-	lastID    native.CorrelationID
-	calls     map[native.CorrelationID]pendingCall
-	buffer    []byte
-	watchdog  watchdog
-	isRetired bool
+	mutex         sync.Mutex
+	lastID        native.CorrelationID
+	calls         map[native.CorrelationID]pendingCall
+	peakCallCount int
+	buffer        []byte
+	watchdog      watchdog
+	isRetired     bool
 	// failure is why the connection closed, and matches ErrUnreachable.
 	failure error
 }
@@ -72,6 +73,7 @@ func (s *session) startCall(request *native.Request, handler replyHandler) error
 	err := s.queueLocked(request)
 	if err == nil {
 		s.calls[request.ID] = pendingCall{handler: handler, kind: request.Kind, timeout: request.Timeout + request.Read.Wait}
+		s.peakCallCount = max(s.peakCallCount, len(s.calls))
 		s.armWatchdogLocked()
 	}
 	isPipelined := len(s.calls) > 1

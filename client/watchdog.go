@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/capacity"
 	"github.com/quorlog/quorlog/internal/native"
 )
 
@@ -43,6 +44,7 @@ func (s *session) armWatchdogLocked() {
 func (s *session) checkLiveness() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.calls = capacity.TrimMap(s.calls, &s.peakCallCount)
 	w := &s.watchdog
 	if w.isArmed = false; s.failure != nil || len(s.calls) == 0 {
 		return

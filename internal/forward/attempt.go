@@ -73,12 +73,15 @@ type attemptTable[Token any] struct {
 	byID      map[uint64]*attempt[Token]
 	byDueTime attemptHeap[Token]
 	byteCount int
+	// peakCount is the argument of capacity.TrimMap for byID.
+	peakCount int
 	// relayedCount counts the attempts with isRelayed.
 	relayedCount int
 }
 
 func (t *attemptTable[Token]) add(a *attempt[Token]) {
 	t.byID[a.id] = a
+	t.peakCount = max(t.peakCount, len(t.byID))
 	t.byteCount += a.getSize()
 	heap.Push(&t.byDueTime, a)
 }

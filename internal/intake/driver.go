@@ -58,6 +58,9 @@ func (d *driver) applyInputs(includesRequests bool) {
 	arrived := &d.arrived
 	d.inbox.swapInputs(arrived, includesRequests)
 	defer arrived.reset()
+	if includesRequests && d.inbox.isTrimDue.Load() {
+		defer d.trimQueues()
+	}
 	for _, received := range arrived.controls {
 		d.applyControl(received)
 	}

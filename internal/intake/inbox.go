@@ -2,6 +2,7 @@ package intake
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/dedup"
@@ -60,6 +61,7 @@ func (i *inputs) reset() {
 type inbox struct {
 	wakeup          notify.Signal
 	maxRequestBytes int
+	isTrimDue       atomic.Bool
 
 	mutex        sync.Mutex
 	queued       inputs

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/capacity"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -23,8 +24,9 @@ type Server struct {
 	discovery  discoveryCache
 	isDraining atomic.Bool
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	mutex               sync.Mutex
+	connections         map[*connection]struct{}
+	peakConnectionCount int
 }
 
 // NewServer returns a Server. It starts no goroutine.
@@ -38,6 +40,7 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 	current := &connection{server: s, conn: conn}
 	s.mutex.Lock()
 	s.connections[current] = struct{}{}
+	s.peakConnectionCount = max(s.peakConnectionCount, len(s.connections))
 	s.mutex.Unlock()
 
 	if err := current.serveRequests(); errors.Is(err, io.EOF) {
@@ -49,6 +52,7 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 
 	s.mutex.Lock()
 	delete(s.connections, current)
+	s.connections = capacity.TrimMap(s.connections, &s.peakConnectionCount)
 	s.mutex.Unlock()
 }
 

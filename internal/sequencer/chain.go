@@ -152,5 +152,8 @@ func (h *sequenceHeap) Pop() any {
 	lastIndex := len(*h) - 1
 	removed := (*h)[lastIndex]
 	*h, removed.isHeldInChain = slices.Delete(*h, lastIndex, lastIndex+1), false
+	if lastIndex == 0 {
+		*h = nil // Sequencer.chains retains a finished chain, and TrimQueues does not visit it.
+	}
 	return removed
 }

@@ -1,6 +1,9 @@
 package sequencer
 
-import "github.com/quorlog/quorlog/internal/dedup"
+import (
+	"github.com/quorlog/quorlog/internal/capacity"
+	"github.com/quorlog/quorlog/internal/dedup"
+)
 
 // bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.
 const bucketsPerCommittedID = 4
@@ -45,7 +48,20 @@ func (c *committedIDs) add(state *idState) {
 	if bucketsPerCommittedID*c.getCount() > len(c.buckets) {
 		c.buckets, firstUnlinked = make([]uint64, 2*len(c.buckets)), c.entries.start
 	}
-	for position := firstUnlinked; position < c.entries.end; position++ {
+	c.linkEntries(firstUnlinked)
+}
+
+func (c *committedIDs) trimCapacity() {
+	c.entries.trimCapacity()
+	c.idBytes.trimCapacity()
+	if usedCount := bucketsPerCommittedID * c.getCount(); capacity.IsExcessive[uint64](usedCount, len(c.buckets)) {
+		c.buckets = make([]uint64, getPowerOfTwoAbove(usedCount))
+		c.linkEntries(c.entries.start)
+	}
+}
+
+func (c *committedIDs) linkEntries(firstPosition uint64) {
+	for position := firstPosition; position < c.entries.end; position++ {
 		entry := c.entries.getElement(position)
 		bucket := c.getBucket(entry.hash)
 		entry.olderLink, *bucket = *bucket, position+1

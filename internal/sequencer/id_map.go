@@ -1,13 +1,20 @@
 package sequencer
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"github.com/quorlog/quorlog/internal/capacity"
+)
+
+// bucketsPerState makes collisions rare.
+const bucketsPerState = 8
 
 // idMap is an intrusive chained hash table from request IDs to their states. It keeps each hash,
 // so an eviction reads one bucket, where a Go map rehashes and compares a key that has left the
 // CPU cache. It is never iterated, so its random seed affects no output.
 type idMap struct {
 	seed maphash.Seed
-	// buckets has a power-of-two length of at least eight times count, so collisions are rare.
+	// buckets has a power-of-two length.
 	buckets []*idState
 	count   int
 }
@@ -28,8 +35,8 @@ func (m *idMap) find(requestID string, hash uint64) *idState {
 }
 
 func (m *idMap) add(state *idState) {
-	if m.count++; 8*m.count > len(m.buckets) {
-		m.doubleBuckets()
+	if m.count++; bucketsPerState*m.count > len(m.buckets) {
+		m.resizeBuckets(2 * len(m.buckets))
 	}
 	m.linkState(state)
 }
@@ -48,9 +55,15 @@ func (m *idMap) linkState(state *idState) {
 	state.nextInBucket, *bucket = *bucket, state
 }
 
-func (m *idMap) doubleBuckets() {
+func (m *idMap) trimCapacity() {
+	if usedCount := bucketsPerState * m.count; capacity.IsExcessive[*idState](usedCount, len(m.buckets)) {
+		m.resizeBuckets(getPowerOfTwoAbove(usedCount))
+	}
+}
+
+func (m *idMap) resizeBuckets(bucketCount int) {
 	previous := m.buckets
-	m.buckets = make([]*idState, 2*len(previous))
+	m.buckets = make([]*idState, bucketCount)
 	for _, state := range previous {
 		for state != nil {
 			next := state.nextInBucket

@@ -1,6 +1,10 @@
 package sequencer
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/capacity"
+)
 
 // ring is a growable FIFO queue whose elements keep their position, counted from the first push.
 type ring[Element any] struct {
@@ -28,4 +32,15 @@ func (r *ring[Element]) extend(count int) (first, second []Element) {
 	r.end += uint64(count)
 	first = r.elements[index:min(index+count, len(r.elements))]
 	return first, r.elements[:count-len(first)]
+}
+
+func (r *ring[Element]) trimCapacity() {
+	if !capacity.IsExcessive[Element](r.getLength(), len(r.elements)) {
+		return
+	}
+	previous := *r
+	r.elements = make([]Element, getPowerOfTwoAbove(r.getLength()))
+	for position := r.start; position < r.end; position++ {
+		*r.getElement(position) = *previous.getElement(position)
+	}
 }

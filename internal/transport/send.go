@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/capacity"
 )
 
 const (
@@ -254,6 +256,7 @@ func (s *sender) finishWrite(writtenBytes int) (isDone bool) {
 		releaseBuffer(s.buffer)
 		s.writingBuffer, s.buffer = nil, nil
 	}
+	s.writing, s.chunks, s.writingIndex = capacity.Trim(s.writing[:0]), capacity.Trim(s.chunks), 0
 	s.isFlushing = false
 	return true
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
+// maxReplyGroupCount bounds the replies that a connection buffers.
+const maxReplyGroupCount = 512
+
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
@@ -35,7 +38,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			if err != nil {
 				return err
 			}
-			if replies = append(replies, reply); !conn.HasBufferedFrame() {
+			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
 				c.applyInput(deliverReplies)
 			}
 		case kindAnnouncement:
@@ -77,6 +80,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forwa
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
 	if voter == view.Leader {
 		c.relay.isLeaderRemote = !c.links[voter].conn.IsLocal()
+		c.forwarder.TrimQueues() // An idle member has no other periodic input.
 	}
 	c.updateRelay(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.

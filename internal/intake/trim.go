@@ -1,0 +1,19 @@
+package intake
+
+import "github.com/quorlog/quorlog/internal/capacity"
+
+// TrimQueues makes the sequencing goroutine release the capacity of a past backlog. It never blocks.
+func (p *Pipeline) TrimQueues() {
+	p.inbox.isTrimDue.Store(true)
+	p.inbox.wakeup.Notify()
+}
+
+// trimQueues runs while arrived still holds the step's inputs, so that a lasting overload keeps its
+// capacity. The inbox's slices alternate with these, and are trimmed by a later call.
+func (d *driver) trimQueues() {
+	d.inbox.isTrimDue.Store(false)
+	d.arrived.requests, d.arrived.lookups = capacity.Trim(d.arrived.requests), capacity.Trim(d.arrived.lookups)
+	if d.current != nil {
+		d.current.TrimQueues()
+	}
+}

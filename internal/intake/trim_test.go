@@ -1,0 +1,36 @@
+package intake
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/servicetest"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+func TestLeaderReleasesTheMemoryOfItsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voter := newLeader(t, vfs.NewMemory())
+		voter.requireReceipt("first", 0, false)
+		voter.SetAdmission(AdmissionPaused)
+		synctest.Wait()
+		initialBytes := servicetest.MeasureHeapBytes()
+		for number := range 50_000 {
+			voter.startAppend(strconv.Itoa(number), "")
+		}
+		time.Sleep(service.DefaultTimeout)
+		for range 2 {
+			voter.TrimQueues()
+			synctest.Wait()
+		}
+		if growth := servicetest.MeasureHeapBytes() - initialBytes; growth > 256<<10 {
+			t.Errorf("the heap grew by %d bytes, expected at most 256 KiB", growth)
+		}
+		voter.SetAdmission(AdmissionOpen)
+		voter.requireReceipt("first", 0, true)
+		voter.requireReceipt("second", 1, false)
+	})
+}

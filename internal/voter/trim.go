@@ -1,0 +1,24 @@
+package voter
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/capacity"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+const trimInterval = time.Second
+
+// trimQueues releases the capacity of past backlogs until ctx ends.
+func (c *consensus) trimQueues(ctx context.Context) error {
+	for notify.Sleep(ctx, trimInterval) {
+		c.pipeline.TrimQueues()
+		c.applyInput(func(clock.Instant) {
+			c.replica.TrimQueues()
+			c.writes, c.waiters = capacity.Trim(c.writes), capacity.Trim(c.waiters)
+		})
+	}
+	return nil
+}
