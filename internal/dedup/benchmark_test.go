@@ -55,10 +55,7 @@ func BenchmarkIndex(b *testing.B) {
 	candidateCount := 0
 	for i := range requestIDs {
 		requestIDs[i] = generateRequestID()
-		for _, candidate := range index.collectCandidates(requestIDs[i], index.hashRequestID(requestIDs[i])).runs {
-			candidate.release()
-			candidateCount++
-		}
+		candidateCount += len(index.collectCandidates(requestIDs[i], index.hashRequestID(requestIDs[i])).runs)
 	}
 	b.Run("Build", func(b *testing.B) {
 		b.ReportMetric(0, "ns/op")

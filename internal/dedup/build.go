@@ -85,7 +85,6 @@ func (x *Index) flushShards(ctx context.Context, filled *table, firstRunNumber u
 			built, err := flush.writer.finish()
 			if err == nil {
 				descriptors[i] = built.runDescriptor
-				built.release()
 			}
 			return err
 		})

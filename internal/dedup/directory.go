@@ -3,7 +3,6 @@ package dedup
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -47,31 +46,6 @@ func (d directory) writeManifest(contents manifest) error {
 		return err
 	}
 	return vfs.WriteChecksummedFile(d.fs, d.getPath(manifestName), contents.encode())
-}
-
-func (d directory) openRun(descriptor runDescriptor) (*run, error) {
-	name := formatRunName(descriptor.number)
-	file, err := d.fs.Open(d.getPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
-	} else if err != nil {
-		return nil, err
-	}
-	size, err := file.Size()
-	if expected := int64(descriptor.getPageCount()) * pageBytes; err == nil && size != expected {
-		err = fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, name, size, expected)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	scanFile, err := d.fs.Open(d.getPath(name))
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	if err := scanFile.EnableDirectIO(); err != nil {
-		return nil, errors.Join(err, file.Close(), scanFile.Close())
-	}
-	return newRun(descriptor, file, scanFile), nil
 }
 
 // removeFilesExcept removes the index's files other than retainedNames. It syncs the directory

@@ -38,7 +38,7 @@ func FuzzReadRun(f *testing.F) {
 		files := directory{fs: vfs.NewMemory(), path: testDirectory}
 		requireNoError(t, files.fs.MkdirAll(files.path))
 		requireNoError(t, vfs.WriteFile(files.fs, files.getPath(formatRunName(descriptor.number)), contents))
-		opened, err := files.openRun(descriptor)
+		opened, err := files.loadRun(descriptor)
 		requireNoError(t, err)
 		_, err = opened.findOffsets(hash)
 		requireNoError(t, err)

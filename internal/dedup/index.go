@@ -103,7 +103,7 @@ type Index struct {
 	maintenance      maintenanceState
 }
 
-// Open reads the manifest and opens the runs that it names. It reads no run, so its duration
+// Open reads the manifest and checks the sizes of the runs that it names. It reads no run, so its duration
 // does not depend on the entry count. Damage is not an error here: Maintain reports it.
 func Open(config Config) (*Index, error) {
 	if config.MemoryBytes < 0 {
@@ -143,7 +143,7 @@ func (x *Index) loadManifest() error {
 		return err
 	}
 	for _, descriptor := range stored.runs {
-		opened, err := x.directory.openRun(descriptor)
+		opened, err := x.directory.loadRun(descriptor)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 package dedup
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -80,7 +82,7 @@ type candidates struct {
 	generation    uint64
 	indexedOffset event.Offset
 	tableOffsets  []event.Offset
-	// runs may hold the hash. Each has a reference that the lookup must release.
+	// runs may hold the hash.
 	runs []*run
 }
 
@@ -97,23 +99,17 @@ func (x *Index) collectCandidates(requestID string, hash uint64) candidates {
 	}
 	for _, current := range x.runs {
 		if current.mayContainLocked(getBytes(requestID), hash) {
-			current.referenceCount.Add(1)
 			found.runs = append(found.runs, current)
 		}
 	}
 	return found
 }
 
-// Lookup finds requestID, reading runs and the log as needed. Its errors are readBatch's.
+// Lookup finds requestID, reading runs and the log as needed. Its errors are readBatch's, or transient.
 // On finding damage it returns the zero Result, and IsMaintenanceDue becomes true.
 func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) {
 	hash := x.hashRequestID(requestID)
 	found := x.collectCandidates(requestID, hash)
-	defer func() {
-		for _, current := range found.runs {
-			current.release()
-		}
-	}()
 	for offsets, unreadRuns := found.tableOffsets, found.runs; ; unreadRuns = unreadRuns[1:] {
 		for _, offset := range offsets {
 			stored, exists, err := x.batchDirectories.findEntry(offset, readBatch)
@@ -131,12 +127,24 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 		if len(unreadRuns) == 0 {
 			return Result{AbsentBefore: found.indexedOffset}, nil
 		}
-		var damage error
-		if offsets, damage = unreadRuns[0].findOffsets(hash); damage != nil {
-			x.markDamaged(found.generation, damage)
+		var err error
+		switch offsets, err = unreadRuns[0].findOffsets(hash); {
+		case err == nil:
+		case !x.hasRun(unreadRuns[0]):
+			return x.Lookup(requestID, readBatch) // A merge or a rebuild has removed the file.
+		case errors.Is(err, ErrDamaged):
+			x.markDamaged(found.generation, err)
 			return Result{}, nil
+		default:
+			return Result{}, err
 		}
 	}
+}
+
+func (x *Index) hasRun(candidate *run) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.Contains(x.runs, candidate)
 }
 
 // NewOriginal returns the Original that a batch's directory entry describes.

@@ -1,11 +1,13 @@
 package dedup
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -44,24 +46,48 @@ func (d runDescriptor) getHomePage(hash uint64) int {
 	return d.getFilterPageCount() + scaleHash(hash, d.getHomePageCount())
 }
 
-// run is an immutable file of entries in hash order.
+// run is an immutable file of entries in hash order. It is open only during a read, so that the
+// descriptor count does not grow with the index.
 type run struct {
 	runDescriptor
-	// lookupFile uses the page cache, which helps while the index is small. scanFile bypasses it.
-	lookupFile, scanFile vfs.File
-	filter               filter
+	fs     vfs.FS
+	path   string
+	filter filter
 	// bounds is guarded by Index.mutex.
 	bounds boundList
-	// referenceCount counts the index and each lookup that is reading lookupFile.
-	referenceCount atomic.Int32
 }
 
-func newRun(descriptor runDescriptor, lookupFile, scanFile vfs.File) *run {
-	created := &run{runDescriptor: descriptor, lookupFile: lookupFile, scanFile: scanFile}
-	created.filter.layerBlockCount = getLayerPageCount(descriptor.entryCount) * filterPageBlocks
-	created.referenceCount.Store(1)
-	_ = lookupFile.DisableReadahead() // Advisory: a lookup needs one page.
-	return created
+// loadRun verifies the size of the file that descriptor names.
+func (d directory) loadRun(descriptor runDescriptor) (*run, error) {
+	loaded := &run{runDescriptor: descriptor, fs: d.fs, path: d.getPath(formatRunName(descriptor.number))}
+	loaded.filter.layerBlockCount = getLayerPageCount(descriptor.entryCount) * filterPageBlocks
+	file, err := loaded.openFile()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if expected := int64(descriptor.getPageCount()) * pageBytes; err == nil && size != expected {
+		err = loaded.newDamageError(fmt.Errorf("it has %d bytes, expected %d", size, expected))
+	}
+	return loaded, err
+}
+
+func (r *run) newDamageError(cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, formatRunName(r.number), cause)
+}
+
+// openFile reports no damage for a transient error such as EMFILE or a single EIO,
+// because a rebuild reads the whole log.
+func (r *run) openFile() (vfs.File, error) {
+	file, err := r.fs.Open(r.path)
+	if errors.Is(err, syscall.EIO) {
+		file, err = r.fs.Open(r.path)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = r.newDamageError(err)
+	}
+	return file, err
 }
 
 // mayContainLocked answers from memory.
@@ -76,39 +102,44 @@ func insertRun(runs []*run, added *run) []*run {
 	return slices.Insert(slices.Clone(runs), position, added)
 }
 
-func (r *run) release() {
-	if r.referenceCount.Add(-1) == 0 {
-		_, _ = r.lookupFile.Close(), r.scanFile.Close() // Both are read-only.
-	}
-}
-
 // retire frees a run that has been removed from Index.runs.
-func (r *run) retire() {
-	r.filter.memory.free()
-	r.release()
+func (r *run) retire() { r.filter.memory.free() }
+
+// prepareLookup keeps the page cache, which helps while the index is small.
+func prepareLookup(file vfs.File) error {
+	_ = file.DisableReadahead() // Advisory: a lookup needs one page.
+	return nil
 }
 
-// readPages fills buffer with verified pages. Its errors wrap ErrDamaged.
-func (r *run) readPages(file vfs.File, buffer pageBuffer, firstPage int) error {
-	_, err := file.ReadAt(buffer, int64(firstPage)*pageBytes)
+// readPages fills buffer with verified pages. If the file is unusable, its error wraps ErrDamaged.
+func (r *run) readPages(prepareFile func(vfs.File) error, buffer pageBuffer, firstPage int) error {
+	file, err := r.openFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := prepareFile(file); err != nil {
+		return err
+	}
+	_, err = file.ReadAt(buffer, int64(firstPage)*pageBytes)
 	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
 		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrDamaged, formatRunName(r.number), err)
+		return r.newDamageError(err)
 	}
 	return nil
 }
 
 var pagePool = sync.Pool{New: func() any { return new(page) }}
 
-// findOffsets returns the offset of every entry with hash. Its errors wrap ErrDamaged.
+// findOffsets returns the offset of every entry with hash.
 func (r *run) findOffsets(hash uint64) (offsets []event.Offset, err error) {
 	hash, _ = r.shard.localizeHash(hash)
 	current, _ := pagePool.Get().(*page)
 	defer pagePool.Put(current)
 	for pageNumber := r.getHomePage(hash); pageNumber < r.getFirstBoundPage(); pageNumber++ {
-		if err := r.readPages(r.lookupFile, current[:], pageNumber); err != nil {
+		if err := r.readPages(prepareLookup, current[:], pageNumber); err != nil {
 			return nil, err
 		}
 		entryCount := current.getEntryCount()
@@ -140,7 +171,7 @@ func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
 func (s *pageScanner) readNext() (*page, error) {
 	if len(s.unread) == 0 {
 		filled := s.buffer[:min(len(s.buffer), (s.endPage-s.nextPage)*pageBytes)]
-		if err := s.run.readPages(s.run.scanFile, filled, s.nextPage); err != nil {
+		if err := s.run.readPages(vfs.File.EnableDirectIO, filled, s.nextPage); err != nil {
 			return nil, err
 		}
 		s.unread = filled

@@ -127,5 +127,5 @@ func (w *runWriter) finish() (*run, error) {
 	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
 		return nil, err
 	}
-	return w.directory.openRun(descriptor)
+	return w.directory.loadRun(descriptor)
 }

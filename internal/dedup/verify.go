@@ -34,11 +34,10 @@ func Verify(fileSystem vfs.FS, path string, reportDamage func(path, detail strin
 }
 
 func (d directory) verifyRun(descriptor runDescriptor) error {
-	opened, err := d.openRun(descriptor)
+	opened, err := d.loadRun(descriptor)
 	if err != nil {
 		return err
 	}
-	defer opened.release()
 	for scanner := newPageScanner(opened, 0, opened.getPageCount(), transferPages); err == nil && scanner.hasNext(); {
 		_, err = scanner.readNext()
 	}

@@ -1,0 +1,65 @@
+package dedup
+
+import (
+	"errors"
+	"os"
+	"runtime/debug"
+	"syscall"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+func TestDescriptorCountDoesNotGrowWithTheIndex(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would close leaked files.
+	index, err := Open(Config{FS: vfs.OS, Directory: t.TempDir(), Hash: SipHash, MaxTableEntries: 1})
+	requireNoError(t, err)
+	defer index.Close()
+	initial, err := os.ReadDir("/proc/self/fd")
+	requireNoError(t, err)
+	f := &fixture{t: t, index: index, log: newTestLog("id")}
+	f.log.appendBatches(3, minSplitTableCount)
+	f.requireCompleteIndex(0)
+	final, err := os.ReadDir("/proc/self/fd")
+	if err != nil || len(final) > len(initial) || len(index.runs) < shardCount {
+		t.Fatalf("%d descriptors (error %v) with %d runs, expected %d with at least %d", len(final), err, len(index.runs), len(initial), shardCount)
+	}
+}
+
+func TestLookupSurvivesTheMergeOfItsCandidate(t *testing.T) {
+	f := newFlushedFixture(t)
+	candidate := f.index.collectCandidates("id-0", f.index.hashRequestID("id-0")).runs[0]
+	f.disk.SetFaultHook(func(vfs.Operation, string) error {
+		f.disk.SetFaultHook(nil)
+		for f.index.hasRun(candidate) {
+			f.log.appendBatches(10, 5)
+			f.indexWholeLog()
+		}
+		return nil
+	})
+	if result := f.verifyID("id-0"); !result.IsFound || f.index.hasRun(candidate) {
+		t.Fatalf("Lookup = %+v, expected the original after a merge", result)
+	}
+	f.requireCompleteIndex(0)
+}
+
+func TestExhaustedDescriptorsCauseNoRebuild(t *testing.T) {
+	f := newFlushedFixture(t)
+	f.reopenIndex()
+	f.insertBatches()
+	f.disk.SetFaultHook(func(vfs.Operation, string) error { return syscall.EMFILE })
+	result, lookupErr := f.index.Lookup("id-0", f.log.readBatch)
+	_, maintainErr := f.runMaintenanceStep()
+	if result != (Result{}) || !errors.Is(lookupErr, syscall.EMFILE) || !errors.Is(maintainErr, syscall.EMFILE) {
+		t.Fatalf("Lookup = %+v, %v and Maintain returned %v; expected the zero Result and EMFILE", result, lookupErr, maintainErr)
+	}
+	f.disk.SetFaultHook(nil)
+	f.requireCompleteIndex(0)
+}
+
+func TestRunRemovedFromAnOpenIndexCausesRebuild(t *testing.T) {
+	f := newFlushedFixture(t)
+	requireNoError(t, f.disk.Remove(f.index.runs[0].path))
+	f.verifyAllIDs()
+	f.requireCompleteIndex(1)
+}
