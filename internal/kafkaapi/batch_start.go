@@ -42,9 +42,9 @@ func (c *connection) startBatch(ctx context.Context, received *request, encoded 
 		c.producer = newProducerRun(header)
 	}
 	// The deadline starts before the epoch is checked, so that a pause after the check expires the append.
-	now, run := time.Now(), c.producer
+	run := c.producer
 	pending := &pendingBatch{run: run}
-	pending.request, pending.err = c.prepareAppend(ctx, run, &batch, now)
+	pending.request, pending.err = c.prepareAppend(ctx, run, &batch, received.arrivalTime)
 	run.nextSequence += kafkastate.Sequence(max(header.NumRecords, 0))
 	// The payload replaces the frame, and is larger if the batch was compressed.
 	extraBytes := max(len(pending.request.Payload)-received.reservedBytes, 0)
@@ -58,7 +58,7 @@ func (c *connection) startBatch(ctx context.Context, received *request, encoded 
 	received.reservedBytes += extraBytes
 	link := run.takeLink()
 	pending.done, pending.isFirstOfRun = make(chan struct{}), link.Sequence == 0
-	chain.Append(c.Backend.Appender, pending.request, link, now.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+	chain.Append(c.Backend.Appender, pending.request, link, received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 		if pending.receipt = receipt; err != nil {
 			pending.err = problem.ConvertForUser(err, problem.OutcomeUnknown)
 			run.recordFailure(pending.err)

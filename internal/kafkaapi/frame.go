@@ -47,6 +47,8 @@ type request struct {
 	body []byte
 	// reservedBytes of the connection's memory are released after the response.
 	reservedBytes int
+	// arrivalTime precedes the authorization, which takes up to auth.StartupTimeout in a new process.
+	arrivalTime time.Time
 	// authorizationError is why the client's token does not permit the request, or nil.
 	authorizationError error
 }
@@ -87,7 +89,7 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if clientID := header.NullableString(); clientID != nil {
 		received.clientID = *clientID
 	}
-	received.body = header.Src
+	received.body, received.arrivalTime = header.Src, time.Now()
 	return received, header.Complete()
 }
 
