@@ -101,6 +101,7 @@ type Index struct {
 
 	batchDirectories directoryCache
 	maintenance      maintenanceState
+	reads            readMeter
 }
 
 // Open reads the manifest and checks the sizes of the runs that it names. It reads no run, so its duration

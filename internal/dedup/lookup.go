@@ -129,6 +129,8 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 		}
 		var err error
 		switch offsets, err = unreadRuns[0].findOffsets(hash); {
+		case err == nil && len(offsets) == 0:
+			x.reads.missCount.Add(1)
 		case err == nil:
 		case !x.hasRun(unreadRuns[0]):
 			return x.Lookup(requestID, readBatch) // A merge or a rebuild has removed the file.

@@ -138,6 +138,7 @@ func (x *Index) installLastJob() error {
 	if finished.table != nil {
 		state.flushedTip = finished.table.tip
 		finished.table.memory.free()
+		x.measureReadCost(finished.table.entryCount)
 	}
 	for _, input := range finished.inputs {
 		input.retire()

@@ -188,6 +188,9 @@ func (p *Pipeline) IsIndexCurrent() bool {
 // IsLoadingFilters returns dedup.Index.IsLoadingFilters.
 func (p *Pipeline) IsLoadingFilters() bool { return p.index.IsLoadingFilters() }
 
+// GetIndexReadCost returns dedup.Index.GetReadCost.
+func (p *Pipeline) GetIndexReadCost() dedup.ReadCost { return p.index.GetReadCost() }
+
 // FlushIndex starts to make the whole index durable, and does not wait for that.
 func (p *Pipeline) FlushIndex() {
 	p.index.SealTable()
