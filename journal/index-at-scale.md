@@ -108,6 +108,34 @@ The leader's reads fell from 46 to 24 MB/s, of which the scrubber has up to 10.
 A ratio under 1 only shows that the index now costs less than this machine's noise. An unpaired run with the index, at 0.05 cores, had 2.8 and 6.1 ms.
 Single runs with the index had gaps of 9 ms for `leader-fsync-stalls`, 21 for `leader-disk-hangs`, 102 for `leader-killed` and 926 for `leader-pauses`.
 
+## A failover with too little memory
+
+In the [audit](audit.md), with 170 million IDs and `--index-memory 128MiB`, failovers were followed by 6 to 42 s of reduced throughput. We killed the leader at peak load with those sizes.
+`leader-killed` cannot show the effect as it is, because its voters share the index files and so one page cache. A patch that is not in the repository set the memory,
+loaded the index into the cache, counted reads, and omitted the final verification.
+
+| Memory; the new leader's cache | Index reads a second before the kill | Thousands acknowledged in each of the next 8 s | p99 in those, ms |
+|---|---|---|---|
+| 128 MiB; warm | 99,000 | 68 to 72 in three runs | 49, 62, 32 |
+| 128 MiB; evicted just before the kill | 99,000 | 33, 41, 41, 49, 50, 46, 63, 61 | 6,837 |
+| | | 31, 29, 41, 52, 55, 55, 60, 63 | 7,453 |
+| | | 48, 45, 50, 65, 65, 67, 78, 78 | 4,083 |
+| 128 MiB; its first read of each page limited to 8,000 a second | 99,000 | 10, 6, 5, 6, 5, 4, 5, 4 | 10,346 |
+| 1 GiB; the same limit | 130 to 190 | 70 to 71 in three runs | 27, 26, 19 |
+
+So cold reads suffice to explain it; we did not measure the audit's disks. Each append took 1.4 reads, of 4 to 8 µs from the cache, and of 1.1 to 4.3 ms on average without it.
+Their share of the leader's CPU profile rose from 11% to 47%. Runs are written past the cache and only the leader looks IDs up, so its successor starts cold, and recovers as it reads the 3.5 GB page by page.
+
+We did not make every voter keep its runs in the cache. That takes 164 bits of memory an ID, where 12 bits of filter remove nearly all reads. With the default memory, filters are this small only once
+the index has 50 GB (derived), which the cache of a machine with 4 to 8 cores does not hold. Its disk must then sustain the reads under any leader.
+
+The product's fault was that nothing showed the dependence before a failover. The leader's status now warns, and names the missing memory, when it measures 0.1 reads an append and
+a quarter of the machine's memory would remove them. It measures instead of deriving, because time-ordered IDs need no reads. A cluster that ignores the warning is as slow as before.
+
+**The gap of 971 ms in `leader-pauses`** did not recur. We used 170 million IDs, an evicted cache and 227 MiB, which leaves the same bits for each ID as a billion have by default, and took 0.14 reads an append.
+In three alternating pairs of runs, nine pauses had gaps of 898 to 901 ms with the index, and 900 to 923 ms on an empty log. The index does slow the backlog after a pause:
+p99 was 1,135 to 1,264 ms, against 972 to 994. The single 971 remains unexplained, and we did not repeat it with a billion IDs.
+
 ## 160 billion IDs (derived)
 
 `go test ./internal/dedup -run '^$' -bench Projection -benchtime 1x` applies the production merge policy and filter plan to run sizes.
