@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -98,15 +96,7 @@ func TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs(t *testing.T) {
 			requireNoError(t, restartMembers(cluster, cluster.ListMembers().ListNames()...))
 			cluster.waitUntilReady()
 			expected := httpReply{StatusCode: http.StatusOK, Offset: original.Offset, Duplicate: true}
-			// On a slow machine, the load's backlog from the outage overloads the new leader.
-			var repeat httpReply
-			waitUntil(t, func() error {
-				if repeat = postEvent(t, gateway, "before-restart"); repeat.Outcome == "refused" && strings.HasPrefix(repeat.Detail, "the leader, or this member's connection to it, is overloaded") {
-					return errors.New(repeat.Detail)
-				}
-				return nil
-			})
-			if repeat != expected {
+			if repeat := postEvent(t, gateway, "before-restart"); repeat != expected {
 				t.Errorf("repeat = %+v, expected %+v", repeat, expected)
 			}
 			load.verifyHistory()
