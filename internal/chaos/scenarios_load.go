@@ -61,10 +61,10 @@ var loadScenarios = []Scenario{
 	},
 	{
 		Name:        "overload-burst",
-		Description: "The leader gets one CPU, and for 8 s a quarter more than it can then take, from producers that retry.",
+		Description: "After overload-leader, producers that retry offer a quarter more than its best goodput for 8 s.",
 		Targets:     []Target{noFailedAppend, noElection},
 		maxRate:     1000,
-		steps:       []step{restrictCPUs(firstLeader), applyBurst},
+		steps:       []step{restrictCPUs(firstLeader), applyOverload, markInterval("burst", applyBurst)},
 	},
 }
 
@@ -101,43 +101,29 @@ func applyStorm(r *run) error {
 
 func (r *run) countOverloadConnections() int { return max(64, 15*r.config.GatewayCount) }
 
-// measureCapacity raises the rate until the cluster falls behind.
-func (r *run) measureCapacity() (bestGoodput float64, err error) {
+// applyBurst leaves a backlog of at most 2 s, so no append needs to reach its timeout.
+func applyBurst(r *run) error {
+	figures := r.result.Figures
+	result, err := r.runBench(int(1.25*figures[figureBestGoodput]), r.countOverloadConnections(), overloadDuration)
+	figures[figureBacklog], figures[figureStormP99] = Figure(result.DrainTime), Figure(result.P99)
+	figures[figureFailed] += Figure(result.FailedCount)
+	return err
+}
+
+// applyOverload raises the rate until the cluster falls behind, and then offers twice the best goodput.
+func applyOverload(r *run) error {
 	const firstRate, rateGrowth, heldShare, rampStepDuration = 20_000, 1.5, 0.85, 2 * time.Second
+	connectionCount, bestGoodput := r.countOverloadConnections(), 0.0
 	for rate, isHeld := float64(firstRate), true; isHeld; rate *= rateGrowth {
-		result, err := r.runBench(int(rate), r.countOverloadConnections(), rampStepDuration, "--no-retry")
+		result, err := r.runBench(int(rate), connectionCount, rampStepDuration, "--no-retry")
 		if err != nil {
-			return 0, err
+			return err
 		}
 		bestGoodput, isHeld = max(bestGoodput, result.AcknowledgedPerSecond), result.AcknowledgedPerSecond >= heldShare*rate
 	}
-	return bestGoodput, nil
-}
-
-// applyBurst leaves a backlog of about 2 s, so no append needs to reach its timeout.
-func applyBurst(r *run) error {
-	capacity, err := r.measureCapacity()
-	if err != nil {
-		return err
-	}
-	return markInterval("burst", func(r *run) error {
-		result, err := r.runBench(int(1.25*capacity), r.countOverloadConnections(), overloadDuration)
-		figures := r.result.Figures
-		figures[figureBestGoodput], figures[figureBacklog], figures[figureStormP99] = Figure(capacity), Figure(result.DrainTime), Figure(result.P99)
-		figures[figureFailed] += Figure(result.FailedCount)
-		return err
-	})(r)
-}
-
-// applyOverload offers twice the best goodput.
-func applyOverload(r *run) error {
-	bestGoodput, err := r.measureCapacity()
-	if err != nil {
-		return err
-	}
 	return markInterval("twice the capacity", func(r *run) error {
 		for {
-			result, err := r.runBench(int(2*bestGoodput), r.countOverloadConnections(), overloadDuration, "--no-retry")
+			result, err := r.runBench(int(2*bestGoodput), connectionCount, overloadDuration, "--no-retry")
 			// If the goodput has risen further, that rate was not twice the capacity.
 			if bestGoodput = max(bestGoodput, result.AcknowledgedPerSecond); err != nil || float64(result.Rate) >= 1.9*bestGoodput {
 				addOverloadFigures(r.result.Figures, result, bestGoodput)
