@@ -8,6 +8,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [raft-core](raft-core.md): Raft with incarnations, so that a voter can recover from a lost disk
 - [freshness-marker](freshness-marker.md): How a restarted voter proves that its disk was not rolled back
 - [replicated-state](replicated-state.md): Cursors, tokens and archive records in the log, without offsets
+- [commit-stalls](commit-stalls.md): A majority that answers but cannot commit
 - [batch-forwarding](batch-forwarding.md): Whether voters should forward the leader's batches
 
 ## Appends
@@ -20,6 +21,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [relays](relays.md): Fewer packets at the leader, through relays and paced flushing
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
 - [overload](overload.md): Reconnect storms, and load above capacity
+- [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
 
 ## Storage

@@ -116,6 +116,8 @@ about half of the attempts had no definite answer, and the worst gateway got 0% 
 | A nice value of 19 for sysmon | Sysmon fell to between 15% and 32%. Refusals took 1.9 s or more, and the worst gateway had 15% acknowledged at most. |
 | That, and 32 MiB of heap ballast | No gain |
 | `SCHED_BATCH` | 78%, 2.3 s, under 1% |
+| Scheduler slices of 500 µs, on 32 cores | 88%, 2.5 s, 2.5% |
+| Slices of 100 µs | The best goodput fell to 14,000/s, and the run was stopped after 85 s |
 
 This bounds what a refusal at the gateway can gain, and is no proof for every design. Clients that limit their own rate, or gateways that sleep between rounds of reads, are untried.
 
@@ -171,9 +173,8 @@ discarded, and a long line grew by a quarter at a time, so each upload in progre
 
 ## A refusal after an outage
 
-`TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs` got 429 for its repeated append in two of ten runs under the race detector on 8 cores. In one the outage had lasted 5 s,
-so the open-loop load's backlog probably overloaded the new leader; we did not trace the queue. The refusal is documented, and the test now retries it. A model's review found the
-test as strict on deduplication, and looser on how soon the refusals end. `uplink/false_overload_test.go` covers that.
+`TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs` got 429 for its repeated append in two of ten runs under the race detector on 8 cores. We guessed that the outage's backlog
+had overloaded the new leader, and made the test retry. That was wrong: the refusals were [needless](#an-overload-with-no-queue), and the retry is removed again.
 
 ## What the short queue costs in a storm
 
@@ -190,4 +191,35 @@ that each fail half of the time, a few in a million never pass (derived). With T
 
 These are single runs on another machine than the first figures, with no control runs, so none shows a gain. Four storms without TLS passed with these variants and had under
 300 refusals each, so they did not reach the case. The longer queues give up bounded latency, and the retry count would fix an unproven field in the released protocol. All four are removed.
-The retry count is the one to try again, with producers on their own machines.
+
+## Retries in order of age
+
+Real storms reach the refusals too rarely to compare designs, so we added retrying clients to the controller's model: 600 members, 210,000/s for 10 s, the generator's backoff and its timeout.
+A tenth of the clients count no attempts, like those of HTTP and Kafka. Cells are failed appends of the clients that count, and of those that do not.
+
+| Admission to a full window | Leader's capacity of 175,000/s | 160,000/s | 140,000/s | Longest wait in the leader at 175,000/s |
+|---|---|---|---|---|
+| None | 155; 10 | 10,383; 1,172 | 91,785; 10,176 | 0.7 s |
+| By count, up to twice the window | 0; **4,673** | 0; **28,489** | 34; **75,548** | 1.1 s |
+| And a random count for the others | 0; 0 | 4; 4 | 962; 465 | 1.2 s |
+| **The same, up to 1.5 times** | 0; 0 | 23; 7 | 14,020; 1,238 | 1.1 s |
+| Up to 1.25 times | 0; 0 | 515; 27 | 37,551; 2,159 | 1.0 s |
+
+The earlier trial would thus have starved HTTP and Kafka producers. It also dropped the count at a relay, which is the member that refuses on separate machines.
+Twice the window lets the wait pass an attempt's timeout of 2 s at 140,000/s, so the bound is 1.5. The product takes the missing count from its clock, because a random one for each append would leave gaps in a chain.
+
+With real processes, 600 gateways offered a leader on one CPU 100,000/s for 8 s, with retries. Three runs of each build alternated on an idle machine, and none failed an append.
+The new build also had the change below, which does not act on so long a queue.
+
+| | p99, ms | Backlog gone after, ms |
+|---|---|---|
+| Before | 1,714, 909, 574 | 1,477, 1,193, 513 |
+| After | 752, 463, 278 | 70, 74, 100 |
+
+At 80,000/s there was no difference: 231 to 358 ms before, and 192 to 512 after.
+
+## An overload with no queue
+
+At a load average of 175 on 32 CPUs, `TestRotationOfEveryKeyUnderLoadFailsNoAppend` failed 110 appends at 400 a second, last refused as `overloaded`. That run left no trace, but traces of the restart test
+above show the mechanism. Bursts of a few hundred appends counted as a growing queue, and any reply of over 100 ms then prolonged the overload, even with 8 appends queued. Each window shrank to its 16 copies.
+In the model, a leader with a constant delay of 800 ms refused 83% of a load of 1% of its capacity. An overload now needs 2,048 queued appends to start or to continue, unless appends expire.

@@ -81,3 +81,14 @@ withheld CPU seconds, in parentheses. The calmest seconds had 7 to 10 ms without
 |---|---|---|
 | Before | | 1,314 (334), 21 (7), 71 (66) |
 | After | 39 (103), 34 (44), 12 (12) | 189 (114), 25 (15), 83 (51) |
+
+## Profile-guided optimization
+
+We merged the CPU profiles of 67 members under load with TLS, and alternated three runs of 8 s at peak load with TLS.
+
+| Build | Gateways' cores | Leader's cores | p99, ms |
+|---|---|---|---|
+| **Plain** | 10.9, 10.3, 10.2 | 4.2, 4.1, 4.2 | 22, 16, 18 |
+| With the profile | 10.7, 10.1, 9.7 | 4.1, 4.0, 4.2 | 19, 23 (the host withheld 1.8 cores), 15 |
+
+It saves 1% to 5% of the gateways' CPU time and shows no gain in p99. It would also compile every package a second time, so we did not keep it.
