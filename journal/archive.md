@@ -90,7 +90,7 @@ Three details were not in the first sketch:
   Random seeds found neither this planted bug nor its opposite within 200 seeds; each has a script.
 - An installation raises the counters that the freshness marker compares, so it must not run on a disk that fails the marker. The
   first rule, "never on a lost disk", would loop for ever on a damaged tail. It now waits only until the loss is recorded.
-- Sources keep removing segments during the copy, so the receiver asks them each second to hold what it lacks.
+- Sources keep removing segments during the copy, so the receiver asked them each second to hold what it lacked. A [replay](lagging-voters.md) has replaced those holds.
 
 One run of `archive-replacement` failed: the voter resumed its ordinary catch-up during the 2.8 s in which its requests drained,
 passed the checkpoint from the followers' caches, and so kept the whole log. Pulls now stay suspended until it reopens, and an empty

@@ -206,22 +206,50 @@ func TestLeaderIsTheLastUploader(t *testing.T) {
 	}
 }
 
+// newTestWindow has ten segments of one byte, each with 10 batches and 100 events.
+func newTestWindow(freeBytes int64) Window {
+	window := Window{SegmentBytes: 1, MaxBytes: 8, FreeBytes: freeBytes}
+	for index := range 10 {
+		window.SegmentBases = append(window.SegmentBases, event.Tip{Index: event.Index(10 * index), EndOffset: event.Offset(100 * index)})
+	}
+	return window
+}
+
+func TestRemovalIsOverdueOnceItWouldDoubleTheFreeSpace(t *testing.T) {
+	for _, test := range []struct {
+		freeBytes int64
+		limit     event.Index
+		expected  bool
+	}{{99, 99, false}, {4, 99, false}, {3, 99, true}, {3, 29, false}, {0, 9, false}} {
+		if actual := newTestWindow(test.freeBytes).IsRemovalOverdue(test.limit); actual != test.expected {
+			t.Errorf("%+v: IsRemovalOverdue is %t", test, actual)
+		}
+	}
+}
+
+func TestRemovedBytesAreEstimatedFromTheStoredEvents(t *testing.T) {
+	window := newTestWindow(0)
+	window.SegmentBases, window.SegmentBytes = window.SegmentBases[5:], 400
+	for from, expected := range map[event.Offset]int64{0: 2000, 450: 200, 500: 0, 700: 0} {
+		if actual := window.EstimateRemovedBytes(from, 1000); actual != expected {
+			t.Errorf("the estimate from offset %d is %d bytes, expected %d", from, actual, expected)
+		}
+	}
+}
+
 func TestWindowSelectsWholeSegments(t *testing.T) {
 	for name, test := range map[string]struct {
-		freeBytes                  int64
-		heldIndex, limit, expected event.Index
-		damage                     []segment.Range
+		freeBytes       int64
+		limit, expected event.Index
+		damage          []segment.Range
 	}{
-		"window":              {freeBytes: 99, heldIndex: 99, limit: 99, expected: 10},
-		"not archived":        {freeBytes: 0, heldIndex: 99, limit: 29, expected: 20},
-		"held":                {freeBytes: 99, heldIndex: 9, limit: 99, expected: 0},
-		"held on a full disk": {freeBytes: 0, heldIndex: 9, limit: 99, expected: 40},
-		"missing prefix":      {freeBytes: 99, heldIndex: 99, limit: 99, expected: 30, damage: []segment.Range{{First: 1, Last: 30}}},
+		"window":         {freeBytes: 99, limit: 99, expected: 10},
+		"not archived":   {freeBytes: 0, limit: 29, expected: 20},
+		"full disk":      {freeBytes: 0, limit: 99, expected: 40},
+		"missing prefix": {freeBytes: 99, limit: 99, expected: 30, damage: []segment.Range{{First: 1, Last: 30}}},
 	} {
-		window := Window{SegmentBytes: 1, MaxBytes: 8, FreeBytes: test.freeBytes, HeldIndex: test.heldIndex, Damage: test.damage}
-		for index := range event.Index(10) {
-			window.SegmentBases = append(window.SegmentBases, event.Tip{Index: 10 * index})
-		}
+		window := newTestWindow(test.freeBytes)
+		window.Damage = test.damage
 		if actual := window.SelectPrefix(test.limit); actual != test.expected {
 			t.Errorf("%s: selected %d, expected %d", name, actual, test.expected)
 		}

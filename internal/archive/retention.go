@@ -64,9 +64,7 @@ func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) erro
 		if err != nil {
 			return err
 		}
-		// A check can take seconds, in which another voter may have asked this one to hold the
-		// segment. If it were removed, the checkpoint that that voter is copying would be obsolete.
-		checkedIndex, limit = found.last.End.Index, a.voter.SelectPrefix(limit)
+		checkedIndex = found.last.End.Index
 		if err := a.voter.RemovePrefix(min(checkedIndex, limit)); err != nil {
 			return err
 		}

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"math"
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/segment"
 )
@@ -11,17 +14,12 @@ type Window struct {
 	SegmentBases                      []event.Tip
 	Damage                            []segment.Range
 	SegmentBytes, MaxBytes, FreeBytes int64
-	// HeldIndex is the last batch that no catching-up voter needs.
-	HeldIndex event.Index
 }
 
 // SelectPrefix returns the end of the last segment to remove, which is at most limit, or 0.
-// The window takes at most half of the space that the log could use, and holds three quarters.
+// The window takes at most half of the space that the log could use.
 func (w Window) SelectPrefix(limit event.Index) (through event.Index) {
 	usableBytes := int64(len(w.SegmentBases))*w.SegmentBytes + w.FreeBytes
-	if w.FreeBytes >= usableBytes/4 {
-		limit = min(limit, w.HeldIndex)
-	}
 	sealedCount := int(min(w.MaxBytes, usableBytes/2) / w.SegmentBytes)
 	// A voter that lost its state files takes the whole removed prefix for damage. It is removed
 	// again, because a repair would copy the archive to the disk.
@@ -35,4 +33,23 @@ func (w Window) SelectPrefix(limit event.Index) (through event.Index) {
 		}
 	}
 	return through
+}
+
+// IsRemovalOverdue reports whether the segments that SelectPrefix selects take at least half of
+// the space that would be free without them.
+func (w Window) IsRemovalOverdue(limit event.Index) bool {
+	through := w.SelectPrefix(limit)
+	segmentCount := slices.IndexFunc(w.SegmentBases, func(base event.Tip) bool { return base.Index == through })
+	return segmentCount > 0 && int64(segmentCount)*w.SegmentBytes >= w.FreeBytes
+}
+
+// EstimateRemovedBytes returns the size of the events from offset from to the first segment, if
+// they are as large as those on the disk, which end at endOffset.
+func (w Window) EstimateRemovedBytes(from, endOffset event.Offset) int64 {
+	start := endOffset
+	if len(w.SegmentBases) > 0 {
+		start = min(start, w.SegmentBases[0].EndOffset)
+	}
+	eventBytes := float64(max(len(w.SegmentBases), 1)) * float64(w.SegmentBytes) / float64(max(endOffset-start, 1))
+	return int64(min(eventBytes*float64(start-min(from, start)), math.MaxInt64/2))
 }

@@ -1,7 +1,9 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -23,6 +25,7 @@ type RunFile struct {
 	Name string
 	// ContentID is equal only for files with equal contents.
 	ContentID uint64
+	Size      int64
 }
 
 // ReadCheckpoint reads the manifest in path, whose index may be open. It returns the zero value
@@ -36,9 +39,16 @@ func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
 	}
 	checkpoint := Checkpoint{Tip: contents.tip, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
 	for _, descriptor := range contents.runs {
-		checkpoint.Runs = append(checkpoint.Runs, RunFile{Name: formatRunName(descriptor.number), ContentID: descriptor.salt})
+		checkpoint.Runs = append(checkpoint.Runs, RunFile{Name: formatRunName(descriptor.number), ContentID: descriptor.salt, Size: int64(descriptor.getPageCount()) * pageBytes})
 	}
 	return checkpoint, nil
+}
+
+// Discard makes Maintain empty the index and remove its files, as it does after damage.
+func (x *Index) Discard() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.damage = cmp.Or(x.damage, fmt.Errorf("%w: it was discarded for another voter's checkpoint", ErrDamaged))
 }
 
 // SealTable makes Maintain flush every inserted batch.

@@ -31,6 +31,8 @@ type indexer struct {
 	maintenanceDue  notify.Signal
 	maintenanceDone notify.Signal
 	isInsertBlocked atomic.Bool
+	// isSuspended keeps a discarded index from being rebuilt.
+	isSuspended atomic.Bool
 	// firstStepDone is closed after the first step of maintenance, which loads the filters.
 	firstStepDone chan struct{}
 	// progress is notified after inserts.
@@ -65,6 +67,10 @@ func (x *indexer) followLog(ctx context.Context) {
 
 func (x *indexer) insertNextBatches(ctx context.Context) {
 	from := x.index.GetNextIndex()
+	if x.isSuspended.Load() {
+		notify.Sleep(ctx, readRetryDelay)
+		return
+	}
 	batches, err := x.log.ReadBatches(ctx, from, readBytes)
 	if err != nil && ctx.Err() == nil {
 		x.logger.Warn("cannot read the log for the request ID index; retrying", "batch_index", from, "error", err)
@@ -91,7 +97,9 @@ func (x *indexer) maintainIndex(ctx context.Context) {
 		x.maintenanceDone.Notify()
 		switch {
 		case errors.Is(err, dedup.ErrDamaged):
-			x.logger.Warn("rebuilding the request ID index from the log", "error", err)
+			if !x.isSuspended.Load() {
+				x.logger.Warn("rebuilding the request ID index from the log", "error", err)
+			}
 			if cancel := x.cancelRead.Load(); cancel != nil {
 				(*cancel)()
 			}

@@ -178,6 +178,9 @@ func (p *Pipeline) SetAdmission(admission Admission) {
 // IsIndexCurrent reports whether this voter could order appends without a long wait for its
 // index. A voter for which it is false should not campaign, and a leader should transfer.
 func (p *Pipeline) IsIndexCurrent() bool {
+	if p.indexer.isSuspended.Load() {
+		return false
+	}
 	logTip, indexTip := p.config.Log.Tip(), p.index.Tip()
 	if logTip.Index <= indexTip.Index+maxTransientLagBatches && !p.indexer.isInsertBlocked.Load() {
 		return true

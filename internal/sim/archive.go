@@ -26,7 +26,7 @@ func (c *cluster) readArchive(from event.Index) []event.Batch {
 	return feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes).TrimBatches(c.checker.log[from-1 : c.archive.endIndex])
 }
 
-// removeArchivedPrefix keeps one sealed segment. It honors no hold, so that checkpoints go stale.
+// removeArchivedPrefix keeps one sealed segment.
 func (v *voter) removeArchivedPrefix() {
 	model, store := &v.cluster.archive, v.disk.store
 	if model.isDown || v.disk.isStalled {
@@ -35,7 +35,7 @@ func (v *voter) removeArchivedPrefix() {
 	model.endIndex = max(model.endIndex, v.summary.Commit.Index)
 	limit := archive.Window{
 		SegmentBases: store.Log().ListSegmentBases(), Damage: store.ListDamage(), SegmentBytes: store.GetSegmentBytes(),
-		MaxBytes: store.GetSegmentBytes(), FreeBytes: 1 << 40, HeldIndex: model.endIndex,
+		MaxBytes: store.GetSegmentBytes(), FreeBytes: 1 << 40,
 	}.SelectPrefix(v.summary.StoredIndex)
 	if limit > store.FindIndexedPrefix() {
 		v.intake.index.SealTable()
@@ -91,7 +91,12 @@ func (v *voter) installCheckpoint(copied copiedCheckpoint, copyOperationCount, o
 	c, d := v.cluster, &v.disk
 	c.tracef("%s copies a checkpoint at index %d", v.name, copied.Base.Index)
 	d.interruptAfter(copyOperationCount, func() {
-		staged, err := d.store.BeginCheckpointCopy(copied.Checkpoint)
+		// The index's files are removed concurrently with the start of the copy.
+		if v.intake.index.Discard(); c.drawChance(0.8) {
+			_, _ = v.intake.index.Maintain() // It reports the discard.
+			v.maintainIndex()
+		}
+		staged, err := d.store.BeginCheckpointCopy(copied.Checkpoint, v.summary.StoredIndex)
 		for err == nil {
 			position, remainingBytes := staged.GetNextPosition()
 			if remainingBytes == 0 {

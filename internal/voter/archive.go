@@ -27,7 +27,8 @@ type tieredLog struct {
 	consensus *consensus
 	// archiver is nil without --archive.
 	archiver *archive.Archiver
-	holds    holdTable
+	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
+	isPullSuspended atomic.Bool
 	// checkpointProgress is nil unless this voter is copying a checkpoint.
 	checkpointProgress atomic.Pointer[service.CatchUpProgress]
 }

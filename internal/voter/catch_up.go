@@ -38,23 +38,25 @@ func (c *consensus) runCatchUp(ctx context.Context) {
 }
 
 func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
-	// A checkpoint replaces these batches, which the sources would read from the archive.
-	isCopyingCheckpoint := func() bool { return c.history.checkpointProgress.Load() != nil }
-	if isCopyingCheckpoint() {
+	isPullSuspended := c.history.isPullSuspended.Load
+	if isPullSuspended() {
 		return errInstallRefused
 	}
-	if after.Index == 0 && len(selectCheckpointSources(c.renewHolds(ctx), c.getSummary())) > 0 {
-		notify.Sleep(ctx, holdRenewalInterval)
+	// An empty voter must not begin to pull the whole archive before its checkpoint is planned.
+	if after.Index == 0 && !isContinuedByPeers(0, c.listPeerRanges(ctx)) {
+		notify.Sleep(ctx, planInterval)
 		return errInstallRefused
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone || isCopyingCheckpoint() }) // Either result ends the pull.
+		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone || isPullSuspended() }) // Either result ends the pull.
 	}()
 	isUrgent := func() bool { return c.getSummary().CatchUp == raft.CatchUpUrgent }
+	retention := retentionWaiter{isRemovalOverdue: c.history.isRemovalOverdue, getBase: c.history.Base}
 	return c.log.CatchUp(ctx, after, isUrgent, func(batches []event.Batch) error {
+		retention.waitForRemoval(ctx)
 		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.BacklogBytes < catchUpBacklogBytes }); err != nil {
 			return err
 		}

@@ -1,21 +1,21 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const holdRenewalInterval = time.Second
+// planInterval separates the decisions of a checkpointPlanner, and is the timeout of their requests.
+const planInterval = time.Second
 
 // errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
 // store opens, so a running voter never sees its log, index or state jump.
@@ -36,69 +36,74 @@ func waitUntilUnlocked(ctx context.Context, dataDirectory string) bool {
 	return false
 }
 
-// peerRange is the committed batches on another voter's disk: those after baseIndex, through storedIndex.
-type peerRange struct {
-	id                     raft.VoterID
-	baseIndex, storedIndex event.Index
-}
-
-// copyCheckpoints stages a checkpoint if the other voters have removed batches that this one lacks.
+// copyCheckpoints stages a checkpoint whenever a checkpointPlanner asks for one.
 func (s *storage) copyCheckpoints(ctx context.Context) error {
 	c := s.consensus
-	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, holdRenewalInterval) {
-		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp != raft.CatchUpNone }); err != nil {
+	planner := checkpointPlanner{isReplaying: s.store.HasInstalledCheckpoint()}
+	// Only copies are timed, so that a pause of this process does not count as a stalled replay.
+	var copyDuration time.Duration
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, planInterval) {
+		sourceName, _ := s.store.DescribeCheckpointCopy()
+		needsPlan := func(s *raft.Summary) bool {
+			return s.CatchUp != raft.CatchUpNone || sourceName != "" && s.Phase == raft.PhaseVerified
+		}
+		if summary := c.getSummary(); !needsPlan(&summary) {
+			c.history.isPullSuspended.Store(false)
+			c.pipeline.ResumeIndexing()
+			if summary.Phase == raft.PhaseVerified && summary.Leader != raft.NoVoter {
+				planner = checkpointPlanner{}
+			}
+			if _, err := c.waitUntil(ctx, needsPlan); err != nil {
+				break
+			}
+		}
+		state := s.readCatchUpState(ctx)
+		isNeeded, sources := planner.planCheckpoint(state, copyDuration+planInterval)
+		if c.history.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
+			_ = s.store.DiscardCheckpointCopy() // The next decision repeats a failed removal.
+			c.pipeline.ResumeIndexing()
+		}
+		startTime := time.Now()
+		if err := s.trySources(ctx, sources, state.stagedBytes); err != nil {
+			return err
+		}
+		copyDuration = time.Since(startTime)
+	}
+	return nil
+}
+
+func (s *storage) readCatchUpState(ctx context.Context) catchUpState {
+	c := s.consensus
+	peers, summary := c.listPeerRanges(ctx), c.getSummary()
+	sourceName, stagedBytes := s.store.DescribeCheckpointCopy()
+	return catchUpState{
+		commitIndex: summary.Commit.Index, stagedBytes: stagedBytes, stagedSource: raft.VoterID(slices.Index(c.names, sourceName)),
+		indexBytes: s.store.MeasureIndexBytes(), leader: summary.Leader, peers: peers, hasMajority: len(peers) >= len(c.names)/2,
+	}
+}
+
+// trySources ends after an attempt that changes stagedBytes, whose progress the next source would discard.
+// Its only error is vfs.ErrWriteFailed.
+func (s *storage) trySources(ctx context.Context, sources []raft.VoterID, stagedBytes int64) error {
+	for _, source := range sources {
+		err := s.stageCheckpoint(ctx, source)
+		if errors.Is(err, vfs.ErrWriteFailed) {
+			return err
+		}
+		if ctx.Err() != nil {
 			break
 		}
-		peers := c.renewHolds(ctx)
-		sources := selectCheckpointSources(peers, c.getSummary())
-		if len(sources) == 0 && len(peers) == len(c.names)-1 {
-			_ = s.store.DiscardCheckpointCopy() // The next catch-up repeats a failed removal.
-		}
-		for _, source := range sources {
-			err := s.stageCheckpoint(ctx, source.id)
-			if ctx.Err() != nil {
-				return nil
-			}
-			c.logger.Warn("cannot copy a checkpoint; retrying", "source", c.names[source.id], "error", err)
+		s.consensus.logger.Warn("cannot copy a checkpoint; retrying", "source", s.consensus.names[source], "error", err)
+		if _, currentBytes := s.store.DescribeCheckpointCopy(); currentBytes != stagedBytes || errors.Is(err, syscall.ENOSPC) {
+			break
 		}
 	}
 	return nil
 }
 
-// selectCheckpointSources returns nothing if the peers' disks together continue this voter's log.
-// Its order is stable, so that an interrupted copy resumes at the same source, and the leader is last.
-func selectCheckpointSources(peers []peerRange, own raft.Summary) []peerRange {
-	if isContinuedByPeers(own.Commit.Index, peers) {
-		return nil
-	}
-	var replicas, leader []peerRange
-	for _, peer := range peers {
-		switch {
-		case !isContinuedByPeers(peer.baseIndex, peers):
-			// That peer needs a checkpoint itself. After installing its one, this voter would copy another in full.
-		case peer.id == own.Leader:
-			leader = append(leader, peer)
-		default:
-			replicas = append(replicas, peer)
-		}
-	}
-	return append(replicas, leader...)
-}
-
-// isContinuedByPeers reports whether the peers' disks together have all batches from index to the highest base.
-func isContinuedByPeers(index event.Index, peers []peerRange) bool {
-	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }) {
-		if peer.baseIndex > index {
-			return false
-		}
-		index = max(index, peer.storedIndex)
-	}
-	return true
-}
-
-// renewHolds asks every other voter to keep the batches that this one lacks, and returns the answers.
-func (c *consensus) renewHolds(ctx context.Context) []peerRange {
-	ctx, cancel := context.WithTimeout(ctx, holdRenewalInterval)
+// listPeerRanges asks every other voter what it stores, and returns the answers.
+func (c *consensus) listPeerRanges(ctx context.Context) []peerRange {
+	ctx, cancel := context.WithTimeout(ctx, planInterval)
 	defer cancel()
 	peers := make([]peerRange, len(c.names))
 	var requests sync.WaitGroup
@@ -108,9 +113,9 @@ func (c *consensus) renewHolds(ctx context.Context) []peerRange {
 		}
 		requests.Go(func() {
 			_ = c.useCheckpointConn(ctx, id, func(conn *transport.Conn) error { // A voter that fails is omitted.
-				baseIndex, storedIndex, err := requestHold(conn, c.getSummary().Commit.Index)
+				peer, err := requestRange(conn, id, c.getSummary().Commit.EndOffset)
 				if err == nil {
-					peers[id] = peerRange{id: id, baseIndex: baseIndex, storedIndex: storedIndex}
+					peers[id] = peer
 				}
 				return err
 			})
@@ -132,20 +137,16 @@ func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use 
 	return use(conn)
 }
 
-// stageCheckpoint stops the voter after a successful copy. It returns only then, because the holds
-// and the suspension of pulls must last while the requests in flight drain.
+// stageCheckpoint stops the voter after a successful copy. It returns only then, because the
+// suspension of pulls must last while the requests in flight drain.
 func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) error {
 	c := s.consensus
 	defer c.history.checkpointProgress.Store(nil)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		for notify.Sleep(ctx, holdRenewalInterval) {
-			c.renewHolds(ctx)
-		}
-	}()
 	err := c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
-		download := checkpointDownload{conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary, progress: &c.history.checkpointProgress}
+		download := checkpointDownload{
+			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
+			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex,
+		}
 		staged, err := download.copyCurrentCheckpoint(ctx)
 		if err != nil {
 			return err

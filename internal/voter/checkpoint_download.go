@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// maxPassCount is a bound because, under load, the source removes segments during every pass.
+	maxPassCount = 2
 	// maxChunksInFlight overlaps the source's reads, the round trip and this voter's writes.
 	// The chunks queue for at most 8 ms on a link of 1 Gbit/s.
 	maxChunksInFlight = 4
@@ -35,35 +37,36 @@ type checkpointDownload struct {
 	source     raft.VoterID
 	getSummary func() raft.Summary
 	progress   *atomic.Pointer[service.CatchUpProgress]
+	// discardIndex frees the space of this voter's own index. The disk need not fit two.
+	discardIndex func()
 }
 
-// copyCurrentCheckpoint returns a complete copy of a checkpoint that the source's log continues.
-// A source that lacks disk space removes held segments. The download then continues with a newer
-// checkpoint, which shares most files; after an installation it would have to copy them all again.
-func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (*voterstore.CheckpointCopy, error) {
-	for {
+// copyCurrentCheckpoint returns a complete copy. If the source removes segments during the first
+// pass, a second one adds the changed files of a newer checkpoint, which leaves less to replay.
+func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (staged *voterstore.CheckpointCopy, err error) {
+	var stagedBase event.Tip
+	for range maxPassCount {
 		reply, err := callSource(d.conn, frameOpen)
 		if err != nil {
 			return nil, err
 		}
 		checkpoint, err := voterstore.DecodeCheckpoint(reply)
-		if err != nil {
-			return nil, err
+		if err != nil || staged != nil && checkpoint.Base == stagedBase {
+			return staged, err
 		}
-		staged, err := d.store.BeginCheckpointCopy(checkpoint)
-		if err != nil {
+		d.discardIndex()
+		if staged, err = d.store.BeginCheckpointCopy(checkpoint, d.getSummary().StoredIndex); err != nil {
 			return nil, err
 		}
 		_, remainingBytes := staged.GetNextPosition()
 		d.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
 			"source", d.conn.Peer().Name, "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
-		if err := d.copyChunks(ctx, staged, checkpoint.Base); err != nil {
+		stagedBase = checkpoint.Base
+		if err := d.copyChunks(ctx, staged, stagedBase); err != nil {
 			return nil, err
 		}
-		if baseIndex, _, err := requestHold(d.conn, d.getSummary().Commit.Index); err != nil || baseIndex <= checkpoint.Base.Index {
-			return staged, err
-		}
 	}
+	return staged, nil
 }
 
 func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.CheckpointCopy, base event.Tip) error {
@@ -104,15 +107,18 @@ func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.
 	return nil
 }
 
-// requestHold asks the source to keep the batches after commitIndex, and returns the range that it has.
-func requestHold(conn *transport.Conn, commitIndex event.Index) (baseIndex, storedIndex event.Index, err error) {
-	reply, err := callSource(conn, frameHold, uint64(commitIndex))
+// requestRange returns what the voter id stores. endOffset is this voter's.
+func requestRange(conn *transport.Conn, id raft.VoterID, endOffset event.Offset) (peerRange, error) {
+	reply, err := callSource(conn, frameRange, uint64(endOffset))
 	if err != nil {
-		return 0, 0, err
+		return peerRange{}, err
 	}
 	decoder := wire.NewDecoder(reply)
-	baseIndex, storedIndex = event.Index(decoder.ReadUvarint()), event.Index(decoder.ReadUvarint())
-	return baseIndex, storedIndex, decoder.Finish()
+	peer := peerRange{
+		id: id, baseIndex: event.Index(decoder.ReadUvarint()), storedIndex: event.Index(decoder.ReadUvarint()),
+		gapBytes: int64(decoder.ReadUvarint()), isCatchingUp: decoder.ReadBool(),
+	}
+	return peer, decoder.Finish()
 }
 
 func callSource(conn *transport.Conn, kind transport.Kind, arguments ...uint64) ([]byte, error) {

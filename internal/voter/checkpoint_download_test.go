@@ -21,7 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// scriptedSource serves checkpoints in turn. Its log always starts at the base of the last one.
+// scriptedSource serves checkpoints in turn, and then repeats the last one.
 type scriptedSource struct {
 	checkpoints  []voterstore.Checkpoint
 	isCommitSlow bool
@@ -43,12 +43,9 @@ func (s *scriptedSource) serveConn(conn *transport.Conn) {
 		var reply wire.Encoder
 		isDeferred := false
 		switch decoder := wire.NewDecoder(request.Payload); request.Kind {
-		case frameHold:
-			reply.PutUvarint(uint64(s.checkpoints[len(s.checkpoints)-1].Base.Index))
-			reply.PutUvarint(1000)
 		case frameOpen:
-			reply.Buffer = s.checkpoints[openCount].Encode()
-			openCount++
+			openCount = min(openCount+1, len(s.checkpoints))
+			reply.Buffer = s.checkpoints[openCount-1].Encode()
 		default:
 			reply.PutBool(s.isCommitSlow)
 			file := s.checkpoints[openCount-1].Files[decoder.ReadUvarint()]
@@ -62,7 +59,7 @@ func (s *scriptedSource) serveConn(conn *transport.Conn) {
 	}
 }
 
-// requireDownload checks that a download stages every byte of the source's last checkpoint.
+// requireDownload checks that a download stages every byte of the checkpoint of its last pass.
 func (s *scriptedSource) requireDownload(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	segmenttest.RequireNoError(t, err)
@@ -83,12 +80,12 @@ func (s *scriptedSource) requireDownload(t *testing.T) {
 	defer store.Close()
 
 	download := checkpointDownload{
-		conn: conn, store: store, logger: slog.New(slog.DiscardHandler),
+		conn: conn, store: store, logger: slog.New(slog.DiscardHandler), discardIndex: func() {},
 		getSummary: func() raft.Summary { return raft.Summary{} }, progress: new(atomic.Pointer[service.CatchUpProgress]),
 	}
 	_, err = download.copyCurrentCheckpoint(t.Context())
 	segmenttest.RequireNoError(t, err)
-	for _, file := range s.checkpoints[len(s.checkpoints)-1].Files {
+	for _, file := range s.checkpoints[min(len(s.checkpoints), maxPassCount)-1].Files {
 		var expected []byte
 		for int64(len(expected)) < file.Size {
 			expected = append(expected, generateChunk(file, int64(len(expected)))...)
@@ -103,11 +100,12 @@ const sharedChunkCount = 41
 
 var sharedRun = voterstore.CheckpointFile{Path: "index/shared", ContentID: 1, Size: sharedChunkCount*checkpointChunkBytes - 7}
 
-func TestDownloadContinuesWithANewerCheckpointWhenHeldSegmentsAreRemoved(t *testing.T) {
+func TestDownloadContinuesWithOneNewerCheckpointWhileSegmentsAreRemoved(t *testing.T) {
 	for _, isCommitSlow := range []bool{false, true} {
 		source := scriptedSource{isCommitSlow: isCommitSlow, checkpoints: []voterstore.Checkpoint{
 			{Base: event.Tip{Index: 10}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/merged", ContentID: 2, Size: 100}}},
 			{Base: event.Tip{Index: 20}, Files: []voterstore.CheckpointFile{sharedRun, {Path: "index/new", ContentID: 3, Size: checkpointChunkBytes}}},
+			{Base: event.Tip{Index: 30}, Files: []voterstore.CheckpointFile{sharedRun}},
 		}}
 		source.requireDownload(t)
 		// The last chunk of sharedRun is read twice, because a resumed copy distrusts its last sync interval.

@@ -14,14 +14,14 @@ import (
 )
 
 // transport.ChannelCheckpoint carries requests, which are answered in order. A reply has the kind
-// of its request, and a failure closes the connection.
+// of its request, and a failure closes the connection. Files are read in order.
 //
 //	kind        request                               reply
-//	frameHold   the receiver's commit index uvarint   base index uvarint | stored index uvarint
+//	frameRange  the receiver's end offset uvarint     base index uvarint | stored index uvarint | gap bytes uvarint | is catching up bool
 //	frameOpen   empty                                 voterstore.Checkpoint
 //	frameRead   file index uvarint | offset uvarint   is commit slow bool | the file's next checkpointChunkBytes, or its rest
 const (
-	frameHold transport.Kind = iota + 1
+	frameRange transport.Kind = iota + 1
 	frameOpen
 	frameRead
 )
@@ -62,10 +62,12 @@ func (t *tieredLog) serveCheckpoints(conn *transport.Conn) {
 func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]byte, err error) {
 	var reply wire.Encoder
 	switch decoder := wire.NewDecoder(request.Payload); request.Kind {
-	case frameHold:
-		s.log.holds.renewHold(s.peer, event.Index(decoder.ReadUvarint()))
+	case frameRange:
+		summary := s.log.consensus.getSummary()
 		reply.PutUvarint(uint64(s.log.Base().Index))
-		reply.PutUvarint(uint64(s.log.consensus.getSummary().StoredIndex))
+		reply.PutUvarint(uint64(summary.StoredIndex))
+		reply.PutUvarint(uint64(s.log.describeWindow().EstimateRemovedBytes(event.Offset(decoder.ReadUvarint()), summary.Commit.EndOffset)))
+		reply.PutBool(summary.CatchUp != raft.CatchUpNone)
 		return [][]byte{reply.Buffer}, decoder.Finish()
 	case frameOpen:
 		opened, err := s.log.store.OpenCheckpoint(s.log.GetClusterID())
@@ -77,6 +79,7 @@ func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]by
 		return [][]byte{opened.Encode()}, decoder.Finish()
 	case frameRead:
 		position := voterstore.CheckpointPosition{FileIndex: int(decoder.ReadUvarint()), Offset: int64(decoder.ReadUvarint())}
+		s.source.CloseFilesBefore(position.FileIndex)
 		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)
 		reply.PutBool(s.log.consensus.log.IsCommitSlow())
 		return [][]byte{reply.Buffer, chunk}, errors.Join(decoder.Finish(), err)

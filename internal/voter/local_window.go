@@ -1,44 +1,10 @@
 package voter
 
 import (
-	"math"
-	"sync"
-	"time"
-
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
-
-// holdDuration outlasts the restart with which a voter installs a checkpoint.
-const holdDuration = 10 * time.Second
-
-// holdTable has the commit index of each voter that is catching up. Without it, the segments
-// after a checkpoint could be removed during its copy, and the copy would start again indefinitely.
-type holdTable struct {
-	mutex       sync.Mutex
-	indexes     [raft.MaxVoters]event.Index
-	expiryTimes [raft.MaxVoters]time.Time
-}
-
-func (h *holdTable) renewHold(id raft.VoterID, index event.Index) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.indexes[id], h.expiryTimes[id] = index, time.Now().Add(holdDuration)
-}
-
-func (h *holdTable) getLowestIndex() event.Index {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	lowest := event.Index(math.MaxUint64)
-	for id, index := range h.indexes {
-		if time.Now().Before(h.expiryTimes[id]) {
-			lowest = min(lowest, index)
-		}
-	}
-	return lowest
-}
 
 func (t *tieredLog) GetBase() event.Tip { return t.Base() }
 
@@ -49,13 +15,22 @@ func (t *tieredLog) GetFreeBytes() int64 {
 
 func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
 
+func (t *tieredLog) describeWindow() archive.Window {
+	return archive.Window{
+		SegmentBases: t.ListSegmentBases(), Damage: t.ListDamage(), SegmentBytes: t.store.GetSegmentBytes(),
+		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(),
+	}
+}
+
+func (t *tieredLog) isRemovalOverdue() bool {
+	record, _ := archive.DecodeRecord(t.ListState(archive.StateKey)) // An unreadable record covers nothing.
+	return t.archiver != nil && t.describeWindow().IsRemovalOverdue(record.GetLast().End.Index)
+}
+
 // SelectPrefix also requests the checkpoints that would let a later call select more.
 func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
 	c := t.consensus
-	window := archive.Window{
-		SegmentBases: t.ListSegmentBases(), Damage: t.ListDamage(), SegmentBytes: t.store.GetSegmentBytes(),
-		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(), HeldIndex: t.holds.getLowestIndex(),
-	}
+	window := t.describeWindow()
 	// The replicated state can be ahead of the disk, whose batches above StoredIndex may never commit.
 	limit := window.SelectPrefix(min(archivedIndex, c.getSummary().StoredIndex))
 	if limit == 0 {

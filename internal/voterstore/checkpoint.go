@@ -22,8 +22,10 @@ const checkpointVersion = 1
 // index and the replicated state. Both may cover more than Base.
 type Checkpoint struct {
 	ClusterID event.ClusterID
-	Base      event.Tip
-	Files     []CheckpointFile
+	// SourceName is the voter whose files these are.
+	SourceName string
+	Base       event.Tip
+	Files      []CheckpointFile
 }
 
 // CheckpointFile is one file of a Checkpoint.
@@ -37,10 +39,11 @@ type CheckpointFile struct {
 
 // Encode returns:
 //
-//	version u8 | cluster ID | base tip | file count uvarint | (path bytes, content ID u64, size uvarint)...
+//	version u8 | cluster ID | source name bytes | base tip | file count uvarint | (path bytes, content ID u64, size uvarint)...
 func (c *Checkpoint) Encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{checkpointVersion}}
 	c.ClusterID.Encode(&encoder)
+	encoder.PutString(c.SourceName)
 	c.Base.Encode(&encoder)
 	encoder.PutUvarint(uint64(len(c.Files)))
 	for _, file := range c.Files {
@@ -55,7 +58,7 @@ func (c *Checkpoint) Encode() []byte {
 func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("checkpoint", checkpointVersion)
-	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), Base: event.DecodeTip(decoder)}
+	decoded := Checkpoint{ClusterID: event.DecodeClusterID(decoder), SourceName: decoder.ReadString(), Base: event.DecodeTip(decoder)}
 	for count := decoder.ReadCount(); len(decoded.Files) < count && decoder.Err() == nil; {
 		file := CheckpointFile{Path: decoder.ReadString(), ContentID: decoder.ReadUint64(), Size: int64(decoder.ReadUvarint())}
 		isKnown := file.Path == logstate.CheckpointFileName || filepath.Dir(filepath.Clean(file.Path)) == dedup.DirectoryName
@@ -71,14 +74,15 @@ func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 type CheckpointSource struct {
 	Checkpoint
 	// contents parallels Files.
-	contents  []io.ReaderAt
-	openFiles []vfs.File
+	contents []io.ReaderAt
+	// closedCount files have been closed.
+	closedCount int
 }
 
 // OpenCheckpoint describes what stands in for the removed prefix of the log. It can fail beside a
 // merge of the index, and may then be repeated.
 func (s *Store) OpenCheckpoint(clusterID event.ClusterID) (*CheckpointSource, error) {
-	source := &CheckpointSource{Checkpoint: Checkpoint{ClusterID: clusterID, Base: s.log.Base()}}
+	source := &CheckpointSource{Checkpoint: Checkpoint{ClusterID: clusterID, SourceName: s.config.Name, Base: s.log.Base()}}
 	if err := errors.Join(s.addStateFile(source), s.addIndexFiles(source)); err != nil {
 		source.Close()
 		return nil, fmt.Errorf("open a checkpoint: %w", err)
@@ -107,12 +111,8 @@ func (s *Store) addIndexFiles(source *CheckpointSource) error {
 		if err != nil {
 			return err
 		}
-		source.openFiles, source.contents = append(source.openFiles, file), append(source.contents, file)
-		size, err := file.Size()
-		if err != nil {
-			return err
-		}
-		source.Files = append(source.Files, CheckpointFile{Path: path, ContentID: run.ContentID, Size: size})
+		source.contents = append(source.contents, file)
+		source.Files = append(source.Files, CheckpointFile{Path: path, ContentID: run.ContentID, Size: run.Size})
 	}
 	if len(index.Runs) > 0 {
 		source.addContents(filepath.Join(dedup.DirectoryName, index.ManifestName), index.ManifestContents)
@@ -127,7 +127,7 @@ func (c *CheckpointSource) addContents(path string, contents []byte) {
 
 // ReadChunk returns up to maxBytes from position.
 func (c *CheckpointSource) ReadChunk(position CheckpointPosition, maxBytes int64) ([]byte, error) {
-	if position.FileIndex < 0 || position.FileIndex >= len(c.Files) || position.Offset < 0 || position.Offset >= c.Files[position.FileIndex].Size {
+	if position.FileIndex < c.closedCount || position.FileIndex >= len(c.Files) || position.Offset < 0 || position.Offset >= c.Files[position.FileIndex].Size {
 		return nil, fmt.Errorf("the checkpoint has no byte %d in file %d", position.Offset, position.FileIndex)
 	}
 	chunk := make([]byte, min(maxBytes, c.Files[position.FileIndex].Size-position.Offset))
@@ -135,9 +135,15 @@ func (c *CheckpointSource) ReadChunk(position CheckpointPosition, maxBytes int64
 	return chunk, err
 }
 
-// Close releases the files.
-func (c *CheckpointSource) Close() {
-	for _, file := range c.openFiles {
-		file.Close()
+// CloseFilesBefore releases the files that precede Files[fileIndex]. An open run keeps its disk
+// space after a merge has replaced it.
+func (c *CheckpointSource) CloseFilesBefore(fileIndex int) {
+	for ; c.closedCount < min(fileIndex, len(c.contents)); c.closedCount++ {
+		if file, isFile := c.contents[c.closedCount].(io.Closer); isFile {
+			file.Close()
+		}
 	}
 }
+
+// Close releases all files.
+func (c *CheckpointSource) Close() { c.CloseFilesBefore(len(c.contents)) }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
@@ -29,8 +30,8 @@ type CheckpointPosition struct {
 	Offset    int64
 }
 
-// CheckpointCopy stages another voter's Checkpoint, which the next Open installs. Until then it
-// changes nothing that the voter relies on. A Store has at most one in use.
+// CheckpointCopy stages another voter's Checkpoint, which the next Open installs. A
+// Store has at most one in use.
 type CheckpointCopy struct {
 	store      *Store
 	checkpoint Checkpoint
@@ -38,8 +39,13 @@ type CheckpointCopy struct {
 	stagedBytes []int64
 }
 
-// BeginCheckpointCopy keeps whatever an interrupted copy has staged of the same files.
-func (s *Store) BeginCheckpointCopy(checkpoint Checkpoint) (*CheckpointCopy, error) {
+// BeginCheckpointCopy keeps whatever an interrupted copy has staged of the same files. To free space, it
+// first removes the sealed segments that the source has already removed, and that are thus archived.
+// The stored batches through storedIndex must be committed.
+func (s *Store) BeginCheckpointCopy(checkpoint Checkpoint, storedIndex event.Index) (*CheckpointCopy, error) {
+	if err := s.removeSegmentsThrough(min(checkpoint.Base.Index, storedIndex)); err != nil {
+		return nil, err
+	}
 	fileSystem, descriptionPath := s.config.FS, s.getPath(stagingDirectoryName, incompleteName)
 	if err := fileSystem.MkdirAll(s.getPath(stagingDirectoryName, dedup.DirectoryName)); err != nil {
 		return nil, err
@@ -59,6 +65,15 @@ func (s *Store) BeginCheckpointCopy(checkpoint Checkpoint) (*CheckpointCopy, err
 		staged.stagedBytes = append(staged.stagedBytes, s.measureDurableBytes(file))
 	}
 	return staged, vfs.WriteChecksummedFile(fileSystem, descriptionPath, checkpoint.Encode())
+}
+
+// DescribeCheckpointCopy returns the source and the progress of an interrupted copy, or zero values.
+func (s *Store) DescribeCheckpointCopy() (sourceName string, stagedBytes int64) {
+	interrupted, _ := s.readStagedCheckpoint(incompleteName) // Without a description, no file is kept.
+	for _, file := range interrupted.Files {
+		stagedBytes += s.measureDurableBytes(file)
+	}
+	return interrupted.SourceName, stagedBytes
 }
 
 // measureDurableBytes excludes the last sync interval, which a power loss may have torn.

@@ -16,19 +16,31 @@ import (
 // startIndexedVoter is startVoter with an index and a state checkpoint of the first indexedCount batches.
 func startIndexedVoter(t *testing.T, batches []event.Batch, indexedCount int) (machine, *Store) {
 	host, store := startVoter(t, batches)
-	index, err := dedup.Open(dedup.Config{FS: host.disk, Directory: store.getPath(dedup.DirectoryName), Hash: dedup.SipHash, MemoryBytes: 64 << 10})
-	RequireNoError(t, err)
+	index := openIndex(t, store)
 	defer index.Close()
 	for _, batch := range batches[:indexedCount] {
 		RequireNoError(t, index.Insert(batch))
 	}
 	index.SealTable()
-	for backlog := 1; backlog > 0; {
-		backlog, err = index.Maintain()
-		RequireNoError(t, err)
-	}
+	finishMaintenance(t, index)
 	RequireNoError(t, logstate.WriteCheckpoint(host.disk, "/data", newState(3).ClusterID, logstate.NewMachine(index.Tip())))
 	return host, store
+}
+
+func openIndex(t *testing.T, store *Store) *dedup.Index {
+	index, err := dedup.Open(dedup.Config{FS: store.config.FS, Directory: store.getPath(dedup.DirectoryName), Hash: dedup.SipHash, MemoryBytes: 64 << 10})
+	RequireNoError(t, err)
+	return index
+}
+
+// finishMaintenance also empties an index that is damaged or discarded.
+func finishMaintenance(t *testing.T, index *dedup.Index) {
+	for backlog := 1; backlog > 0; {
+		var err error
+		if backlog, err = index.Maintain(); !errors.Is(err, dedup.ErrDamaged) {
+			RequireNoError(t, err)
+		}
+	}
 }
 
 func openCheckpoint(t *testing.T, store *Store) *CheckpointSource {
@@ -39,7 +51,7 @@ func openCheckpoint(t *testing.T, store *Store) *CheckpointSource {
 }
 
 func copyCheckpoint(t *testing.T, source *CheckpointSource, store *Store) (copiedBytes int64, err error) {
-	staged, err := store.BeginCheckpointCopy(source.Checkpoint)
+	staged, err := store.BeginCheckpointCopy(source.Checkpoint, 0)
 	RequireNoError(t, err)
 	position, copiedBytes := staged.GetNextPosition()
 	for remainingBytes := copiedBytes; remainingBytes > 0; position, remainingBytes = staged.GetNextPosition() {
@@ -115,6 +127,59 @@ func TestCheckpointInstallationIsAtomic(t *testing.T) {
 				RequireStored(t, reopened.Log(), batches[source.Base.Index:])
 			})
 		})
+	}
+}
+
+func TestCopyOntoAFullDiskFreesObsoleteFilesAndSurvivesCrashes(t *testing.T) {
+	batches := ExtendLog(nil, 3, 90, 1)
+	_, peer := startIndexedVoter(t, batches, 70)
+	RequireNoError(t, peer.RemovePrefix(70))
+	source := openCheckpoint(t, peer)
+	for _, stored := range [][]event.Batch{batches[:60], batches} {
+		host, store := startIndexedVoter(t, stored, 20)
+		const capacityBytes = 1 << 30
+		host.disk.SetCapacity(capacityBytes)
+		freeBytes, err := host.disk.GetFreeBytes("/data")
+		RequireNoError(t, err)
+		host.disk.SetCapacity(capacityBytes - freeBytes)
+		checkEveryInterruption(t, host, func() {
+			index := openIndex(t, store)
+			index.Discard()
+			finishMaintenance(t, index)
+			index.Close()
+			_, err := store.BeginCheckpointCopy(source.Checkpoint, GetTip(stored).Index)
+			RequireNoError(t, err)
+			_, err = copyCheckpoint(t, source, store)
+			RequireNoError(t, errors.Join(err, store.Close()))
+			if installed, _ := host.openStore(t, raft.FreshnessProven); !installed.HasInstalledCheckpoint() || installed.MeasureIndexBytes() != peer.MeasureIndexBytes() {
+				t.Errorf("the index has %d bytes, expected the source's %d", installed.MeasureIndexBytes(), peer.MeasureIndexBytes())
+			}
+		}, func(_ machine, reopened *Store) {
+			// The end of the log decides votes, and only the source's removed prefix is known to be archived.
+			base, tip := reopened.Log().Base(), reopened.Log().Tip()
+			if tip.Index < GetTip(stored).Index || base.Index > source.Base.Index {
+				t.Fatalf("the log has the batches after %d through %d", base.Index, tip.Index)
+			}
+			if base != tip {
+				RequireStored(t, reopened.Log(), batches[base.Index:tip.Index])
+			}
+			requireExactIndex(t, reopened, batches)
+		})
+	}
+}
+
+// requireExactIndex checks that the index finds every request ID through its own tip.
+func requireExactIndex(t *testing.T, store *Store, batches []event.Batch) {
+	index := openIndex(t, store)
+	defer index.Close()
+	finishMaintenance(t, index)
+	RequireNoError(t, index.Insert(batches[index.GetNextIndex()-1]))
+	for _, batch := range batches[:index.Tip().Index] {
+		for entry := range batch.Directory() {
+			if absentBefore := index.Probe(string(entry.RequestID)); absentBefore > entry.Offset {
+				t.Fatalf("the request ID at offset %d is reported absent before offset %d", entry.Offset, absentBefore)
+			}
+		}
 	}
 }
 

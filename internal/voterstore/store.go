@@ -47,6 +47,8 @@ type Store struct {
 	log        *segment.Log
 	origin     origin
 
+	hasInstalledCheckpoint bool
+
 	writeMutex sync.Mutex
 	state      *stateFiles
 	marker     *markerFile
@@ -118,7 +120,7 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 	if err != nil {
 		return raft.DiskImage{}, err
 	}
-	if isInstalled, err := s.installCheckpoint(&image); err != nil || !isInstalled {
+	if s.hasInstalledCheckpoint, err = s.installCheckpoint(&image); err != nil || !s.hasInstalledCheckpoint {
 		return image, err
 	}
 	s.log.Close()
@@ -155,6 +157,9 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 
 // Log returns the stored batches. Callers only read from it.
 func (s *Store) Log() *segment.Log { return s.log }
+
+// HasInstalledCheckpoint reports whether Open installed a CheckpointCopy.
+func (s *Store) HasInstalledCheckpoint() bool { return s.hasInstalledCheckpoint }
 
 // GetSegmentBytes returns the size of new segments.
 func (s *Store) GetSegmentBytes() int64 { return s.config.SegmentBytes }

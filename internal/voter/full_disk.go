@@ -1,0 +1,38 @@
+package voter
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/vfs"
+)
+
+// freeFullDisk acts while a full disk blocks the log's writes. It removes the indexed segments that
+// a peer has removed, and that are thus archived. Retention would first have to store the archive's
+// record of them, which can be a whole outage later in the log.
+func (s *storage) freeFullDisk(ctx context.Context) error {
+	c := s.consensus
+	var storedIndex event.Index
+	for notify.Sleep(ctx, planInterval) {
+		summary := c.getSummary()
+		isBlocked := s.isFull.Load() && summary.BacklogBytes > 0 && summary.StoredIndex == storedIndex
+		if storedIndex = summary.StoredIndex; !isBlocked {
+			continue
+		}
+		var limit event.Index
+		for _, peer := range c.listPeerRanges(ctx) {
+			limit = max(limit, min(peer.baseIndex, storedIndex))
+		}
+		if limit <= c.history.Base().Index {
+			continue
+		}
+		if err := s.store.RemovePrefix(limit); errors.Is(err, vfs.ErrWriteFailed) {
+			return err
+		}
+		c.state.RequestCheckpoint()
+		c.pipeline.FlushIndex()
+	}
+	return nil
+}

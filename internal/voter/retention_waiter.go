@@ -1,0 +1,32 @@
+package voter
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+// retentionTimeout is how long a catch-up waits for the removal of a segment. A quorum may need
+// this voter while its retention fails.
+const retentionTimeout = 10 * time.Second
+
+// retentionWaiter keeps a catch-up from filling the disk. Segments are removed only after a flush
+// of the index, which needs free space itself.
+type retentionWaiter struct {
+	isRemovalOverdue func() bool
+	getBase          func() event.Tip
+	// deadline is retentionTimeout after the first wait at base.
+	deadline time.Time
+	base     event.Tip
+}
+
+func (w *retentionWaiter) waitForRemoval(ctx context.Context) {
+	for isRunning := true; isRunning && w.isRemovalOverdue(); {
+		if base := w.getBase(); base != w.base || w.deadline.IsZero() {
+			w.base, w.deadline = base, time.Now().Add(retentionTimeout)
+		}
+		isRunning = time.Now().Before(w.deadline) && notify.Sleep(ctx, healthInterval)
+	}
+}
