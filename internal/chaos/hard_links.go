@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/member"
@@ -26,7 +27,7 @@ func listSegmentPaths(dataDirectory string) []string {
 }
 
 // linkDataDirectory hard-links a voter's log and index, but copies the last segment, which grows.
-// It omits the state files, which name their voter.
+// To another file system it copies every file. It omits the state files, which name their voter.
 func linkDataDirectory(source, destination string) error {
 	segments := listSegmentPaths(source)
 	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -38,12 +39,13 @@ func linkDataDirectory(source, destination string) error {
 			return os.MkdirAll(destinationPath, 0o700)
 		case !strings.Contains(path, "/"):
 			return nil
-		case path == segments[len(segments)-1]:
-			content, err := os.ReadFile(sourcePath)
-			return errors.Join(err, os.WriteFile(destinationPath, content, 0o600))
-		default:
-			return os.Link(sourcePath, destinationPath)
+		case path != segments[len(segments)-1]:
+			if err := os.Link(sourcePath, destinationPath); !errors.Is(err, syscall.EXDEV) {
+				return err
+			}
 		}
+		content, err := os.ReadFile(sourcePath)
+		return errors.Join(err, os.WriteFile(destinationPath, content, 0o600))
 	})
 }
 

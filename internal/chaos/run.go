@@ -95,7 +95,15 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	if scenario.maxRate > 0 {
 		config.Rate = min(config.Rate, scenario.maxRate)
 	}
-	r := &run{config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}}
+	var cleanups []func() error
+	if scenario.indexedIDCount > 0 && !scenario.hasHistory {
+		filler, err := BuildFillerLog(ctx, config.DataParent, scenario.indexedIDCount)
+		if err != nil {
+			return Result{}, err
+		}
+		scenario, config.History, cleanups = scenario.AddFillerLog(), filler, append(cleanups, filler.Remove)
+	}
+	r := &run{cleanups: cleanups, config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}}
 	r.result = Result{
 		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
 		Figures: map[string]Figure{},

@@ -34,6 +34,8 @@ type Scenario struct {
 	joinsGateways bool
 	// hasHistory starts the voters on Config.History.
 	hasHistory bool
+	// indexedIDCount, unless 0, is the size of the filler log that the scenario builds if it has no history.
+	indexedIDCount int
 	// hasLaggingVoter gives one voter none of that history, and leaves it to startDeferredMembers.
 	hasLaggingVoter bool
 	// appendsToVoters connects producers to the voters too, and so to any deposed leader.
@@ -52,7 +54,7 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, kafkaScenarios, randomScenarios, soakScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

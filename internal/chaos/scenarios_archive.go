@@ -24,8 +24,7 @@ var (
 	isReadyFromCheckpoint = statusCondition{"ready without the oldest events", func(s service.Status) bool { return s.IsReady && s.Archive.LocalStartOffset > 0 }}
 	warnsOfArchive        = statusCondition{"warning of the archive", func(s service.Status) bool { return s.Archive.IsFailing && len(s.Warnings) > 0 }}
 
-	leaveOnlyReserve = fault{name: "fill disk to its reserve", start: applyToEach(shrinkToReserve), stop: fillDisk.stop}
-	unmountArchive   = fault{
+	unmountArchive = fault{
 		name:              "unmount archive",
 		start:             func(r *run, _ []string) error { return os.Rename(r.getArchivePath(), r.getArchivePath()+".unmounted") },
 		stop:              func(r *run, _ []string) error { return os.Rename(r.getArchivePath()+".unmounted", r.getArchivePath()) },
@@ -71,17 +70,20 @@ var archiveScenarios = []Scenario{{
 	maxRate:        2000,
 	steps: []step{
 		injectFault(unmountArchive, selectNames(clientsName)), appendSegment, expectStatus(warnsOfArchive, allVoters),
-		injectFault(leaveOnlyReserve, allVoters), expectRefusal(client.ErrStorageFull),
+		injectFault(limitFreeSpace(voterstore.DefaultReservedBytes), allVoters), expectRefusal(client.ErrStorageFull),
 		healMembers(selectNames(clientsName)), expectProgress,
 	},
 }}
 
-func shrinkToReserve(_ *run, member localcluster.Member) error {
-	usedBytes, err := countAllocatedBytes(member.DataDirectory)
-	if err != nil {
-		return err
-	}
-	return mountMemoryDisk(member.DataDirectory, unix.MS_REMOUNT, fmt.Sprint("size=", usedBytes+voterstore.DefaultReservedBytes))
+// limitFreeSpace sets the size of each disk to what it has in use, plus freeBytes.
+func limitFreeSpace(freeBytes int64) fault {
+	return fault{name: fmt.Sprintf("limit free space to %d MiB", freeBytes>>20), stop: fillDisk.stop, start: applyToEach(func(_ *run, member localcluster.Member) error {
+		usedBytes, err := countAllocatedBytes(member.DataDirectory)
+		if err != nil {
+			return err
+		}
+		return mountMemoryDisk(member.DataDirectory, unix.MS_REMOUNT, fmt.Sprint("size=", usedBytes+freeBytes))
+	})}
 }
 
 func (r *run) getArchivePath() string { return filepath.Join(r.directory, "archive") }

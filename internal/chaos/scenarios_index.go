@@ -53,7 +53,7 @@ func (s Scenario) AddFillerLog() Scenario {
 	}
 	s.hasHistory = true
 	// This is the default of `serve`, and not the smaller one of `dev`.
-	s.memberFlags = map[service.Role][]string{service.RoleVoter: {"--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes)}}
+	s.memberFlags = map[service.Role][]string{service.RoleVoter: {"--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes)}, service.RoleFollower: s.memberFlags[service.RoleFollower]}
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
 	s.finalSteps = []step{expectOldDuplicates, measurePeakMemory}

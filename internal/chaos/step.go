@@ -63,10 +63,12 @@ func injectFor(duration time.Duration, injected fault, members selector) step {
 
 // injectDuring starts a fault, and heals it after action, which must start no fault.
 func injectDuring(action step, injected fault, members selector) step {
-	return chainSteps(injectFault(injected, members), action, func(r *run) error {
-		newest := r.activeFaults[len(r.activeFaults)-1:]
-		return r.healFaults(newest, newest[0].names)
-	})
+	return chainSteps(injectFault(injected, members), action, healNewestFault)
+}
+
+func healNewestFault(r *run) error {
+	newest := r.activeFaults[len(r.activeFaults)-1:]
+	return r.healFaults(newest, newest[0].names)
 }
 
 // healMembers ends every fault of the members.
