@@ -33,7 +33,54 @@ The figure misses a leak that starts in the last quarter, and up to 64 MiB on a 
 | Reading | One backoff, certificate expiry and receipt key for every member name ever seen | Remove each after the member leaves |
 
 These still grow, by design: the IDs of revoked tokens (8 bytes each), the archive's catalog, and the list of segments when there is no archive.
-The forwarder's and the leader's queues keep the capacity of their longest backlog, which reached 25 MB on a voter at 20,000 appends a second.
+
+## Two missed runs
+
+`quorlog-chaos run soak --secure --rate 9000 --enforce-targets` missed its targets twice on 8 cores, with no violated promise and no failed append. Their samples are lost.
+
+| Run | Growth | Target |
+|---|---|---|
+| Seed 1, 45 minutes | Voter descriptors +37, from about 85 to about 135 | 8 |
+| | Gateway heap +4.1 MB | 2 |
+| Seed 2, 28 minutes | Gateway heap +7.8 MB | 2 |
+| | Gateway resident +25.6 MB | 16 |
+| | Voter heap +16.04 MB | 16 |
+
+### Queues kept the capacity of their longest backlog
+
+We had seen 25 MB of that on a voter, and had wrongly accepted it as bounded. The bound is the 128 MiB of pending appends, and a longer run meets a longer backlog, so the heap rose in steps.
+Heap profiles named the forwarder's effects and attempt table, each connection's buffered replies, the leader's inbox and its table of request IDs.
+
+Package `capacity` now shrinks a container of over 16 KiB that is at most a quarter full. It also covers the replica's effects and writes, the committed request IDs,
+the send queues, the native API's connections and the client's calls. A connection buffers at most 512 replies.
+
+| When to trim | Evidence | Kept |
+|---|---|---|
+| After each use | Not built for the hot path. Under saturation, large and empty steps alternate, so each large one would reallocate. | For send queues and connections |
+| Once a second, from existing timers or the leader's announcements | Below | Yes |
+
+| On 32 shared cores | Before | After |
+|---|---|---|
+| Gateway heap without readers in minute 11, MB, seeds 1 and 2 | 5.8, 8.1 | 2.7, 3.0 |
+| `uplink`'s `BenchmarkAppend/burst=256`, µs, alternating | 7.8, 6.6, 6.7 | 6.8, 6.1, 6.7 |
+| `intake`'s `BenchmarkAppend`, µs, in which no trim is due | 1.42, 1.32, 1.39 | 1.44, 1.37, 1.58 |
+
+Both builds met every target in those runs of 14 and 15 minutes. The old one had most of its steps in the first half.
+
+### Each run of the index held two descriptors
+
+The targets of `/proc/PID/fd` showed no leak in 14 minutes: sockets varied without a trend, and 6 to 14 descriptors were runs of the request ID index.
+With the soak's 8 MiB of index memory, a merge of 11 million IDs or more is split into 16 runs. That is after minute 20, and adds 30 descriptors at once.
+We derive that this was the miss of seed 1.
+
+| Option | Descriptors | `BenchmarkIndex/Lookup`, µs, with 0.6 reads from the page cache |
+|---|---|---|
+| Two for each run | Grow with the index | 1.7, 1.9, 1.9 |
+| Open the file for each read (`5da2f0e`) | One for each read in progress | 5.9, 6.2, 6.0 |
+| That, and keep up to 128 files for at most a second (kept) | Up to 128 more | 2.0, 2.6, alternating with 1.9, 2.5 for the first row |
+
+One voter at 140,000 appends a second used 49 s of CPU with either of the first two. But 7 µs a read would be 0.4 cores at peak load with 10 billion IDs (derived).
+A lookup whose run has been merged and removed starts again. `EMFILE` fails the lookup, and causes no rebuild.
 
 ## An hour on 18 machines
 
@@ -60,6 +107,9 @@ We sampled every member each 15 s. Faults add peaks whereas a leak raises the mi
 Goroutines and descriptors stayed flat. After the load the median gateway had 35 and 23, against 36 and 28 before it. Resident memory was not flat:
 
 - **The voter gained 13% after minute 40.** Its heap profile fell from 583 MB in minute 7 to 520 MB in minute 60, although its bounded cache of archive indexes added 11 MB.
-  It spent the last 8 minutes copying checkpoints instead of replicating. We did not attribute the rise. Go never ends a thread, so that row is a maximum.
+  It spent the last 8 minutes copying checkpoints instead of replicating. The rise is not attributed. It is less than the variation of free heap pages that the runtime has yet to return:
+  in local soaks, a voter with a steady heap had 239 to 935 MiB of anonymous memory. Failovers after minute 40 left longer backlogs, which may have kept more of those pages.
+- **The voter's threads are a maximum,** because Go never ends one. We attribute them to the 256 lookup workers, each of which holds a thread while it waits for the disk.
+  The highest sample was 267, and in local soaks a voter of each of two clusters on one disk went from 37 to 268 at the same time.
 - **Gateways gained 2 MiB after minute 10,** mostly in steps at outages. Of their 33 MiB, 19 are shared pages of the executable. Two gateways that profiled every 4 KiB had heaps of
   2.8 and 2.5 MiB in minute 7, 3.5 and 3.1 in minute 33, and 3.2 and 3.3 in minute 60. The largest steady growth was 0.3 MiB in gossip's replay filter, which has a bounded number of entries, one for each process.

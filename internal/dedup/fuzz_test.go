@@ -40,7 +40,7 @@ func FuzzReadRun(f *testing.F) {
 		requireNoError(t, vfs.WriteFile(files.fs, files.getPath(formatRunName(descriptor.number)), contents))
 		opened, err := files.loadRun(descriptor)
 		requireNoError(t, err)
-		_, err = opened.findOffsets(hash)
+		_, err = opened.findOffsets(new(filePool), hash)
 		requireNoError(t, err)
 		_, err = newRunSource(opened, 0).appendNext(nil)
 		requireNoError(t, err)

@@ -100,6 +100,7 @@ type Index struct {
 	isLoadingFilters atomic.Bool
 
 	batchDirectories directoryCache
+	lookupFiles      filePool
 	maintenance      maintenanceState
 	reads            readMeter
 }
@@ -219,4 +220,5 @@ func (x *Index) discardContents(damage error) {
 	for _, discarded := range runs {
 		discarded.retire()
 	}
+	x.CloseIdleFiles()
 }

@@ -128,7 +128,7 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 			return Result{AbsentBefore: found.indexedOffset}, nil
 		}
 		var err error
-		switch offsets, err = unreadRuns[0].findOffsets(hash); {
+		switch offsets, err = unreadRuns[0].findOffsets(&x.lookupFiles, hash); {
 		case err == nil && len(offsets) == 0:
 			x.reads.missCount.Add(1)
 		case err == nil:

@@ -174,6 +174,7 @@ func (x *Index) saveAndCleanUp() error {
 		}
 		state.isManifestStale = false
 	}
+	x.CloseIdleFiles() // An open file cannot be deallocated gradually.
 	err := x.directory.removeFilesExcept(retainedNames)
 	state.isCleanupDue = err != nil
 	return err

@@ -46,8 +46,8 @@ func (d runDescriptor) getHomePage(hash uint64) int {
 	return d.getFilterPageCount() + scaleHash(hash, d.getHomePageCount())
 }
 
-// run is an immutable file of entries in hash order. It is open only during a read, so that the
-// descriptor count does not grow with the index.
+// run is an immutable file of entries in hash order. It holds no descriptor, so that their
+// count does not grow with the index.
 type run struct {
 	runDescriptor
 	fs     vfs.FS
@@ -105,23 +105,9 @@ func insertRun(runs []*run, added *run) []*run {
 // retire frees a run that has been removed from Index.runs.
 func (r *run) retire() { r.filter.memory.free() }
 
-// prepareLookup keeps the page cache, which helps while the index is small.
-func prepareLookup(file vfs.File) error {
-	_ = file.DisableReadahead() // Advisory: a lookup needs one page.
-	return nil
-}
-
-// readPages fills buffer with verified pages. If the file is unusable, its error wraps ErrDamaged.
-func (r *run) readPages(prepareFile func(vfs.File) error, buffer pageBuffer, firstPage int) error {
-	file, err := r.openFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := prepareFile(file); err != nil {
-		return err
-	}
-	_, err = file.ReadAt(buffer, int64(firstPage)*pageBytes)
+// readPages fills buffer with verified pages. Its errors wrap ErrDamaged.
+func (r *run) readPages(file vfs.File, buffer pageBuffer, firstPage int) error {
+	_, err := file.ReadAt(buffer, int64(firstPage)*pageBytes)
 	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
 		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
 	}
@@ -131,15 +117,33 @@ func (r *run) readPages(prepareFile func(vfs.File) error, buffer pageBuffer, fir
 	return nil
 }
 
+// scanPages is readPages that bypasses the page cache.
+func (r *run) scanPages(buffer pageBuffer, firstPage int) error {
+	file, err := r.openFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.EnableDirectIO(); err != nil {
+		return err
+	}
+	return r.readPages(file, buffer, firstPage)
+}
+
 var pagePool = sync.Pool{New: func() any { return new(page) }}
 
 // findOffsets returns the offset of every entry with hash.
-func (r *run) findOffsets(hash uint64) (offsets []event.Offset, err error) {
+func (r *run) findOffsets(files *filePool, hash uint64) (offsets []event.Offset, err error) {
+	file, err := files.takeFile(r)
+	if err != nil {
+		return nil, err
+	}
+	defer files.putFile(file)
 	hash, _ = r.shard.localizeHash(hash)
 	current, _ := pagePool.Get().(*page)
 	defer pagePool.Put(current)
 	for pageNumber := r.getHomePage(hash); pageNumber < r.getFirstBoundPage(); pageNumber++ {
-		if err := r.readPages(prepareLookup, current[:], pageNumber); err != nil {
+		if err := r.readPages(file.File, current[:], pageNumber); err != nil {
 			return nil, err
 		}
 		entryCount := current.getEntryCount()
@@ -171,7 +175,7 @@ func (s *pageScanner) hasNext() bool { return s.nextPage < s.endPage }
 func (s *pageScanner) readNext() (*page, error) {
 	if len(s.unread) == 0 {
 		filled := s.buffer[:min(len(s.buffer), (s.endPage-s.nextPage)*pageBytes)]
-		if err := s.run.readPages(vfs.File.EnableDirectIO, filled, s.nextPage); err != nil {
+		if err := s.run.scanPages(filled, s.nextPage); err != nil {
 			return nil, err
 		}
 		s.unread = filled

@@ -20,10 +20,25 @@ func TestDescriptorCountDoesNotGrowWithTheIndex(t *testing.T) {
 	f := &fixture{t: t, index: index, log: newTestLog("id")}
 	f.log.appendBatches(3, minSplitTableCount)
 	f.requireCompleteIndex(0)
-	final, err := os.ReadDir("/proc/self/fd")
-	if err != nil || len(final) > len(initial) || len(index.runs) < shardCount {
-		t.Fatalf("%d descriptors (error %v) with %d runs, expected %d with at least %d", len(final), err, len(index.runs), len(initial), shardCount)
+	requireGrowth := func(maxCount int) {
+		t.Helper()
+		final, err := os.ReadDir("/proc/self/fd")
+		if growth := len(final) - len(initial); err != nil || growth > maxCount || len(index.runs) < shardCount {
+			t.Fatalf("%d more descriptors (error %v) with %d runs, expected at most %d with at least %d", growth, err, len(index.runs), maxCount, shardCount)
+		}
 	}
+	requireGrowth(len(index.runs))
+	taken := make([]pooledFile, 2*maxIdleFileCount)
+	for i := range taken {
+		taken[i], err = index.lookupFiles.takeFile(index.runs[i%len(index.runs)])
+		requireNoError(t, err)
+	}
+	for _, file := range taken {
+		index.lookupFiles.putFile(file)
+	}
+	requireGrowth(maxIdleFileCount)
+	index.CloseIdleFiles()
+	requireGrowth(0)
 }
 
 func TestLookupSurvivesTheMergeOfItsCandidate(t *testing.T) {
@@ -60,6 +75,7 @@ func TestExhaustedDescriptorsCauseNoRebuild(t *testing.T) {
 func TestRunRemovedFromAnOpenIndexCausesRebuild(t *testing.T) {
 	f := newFlushedFixture(t)
 	requireNoError(t, f.disk.Remove(f.index.runs[0].path))
+	f.index.CloseIdleFiles()
 	f.verifyAllIDs()
 	f.requireCompleteIndex(1)
 }

@@ -2,10 +2,11 @@ package intake
 
 import "github.com/quorlog/quorlog/internal/capacity"
 
-// TrimQueues makes the sequencing goroutine release the capacity of a past backlog. It never blocks.
+// TrimQueues makes the sequencing goroutine release the capacity of a past backlog, and closes idle files.
 func (p *Pipeline) TrimQueues() {
 	p.inbox.isTrimDue.Store(true)
 	p.inbox.wakeup.Notify()
+	p.index.CloseIdleFiles()
 }
 
 // trimQueues runs while arrived still holds the step's inputs, so that a lasting overload keeps its
