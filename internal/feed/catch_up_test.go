@@ -39,6 +39,9 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 			t.Errorf("%s supplied %d bytes", source.Name, byteCount)
 		}
 	}
+	if first := receiver.fetcher.rankSources()[0]; first == receiver.fetcher.rankSources()[0] {
+		t.Errorf("%s ranks first twice, expected rotation once no request is open", first.Name)
+	}
 }
 
 func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {

@@ -53,6 +53,22 @@ func (f *fetcher) rankSources() []feedplan.Source {
 	return f.selector.RankSources(clock.Now(), topology)
 }
 
+// beginRequest counts a request as open until endRequest is called. Replays are not counted, so
+// they stay in rotation: their sources limit them deliberately. See journal/history-pacing.md.
+func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priority) (endRequest func()) {
+	if priority == feedplan.PriorityReplay {
+		return func() {}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.selector.BeginRequest(source.Name)
+	return func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.selector.EndRequest(source.Name)
+	}
+}
+
 // fetchChunk returns at least one batch, or an error after it has tried each source once.
 func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (exchange, error) {
 	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
@@ -99,7 +115,11 @@ func (f *fetcher) askSources(ctx context.Context, request historyRequest) (excha
 			source := sources[0]
 			sources, openCount, hasNewFailure = sources[1:], openCount+1, false
 			recordActivity()
-			attempts.Go(func() { results <- f.askForBatches(ctx, source, request, recordActivity) })
+			endRequest := f.beginRequest(source, request.priority)
+			attempts.Go(func() {
+				defer endRequest()
+				results <- f.askForBatches(ctx, source, request, recordActivity)
+			})
 			continue
 		}
 		if timeout <= 0 {

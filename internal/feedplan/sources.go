@@ -41,6 +41,8 @@ type sourceBackoff struct {
 type SourceSelector struct {
 	requestCount int
 	backoffs     map[string]sourceBackoff
+	// openCounts holds the positive counts of unanswered requests, by source.
+	openCounts map[string]int
 }
 
 // RankSources lists the sources for one request: followers, which are off the commit path; then
@@ -51,7 +53,7 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 		func(follower service.Endpoint) bool { return follower.Name == topology.Name })
 	followers = takeFirst(s.moveFailedLast(now, followers), maxFollowerSources)
 	voters, leader := topology.splitVoters(0)
-	endpoints := slices.Concat(rotateLeft(followers, s.requestCount), rotateLeft(voters, s.requestCount))
+	endpoints := slices.Concat(s.sortByOpenRequests(followers), s.sortByOpenRequests(voters))
 
 	sources := make([]Source, 0, len(endpoints)+len(leader))
 	var delay time.Duration
@@ -65,6 +67,14 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 		sources = append(sources, Source{Endpoint: endpoint, IsLeader: true, StartDelay: HedgeDelay})
 	}
 	return sources
+}
+
+// sortByOpenRequests returns a copy of endpoints with the fewest open requests first, and ties in rotation.
+// With rotation alone, the receiver's whole window would wait at the slowest source, and the others would be idle.
+func (s *SourceSelector) sortByOpenRequests(endpoints []service.Endpoint) []service.Endpoint {
+	sorted := rotateLeft(endpoints, s.requestCount)
+	slices.SortStableFunc(sorted, func(a, b service.Endpoint) int { return s.openCounts[a.Name] - s.openCounts[b.Name] })
+	return sorted
 }
 
 func (s *SourceSelector) moveFailedLast(now clock.Instant, endpoints []service.Endpoint) []service.Endpoint {
@@ -82,6 +92,21 @@ func (s *SourceSelector) moveFailedLast(now clock.Instant, endpoints []service.E
 
 func (s *SourceSelector) hasFailed(now clock.Instant, name string) bool {
 	return now < s.backoffs[name].endTime
+}
+
+// BeginRequest records that a request to a source is open until EndRequest.
+func (s *SourceSelector) BeginRequest(name string) {
+	if s.openCounts == nil {
+		s.openCounts = make(map[string]int)
+	}
+	s.openCounts[name]++
+}
+
+// EndRequest records the end of a request, whatever its result.
+func (s *SourceSelector) EndRequest(name string) {
+	if s.openCounts[name]--; s.openCounts[name] == 0 {
+		delete(s.openCounts, name)
+	}
 }
 
 // ObserveFailure records that a source was unreachable, was silent or lacked the batches.
