@@ -250,7 +250,7 @@ both chose a current source, and commits resumed 43 s later. Nothing acknowledge
 - For the first two minutes of the stall the leader reported a quorum, since the lagging voters answered it. Appends got `overloaded` or an unknown outcome, instead of `no_quorum`.
 - Beyond 170 million request IDs, six failovers were followed by 6 to 42 s of reduced throughput, down to 16,000 appends a second. The index had an eighth of its default memory, which left under 3 bits of filter for each ID,
   so we suspect a new leader's disk reads. That is unproven: a leadership transfer did not reproduce it, and voters lost up to 17% of their CPU to steal. Voters that restarted after minute 55 had the default. Later failovers cost at most 8 s beyond their fault.
-- After their host was paused or cut off for 7 s, tailing readers' lag peaked at 8.5 to 13 s, from 10 to 15 s before. The hosts' CPUs were up to 94% busy.
+- After their host was paused or cut off for 7 s, tailing readers' lag peaked at 8.5 to 13 s, from 10 to 15 s before. The hosts' CPUs were up to 94% busy, and [a saturated CPU reproduces it](reader-convergence.md#a-host-without-spare-cpu).
 - Eight appends were answered after 5.7 to 5.9 s by gateways that were not paused or cut off. Their hosts were working off a backlog of retries, so we suspect a lack of CPU.
 
 This run did not cover restores, corrupt or rolled-back disks, takeovers at a new address, or compromised members. Input limits got one probe each: the sizes of an event and a request ID, and the events of an append.

@@ -161,7 +161,8 @@ The history was smaller, for lack of time: 22 million events, which are 11.5 GB 
 | Replay by 30 readers for 20 s: MB/s of batches | 146, 206, 148 | |
 | p99 over that of the 10 s before | 0.92, 1.06, 1.04 | 1.5 |
 
-- The copy is about 15% slower than before. The code, the machines and the history's size all differ, and we did not run the old code here, so the cause is unknown.
+- The copy is about 15% slower than before. The code, the machines and the history's size all differ, and we did not run the old code here, so the cause is unproven.
+  A model later showed that [one slow source](history-pacing.md#the-slowest-source-set-the-rate) suffices, and that is fixed.
 - The 2.32 comes from one gateways' host, from which its hypervisor took up to 3.1 cores, and which stayed slow after the copy. The other eleven had a ratio of 1.20.
 - Through a defect in the script, the first catch-up began without the voter's state file, so it included the recovery of an empty disk. One host's samples and verification from that run are lost.
   A fourth run was stopped in its first seconds, before any copy, to repair the script.

@@ -126,3 +126,46 @@ and caps of 98 MB/s. Each figure is one run, and the rows are cumulative. A run 
 
 The baseline used to adapt whenever the window was at its minimum. That happens exactly in latency spikes, so it only ever rose.
 It now adapts after a whole second there.
+
+## The slowest source set the rate
+
+On [17 machines](failover-on-separate-machines.md#a-repetition-on-17-machines) a catch-up used 61 to 69% of the spare link, after 79 to 87% on others. We could not run there again.
+
+The receiver sent its requests to the three sources in rotation. Its window therefore came to wait at the slowest one, and the copy ran at three times that source's rate.
+In a trace on one overloaded machine, all three served equal numbers of requests, one in 200 to 500 ms and the others in 20 to 50 ms. Sources do differ: single TCP streams between
+separate machines [carried 33 to 239 MB/s](latency-on-separate-machines.md#follower-lag-with-random-bytes), and one voter also feeds the followers of the lagging one.
+A catch-up's request now goes to the source with the fewest open ones.
+
+These shares of the spare link are derived, by `catchUpModel` with the production pacers and selector. It has a link of 112 MB/s, a round trip of 2.5 ms plus jitter, and paths that stop for 200 ms every 11 s.
+
+| Sources, MB/s | Mean jitter, ms | Rotation | Fewest open (kept) | Rotation, commits always slow | Fewest open, commits always slow |
+|---|---|---|---|---|---|
+| 87, 87, 87 | 3 | 83% | 99% | 74% | 75% |
+| 61, 87, 87 | 3 | 82% | 98% | 67% | 72% |
+| 45, 87, 87 | 3 | 72% | 97% | 57% | 69% |
+| 33, 87, 87 | 1 | 61% | 99% | 57% | 85% |
+| 33, 87, 87 | 3 | 57% | 96% | 46% | 65% |
+| 87, 87, 87 | 6 | 71% | 95% | 53% | 53% |
+
+One slow path thus suffices for the difference between the two sets of machines, but we have no record of their paths during those runs. Slow commits with high jitter would suffice too,
+and still miss 70%, because each source then has one reply in flight. A minimum of two gave at least 91% in the model. We rejected it: it doubles the queue on a voter's link exactly while commits are slow.
+
+| Other candidate | Evidence against it |
+|---|---|
+| The pacer's ramp-up | The model's share is 84% after 1 s and after 220 s. |
+| A change of the pacer | From `d868519` to `409fb69` a catch-up only lost the receiver's response to slow commits, which cannot lower its rate. |
+| The fixed time to restart and rejoin | It would have to be about 13 s to fit both sizes. On one machine the copy began after 0.3 s, and the voter was ready within 0.5 s of its end. |
+
+These are all the timed runs of `history-voter-catch-up`, on 32 cores, and each figure is one run. A patch that is not in the repository lowered one source's cap. The kernel lacked netem, so no delay was added.
+
+| Rotation, then fewest open | Share of the spare link | Seconds | p99 ratio | p50 ratio | Control p99, ms |
+|---|---|---|---|---|---|
+| Peak with TLS, 1 GB, all links at 99 MB/s | 80%, 85% | 17, 16 | 1.21, 1.23 | 1.92, 1.72 | 52, 54 |
+| 13 members at 30,000/s, 200 MB, links at 51 MB/s and one at 15 | 43%, 93% | 16, 7 | 1.58, 1.56 | 1.14, 1.50 | 29, 33 |
+| Peak with TLS, 500 MB, links at about 100 MB/s and one at 45 | 16%, 46% | 49, 18 | 1.22, **2.42** | 1.82, 2.79 | 32, 39 |
+
+The 2.42 is unexplained. The machine was short of CPU, with a control p99 of four times the usual, and latency stayed high after the copy. But part of it may be a real cost:
+beside a slow voter, every commit waits for both fast ones, which rotation had left almost idle.
+
+Replays stay in rotation. With the fewest open requests, two runs of `history-follower-replay --peak` gave 243 and 134 MB/s, which is no gain, and p99 ratios of 1.73 and 1.80.
+The first also had [a receiver's credit](reader-convergence.md#a-host-without-spare-cpu). Their control p99 was 10 and 50 ms, and we ran no unchanged version beside them.

@@ -42,6 +42,31 @@ A scenario that paused two followers for 7 s at peak load on one machine gave a 
 so it was removed. On [separate machines](failover-on-separate-machines.md#a-repetition-on-17-machines), 30 replays took 146 to 206 MB/s
 with p99 ratios of 0.92 to 1.06. Before the change, other machines gave 50 to 158 MB/s and 0.91 to 1.30. Those runs paused no follower.
 
+## A host without spare CPU
+
+With the credit, [an hour of faults](audit.md) still showed a lag that grew to between 8.5 and 13 s after a pause or a partition of 7 s, on hosts that were up to 94% busy.
+The scenario above could not show that, because its readers move to another follower after 2 s. A patch that is not in the repository kept them on theirs, and traced every request.
+
+These runs had 70,000 appends/s, TLS, and 12 or 16 followers on 32 cores. Each paused three or six followers for 7 s, and later partitioned them for 7 s.
+The first three rows share two runs, with eight recoveries each. The others are one run with six recoveries each. All but the fourth also chose sources by [open requests](history-pacing.md#the-slowest-source-set-the-rate).
+
+| The followers' CPU | Receiver | Highest lag, s | Until the lag is under 0.3 s, s |
+|---|---|---|---|
+| Stopped for about 60% of the time, 15 ms at a time | Unchanged | 7.1 to 7.7 | 0.9 to 2.8 |
+| | Also has a `ReaderCredit` | 7.1 to 8.1 | 1.3 to 2.6 |
+| | Keeps four requests open | 7.1 to 8.1 | 1.4 to 2.8 |
+| Three share one CPU with two spinning threads | Unchanged | 7.2 to 9.6 | 5.9 to 9.8 |
+| | Unchanged | 7.7 to 12.3 | 7.8 to over 20 |
+| | Also has a `ReaderCredit` | 8.5 to 11.4 | 12.8 to over 20 |
+
+The saturated CPU reproduces the symptom. The reader then waits in its own follower: replies took 20 to 100 ms, and the sources reported under 1% of the requests as queued.
+
+Our wrong guess was the receiver's window. It does take the scheduling delay for a queue, and closes to one or two requests. But with the credit, more open requests only lengthened
+the round trip from about 30 to 60 ms, and the rate stayed near 10 MB/s, below the log's growth. We conclude that the CPU is the limit, and kept neither change.
+That the same holds on the separate machines is an inference from their load.
+
+With CPU to spare, the lag grows for 0.1 to 1.1 s while the follower subscribes again. The longest waits followed partitions, and fit TCP's 1 s between SYNs.
+
 ## Storms
 
 In `reconnect-storm` a voter's memory holds 1.5 s, and commits are slow throughout, so a follower that stalls for that long is in the same state.
