@@ -32,6 +32,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [request-id-index](request-id-index.md): The first design of the request ID index
 - [index-at-scale](index-at-scale.md): That index at a billion IDs and beyond
 - [archive](archive.md): The archive's format and upload protocol
+- [lagging-voters](lagging-voters.md): Recovery of a voter behind the local window, with space for one index
 - [restore](restore.md): A new cluster from an archive, and its readers
 
 ## Reads
