@@ -1,16 +1,12 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -34,15 +30,14 @@ var (
 	// isHealthy excludes a full disk, with which a voter commits in memory only.
 	isHealthy = statusCondition{"ready without a warning", func(s service.Status) bool { return isRecovered.isMet(s) && len(s.Warnings) == 0 }}
 
-	expectNoCheckpoint = expectEach(selectVoters("BC"), func(_ *run, voter localcluster.Member) error {
-		log, err := os.ReadFile(voter.LogFile)
-		if bytes.Contains(log, []byte("copying a checkpoint")) {
-			return fmt.Errorf("%s replaced its index, expected a replay", voter.Name)
-		}
-		return err
-	})
 	expectUpload  = expectLeadersEnd("with the log archived", func(s service.Status) event.Offset { return s.Archive.EndOffset }, selectLeader)
 	expectCatchUp = expectLeadersEnd("caught up", func(s service.Status) event.Offset { return s.EndOffset }, selectVoters("BC"))
+
+	// killDuringCopy ends the isolation of B. An outage of the archive keeps B from replaying its gap, whatever that is estimated at.
+	killDuringCopy = chainSteps(
+		injectFault(unmountArchive, selectNames(clientsName)), healFault(isolate),
+		interruptCopy(selectVoters("B"), injectFault(kill, selectVoters("B"))), healFault(unmountArchive),
+	)
 )
 
 var smallDiskScenarios = []Scenario{
@@ -54,7 +49,7 @@ var smallDiskScenarios = []Scenario{
 	newSmallDiskScenario("archive-small-disk-briefly-lagging",
 		"The same with a gap that is smaller than the index, and that they therefore replay.",
 		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), injectFault(isolate, selectVoters("BC")),
-		expectRemoval(selectVoters("ADE")), healNewestFault, appendBulkDuring(expectCatchUp), expectNoCheckpoint,
+		expectRemoval(selectVoters("ADE")), healNewestFault, appendBulkDuring(expectCatchUp), expectNoCheckpoint(selectVoters("BC")),
 	),
 	newSmallDiskScenario("archive-small-disk-outage",
 		"Such a gap must be crossed while the archive is down.",
@@ -66,7 +61,7 @@ var smallDiskScenarios = []Scenario{
 		"The disks of two voters with space for one index fill during an outage of the archive.",
 		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), injectFault(unmountArchive, selectNames(clientsName)),
 		// A voter with a full disk would otherwise learn of the uploads from its backlog in memory.
-		appendFiller(int(smallDiskFreeBytes+raft.DefaultLimits.BacklogBytes)), healNewestFault, expectUpload, expectCatchUp, expectNoCheckpoint,
+		appendFiller(int(smallDiskFreeBytes+raft.DefaultLimits.BacklogBytes)), healNewestFault, expectUpload, expectCatchUp, expectNoCheckpoint(selectVoters("BC")),
 	),
 	newSmallDiskScenario("archive-small-disk-replacement",
 		"Two voters with space for one index are replaced. During their copies, the log grows by more than their sources can keep.",
@@ -74,10 +69,26 @@ var smallDiskScenarios = []Scenario{
 		injectFor(0, wipeDisk, selectVoters("BC")), expectStatus(isCopying, selectVoters("B")),
 		injectFault(stallFsync, selectVoters("BC")), repeatSteps(4, appendFiller(sourceFreeBytes/5), expectUpload), healNewestFault,
 	),
+	newSmallDiskScenario("archive-small-disk-interrupted",
+		"A lagging voter is killed during its copy, and then the source of a replaced voter's copy is.",
+		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), injectFault(isolate, selectVoters("B")), expectRemoval(selectVoters("ACDE")),
+		killDuringCopy, appendBulkDuring(chainSteps(
+			expectCopyAfter(healNewestFault, selectVoters("B")), expectStatus(isRecovered, selectVoters("B")),
+			injectFor(0, wipeDisk, selectVoters("C")), interruptCopy(selectVoters("C"), injectFault(kill, selectCopySource(selectVoters("C")))),
+			expectStatus(isRecovered, selectVoters("C")), healNewestFault, expectReadyCluster,
+		)),
+	),
+	newSmallDiskScenario("archive-small-disk-gap-closed",
+		"A lagging voter is killed during its copy. When it returns, so has a voter whose larger window closes the gap.",
+		restartWithFlags(selectVoters("E"), "--local-window", "1GiB"), expectReadyCluster,
+		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("B")), injectFault(isolate, selectVoters("B")), expectRemoval(selectVoters("ACD")),
+		injectFault(kill, selectVoters("E")), killDuringCopy, healMembers(selectVoters("E")), expectStatus(isRecovered, selectVoters("E")),
+		appendBulkDuring(expectCopyAfter(healNewestFault, selectVoters("B"))),
+	),
 }
 
 // newSmallDiskScenario requires that voters B and C recover from faultSteps under a bulk load, and
-// then makes every majority depend on them.
+// then makes every majority depend on them, and each of them the leader.
 func newSmallDiskScenario(name, description string, faultSteps ...step) Scenario {
 	return Scenario{
 		Name: name, Description: description, Targets: []Target{noFailedAppend},
@@ -87,7 +98,7 @@ func newSmallDiskScenario(name, description string, faultSteps ...step) Scenario
 		setupSteps:  []step{expectRemoval(allVoters)},
 		steps: append(faultSteps,
 			appendBulkDuring(chainSteps(expectCatchUp, expectStatus(isHealthy, selectVoters("BC")))),
-			injectFault(kill, selectVoters("AD")), expectProgress, expectOldDuplicates,
+			injectFault(kill, selectVoters("AD")), expectProgress, repeatForEach(selectVoters("BC"), expectCompleteIndex),
 		),
 	}
 }

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -71,6 +72,14 @@ func healNewestFault(r *run) error {
 	return r.healFaults(newest, newest[0].names)
 }
 
+// healFault ends the oldest injection of injected, and leaves its members' other faults.
+func healFault(injected fault) step {
+	return func(r *run) error {
+		oldest := r.activeFaults[slices.IndexFunc(r.activeFaults, func(active *activeFault) bool { return active.name == injected.name })]
+		return r.healFaults([]*activeFault{oldest}, oldest.names)
+	}
+}
+
 // healMembers ends every fault of the members.
 func healMembers(members selector) step {
 	return func(r *run) error { return r.healFaults(r.activeFaults, members(r)) }
@@ -82,4 +91,8 @@ func killPermanently(members selector) step {
 		r.removedNames = append(r.removedNames, members(r)...)
 		return r.injectFault(kill, members(r))
 	}
+}
+
+func restartWithFlags(members selector, flags ...string) step {
+	return func(r *run) error { return r.cluster.RestartWithFlags(flags, members(r)...) }
 }

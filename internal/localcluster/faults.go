@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -64,27 +65,35 @@ func (c *Cluster) Resume(names ...string) error { return c.sendSignal(syscall.SI
 // Restart kills those of the members that are running, starts them all and updates the
 // manifest. It does not wait until they are ready.
 func (c *Cluster) Restart(names ...string) error {
-	return c.restartAfter(names, func(Member) error { return nil })
+	return c.restartAfter(names, func(*Member) error { return nil })
+}
+
+// RestartWithFlags is Restart with further flags of `serve`, which later restarts keep.
+func (c *Cluster) RestartWithFlags(flags []string, names ...string) error {
+	return c.restartAfter(names, func(member *Member) error {
+		member.Command = slices.Concat(member.Command, flags)
+		return nil
+	})
 }
 
 // Wipe imitates lost disks: it is Restart with emptied data directories.
 func (c *Cluster) Wipe(names ...string) error {
-	return c.restartAfter(names, func(member Member) error { return EmptyDirectory(member.DataDirectory) })
+	return c.restartAfter(names, func(member *Member) error { return EmptyDirectory(member.DataDirectory) })
 }
 
 // Reboot imitates rebooted hosts: it is Restart with emptied runtime directories.
 func (c *Cluster) Reboot(names ...string) error {
-	return c.restartAfter(names, func(member Member) error { return EmptyDirectory(member.RuntimeDirectory) })
+	return c.restartAfter(names, func(member *Member) error { return EmptyDirectory(member.RuntimeDirectory) })
 }
 
-func (c *Cluster) restartAfter(names []string, prepare func(Member) error) error {
+func (c *Cluster) restartAfter(names []string, prepare func(*Member) error) error {
 	if err := c.Kill(names...); err != nil {
 		return err
 	}
 	members := make(Members, len(names))
 	for index, name := range names {
 		members[index] = c.GetMember(name)
-		if err := prepare(members[index]); err != nil {
+		if err := prepare(&members[index]); err != nil {
 			return err
 		}
 	}
