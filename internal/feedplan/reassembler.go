@@ -12,6 +12,11 @@ const targetRangeBytes = ChunkBytes * 2 / 3
 // maxJoinedBytes bounds the results that one call of TakeBatches joins.
 const maxJoinedBytes = 1 << 20
 
+// While the consumer waits, the first 1/priorityRangeDivisor of the queries that fit the memory bound
+// may evict later results. With batches of very uneven sizes, those results would otherwise fill the
+// bound and leave one query in flight. See journal/lagging-voters.md.
+const priorityRangeDivisor = 4
+
 // indexRange is unrequested while chargedBytes is 0, and then in flight until it has batches.
 type indexRange struct {
 	first, last  event.Index
@@ -47,6 +52,9 @@ func (r *Reassembler) IsDone() bool { return len(r.ranges) == 0 }
 func (r *Reassembler) TakeQuery() (Query, bool) {
 	i := slices.IndexFunc(r.ranges, func(candidate indexRange) bool { return candidate.chargedBytes == 0 })
 	expectedBytes := max(ChunkBytes, r.meanBatchBytes)
+	if i > 0 && i < r.maxBytes/expectedBytes/priorityRangeDivisor && r.ranges[0].batches == nil {
+		r.evictResultsAfter(i, r.maxBytes-expectedBytes)
+	}
 	// The first range is exempt from the bound, because nothing is released until it arrives.
 	if i < 0 || i > 0 && r.chargedBytes+expectedBytes > r.maxBytes {
 		return Query{}, false
@@ -89,6 +97,16 @@ func (r *Reassembler) TakeBatches() (batches []event.Batch, err error) {
 		batches, r.tip, r.ranges = append(batches, next.batches...), GetLastTip(next.batches), slices.Delete(r.ranges, 0, 1)
 	}
 	return batches, nil
+}
+
+// evictResultsAfter discards results after range i, last first, until chargedBytes is at most limitBytes.
+func (r *Reassembler) evictResultsAfter(i, limitBytes int) {
+	for last := len(r.ranges) - 1; last > i && r.chargedBytes > limitBytes; last-- {
+		if r.ranges[last].batches != nil {
+			r.ranges[last].batches = nil
+			r.chargeRange(last, 0)
+		}
+	}
 }
 
 // splitRange shortens range i to batchCount batches, and leaves the remainder unrequested.
