@@ -49,7 +49,7 @@ var smallDiskScenarios = []Scenario{
 	newSmallDiskScenario("archive-small-disk-briefly-lagging",
 		"The same with a gap that is smaller than the index, and that they therefore replay.",
 		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), injectFault(isolate, selectVoters("BC")),
-		expectRemoval(selectVoters("ADE")), healNewestFault, appendBulkDuring(expectCatchUp), expectNoCheckpoint(selectVoters("BC")),
+		appendFiller(128<<20), expectRemoval(selectVoters("ADE")), healNewestFault, appendBulkDuring(expectCatchUp), expectNoCheckpoint(selectVoters("BC")),
 	),
 	newSmallDiskScenario("archive-small-disk-outage",
 		"Such a gap must be crossed while the archive is down.",
