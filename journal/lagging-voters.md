@@ -31,12 +31,12 @@ These are single runs on a machine with other work, so the times show only that 
 | Scenario | Before | After |
 |---|---|---|
 | `lagging` | One of the two voters had a full disk after 60 s | 17 s |
-| `briefly-lagging` | Not recovered after 60 s, with a larger gap | 3 s by replay; 6 to 13 s with that gap |
+| `briefly-lagging` | Not recovered after 60 s, with a larger gap | 3 s by replay of 80 MiB; 6 to 13 s with the larger gap |
 | `outage` | Not recovered after 60 s | 26 s, of which 23 s are the wait for the archive |
 | `replacement` | Each voter copied the index again and again; one began its fourth copy at 60 s | 2 s |
 | `filled` | Not recovered 28 s after the uploads had ended, when we stopped the run | Recovered before the uploads ended |
 
-A replay's rate, through three sources on loopback with a delay added to each read of the archive:
+A replay's rate, through three sources on loopback with a delay added to each read of the archive (before the fix below, which shows that the last column was no lower bound):
 
 | Delay | Batches of 18 KB | Batches of 1 MB among small ones |
 |---|---|---|
@@ -55,8 +55,50 @@ A replay's rate, through three sources on loopback with a delay added to each re
 `filled` was itself wrong three times. It first killed two more voters while the full ones had only committed in memory. It then required free space while the archive still had a backlog.
 Its third form passed on the old code, because the record fitted the voters' 384 MiB of backlog in memory.
 
+## The independent check
+
+A second reading, by a model that had not written the change, found no schedule that breaks P1 to P5, H11 or H12. Running it found one that never recovers.
+
+### A slow archive
+
+`briefly-lagging` had failed twice with 100 ms added to each read of the archive, and its gap had then been shrunk to 80 MiB. With that delay and 208 MiB it failed again, for two separate reasons.
+Each row is one run.
+
+| Delayed reads | Window | Before | After |
+|---|---|---|---|
+| Only those of batches | 32 MiB | Ever further behind: about 9 MB/s on average, against 12 | Recovered in 11 s |
+| All | 32 MiB | The same, at 1 MB/s for the last minute | Caught up in 15 s, but **still fails** with "the disk is full" |
+| All | 128 MiB, so a gap of 400 MiB | Not run | Recovered in 20 s |
+
+The warning is correct. Objects of 8 MiB were uploaded at 8.4 MiB/s while the log grew by 12, so the unarchived log filled the disks.
+
+The slow replay was a fault in `feedplan.Reassembler`. Batches of 1 MB far ahead filled its 32 MiB, and one query at a time then fetched the many small batches before them.
+A test that answers all queries once in each round trip reproduces it. These figures are for 192 MiB in which one batch in 80 is large:
+
+| Option | Round trips | MiB read | Peak MiB buffered |
+|---|---|---|---|
+| Before | 562 | 193 | 42 |
+| Take the mean batch over 8 MiB (our first guess at the cause) | 298 | | |
+| Do not split the last query that fits | 181 | | |
+| Exempt the first half of the queries from the bound | 99 | 193 | 86 |
+| **Let the first quarter of the queries evict later results** | 45 | 272 | 42 |
+| That, with the longer mean | 33 | 227 | 45 |
+
+Eviction reads up to about 40% more of an uneven log. It changes no query of a log with only small or only large batches. We left out the longer mean,
+which took 21 round trips instead of 8 when large batches followed small ones.
+
+### The scenarios
+
+- All of them resent old request IDs to whichever voter led, which could be the one that never lagged. Each recovered voter now leads in turn, and also finds IDs from the rest of the log.
+- `briefly-lagging` now has the gap of 208 MiB.
+- `lagging` requires neither route. With its gap, voters replayed in both runs that we inspected, so only `outage` was certain to delete an index.
+- `interrupted` kills a receiver and then a source during a copy, and runs in CI. `gap-closed` kills a receiver, and closes its gap before it returns.
+- `filled` is strict enough: without `freeFullDisk` it fails, because a voter replaces its index. `gap-closed` fails if a begun copy does not continue without a gap.
+
 ## Limits
 
-- A replay that is slower than the log never ends. Queries are sized by the mean batch, so we suspect that very uneven batches leave few in flight.
+- A replay that is slower than the log ends only when the load falls. It never changes to a checkpoint.
+- An upload waits for about six reads in sequence. At 100 ms each, even objects of 32 MiB would only just keep up with peak load (derived).
+- The gap's estimate is far too low when small events follow large ones. Both routes recover, so this costs only time.
 - If the archive fails between the last pass of a copy and the end of its replay, and stays down, the voter copies the whole index again.
 - A source that is lost for good costs the whole copy.
