@@ -255,3 +255,96 @@ both chose a current source, and commits resumed 43 s later. Nothing acknowledge
 
 This run did not cover restores, corrupt or rolled-back disks, takeovers at a new address, or compromised members. Input limits got one probe each: the sizes of an event and a request ID, and the events of an append.
 These machines keep direct writes through a power loss.
+
+## Repeat after the recovery fixes, at `94c09f8`
+
+The earlier harness was lost, so a further model wrote its own recorder and checker. They caught all 49 doctored records. It ran 635 members with TLS, tokens, an S3 archive
+and a 256 MiB local window for 11 minutes on 15 machines: five 6-core voters, eight 8-core hosts, the store and the recorder. The log began with 24 million empty events, to enlarge the index.
+
+- 8,800 Go clients offered 68,600 appends a second, and each host matched their receipts with a follower's tail.
+- The recorder added about 1,500 through the three protocols, with duplicates, conflicts, racing attempts and `after`. It also recorded leader, follower, filtered and timed reads,
+  tails, lookups, cursors, a Kafka group, a revoked token and one without the scope.
+- Digests of each 65,536 events were compared between a live copy, the tails of all 30 followers, and a final replay through the voters.
+
+**No promise was violated** in 65 million events and 1.48 million recorded operations. No member crashed, and `verify` found all five directories intact.
+
+| Fault | Gap between acknowledgements |
+|---|---|
+| Power loss on the leader; on four voters; on all five, with their markers lost | Under 0.5 s; 4.1 s; 2.0 s, restarts included |
+| A paused leader; a leader that cannot send | 1.1 s each |
+| No majority for 12 s, twice | 12.1 s each |
+| The stall's schedule, below | 6.5 s |
+| The leader's machine and another voter's destroyed | Under 0.5 s |
+| The leader in a minority, a paused archive, a wiped follower, and a host that was paused, cut off or lost power | Under 0.5 s |
+
+### Successes without a majority
+
+Round 26 above cannot be checked again, because its record is lost. We repeated its schedule, a partition with no majority and then a heal, twice. This time a process beside each voter
+sent datagrams to the others every 20 ms, and an interval counted only where none crossed enough links within 100 ms. Clocks were corrected from the same datagrams, by at most 33 ms.
+
+That gave four intervals: 11.8 s in each partition, and 2.7 and 1.2 s in the power losses. No new append, leader read or cursor operation both began and succeeded within one.
+The second partition ran 2.9 s behind its schedule, so planned times would have reported a false violation. That supports the explanation of round 26, and does not prove it.
+
+### The stall's schedule
+
+The index took 700 MiB, and we left 640 MiB free on two voters and 800 on the others. We cut those two off for 105 and 50 s, which put both behind every other voter's window.
+As they returned, we cut off and destroyed a third. After 3 s the leader reported no quorum and named all three causes, and appends got `no_quorum`.
+
+| Voter | Route | Time until ready |
+|---|---|---|
+| Away for 50 s; for 105 s | Replay | 7 s; 16 s |
+| The third's replacement | A checkpoint of 0.9 GB, then a replay | 32 s |
+| Two later replacements, one with a power loss during its copy | The same, with 1.2 and 1.3 GB | 44 s; 24 s |
+
+A replacement had space for 1.3 indexes, the window and 320 MiB. None copied the index twice. One reported a full disk for under a second.
+
+### The earlier findings
+
+| Finding | State |
+|---|---|
+| Lagging and replaced voters never recovered, and their holds filled the sources | Closed; see [lagging-voters.md](lagging-voters.md) |
+| No `no_quorum` during such a stall | Closed |
+| A change of source discards a copy | Still so, but the voter first waits for its source. Not run on these machines. |
+| Slow failovers beyond 170 million request IDs | Not covered: the index had 65 million, and its default memory |
+| Tail lag after a host's pause | Open. After a pause of 7 s it rose to 10.1 s, and was gone 7 s after the resume. With a backlog of retries, readers lagged by up to 31 s. Hosts were 69 to 91% busy on average. |
+| Answers after over 5.6 s from gateways that were not paused | Open: 3 cases |
+
+### What fell short
+
+- **The run averaged 61,700 appends a second,** and 70,200 before the first pause. 5.2 million bulk appends were not sent because 3 s of load were pending, half of them on one saturated host.
+- The tail that matched receipts shared a lock with all of its host's appends. On three hosts it lagged by 53, 116 and 451 s, unlike the other tails in the same process, so we suspect that lock.
+  1.75 million of the 39.7 million bulk receipts were thus never matched. Their events were checked only for repeats and by the digests.
+- We started the last faults 140 s late, and the growing index used up the space that we had left. Appends got `storage_full` in three short periods, and 49,595 bulk appends failed in the whole run.
+- Not covered: credential rotation, takeovers at a new address, attestations, corruption, input limits and uploads of several lines. These machines keep direct writes through a power loss.
+
+### A smaller repeat at `882f08a`
+
+One more fix to the catch-up followed, and neither lagging voter had needed to delete its index. We ran 25 members on nine small machines for 3.5 minutes, at 24,600 appends a second.
+Two voters were cut off for 100 s, and returned as a third was cut off. Both deleted their indexes and copied a checkpoint of 0.2 GB, one of them through a power loss.
+Commits resumed after 11.7 s, and each of the two later led. A wiped voter, 10 s without a majority and a power loss on all five followed.
+
+No promise was violated in 11.9 million events and 248,000 operations. The matching tail now took its lock once for each page, and all 4.7 million bulk receipts matched. Two findings are open:
+
+- Between the end of its copy and its reopening, a voter took about 6 s, which was half of that stall. We suspect that it waits for clients' requests to reach their 5 s timeout.
+- Readers' lag then kept rising, to 17 s, and was gone 26 s after commits had resumed. The hosts were over 90% busy at the end of the run.
+
+### One machine, and the changes
+
+Ten runs from `5f36fae` to `882f08a` had 38 rounds of random faults on disks with 24 to 94 MiB above the reserve: 254 kills, 74 pauses, 35 wipes and 8 rollbacks. No promise was violated in 929,000 operations,
+and all five voters became ready after each round. Four runs ended with a restore, whose events were identical as far as the archive reached. In one, a 2 MiB window left the archive about 25 s behind,
+and the disks filled. That machine was overloaded, so we report no timings from it.
+
+We read each change from `7bac4ba` to `18638e8`, and found no schedule that violates P1 to P5.
+
+| Finding | Fix |
+|---|---|
+| A voter that had caught up continued a needless copy until no byte was free, and kept the staged files while another voter was down | It deletes its index first, and also plans for a staged copy when it is current |
+| A voter that caught up after deleting its index would rebuild it from the whole archive (derived, before that change landed) | A copy that has begun continues |
+
+| Changed test | Judgment |
+|---|---|
+| The restart test retries no refusal | Stricter |
+| The saturation test queues 2,048 appends instead of 1,000 | It follows the new threshold, which two new tests cover |
+| The tests of holds are removed | So are holds. The cases of source selection moved to the planner's test. |
+| The index may keep 128 files open in the descriptor test | It follows the new pool, and still requires none after they are closed |
+| The gap of `archive-small-disk-briefly-lagging` | It had been shrunk before it landed, after failures that a real fault caused. We missed that; another model found it, and `18638e8` enlarges the gap. |
