@@ -71,7 +71,7 @@ Both builds met every target in those runs of 14 and 15 minutes. The old one had
 
 The targets of `/proc/PID/fd` showed no leak in 14 minutes: sockets varied without a trend, and 6 to 14 descriptors were runs of the request ID index.
 With the soak's 8 MiB of index memory, a merge of 11 million IDs or more is split into 16 runs. That is after minute 20, and adds 30 descriptors at once.
-We derive that this was the miss of seed 1.
+We derive that this was the miss of seed 1: in the hours below, a voter had 8 and 10 runs in minute 17, and 20 in minute 27.
 
 | Option | Descriptors | `BenchmarkIndex/Lookup`, µs, with 0.6 reads from the page cache |
 |---|---|---|
@@ -81,6 +81,20 @@ We derive that this was the miss of seed 1.
 
 One voter at 140,000 appends a second used 49 s of CPU with either of the first two. But 7 µs a read would be 0.4 cores at peak load with 10 billion IDs (derived).
 A lookup whose run has been merged and removed starts again. `EMFILE` fails the lookup, and causes no rebuild.
+
+## Two hours at `94c09f8`
+
+The same command with `--duration 1h` met every target with both seeds, with no violated promise and no failed append. They ran together on 32 cores, beside other tests.
+Each had about 3,250 faults and 290 elections, stored 13,400 events a second through the three protocols, and took 18 GB. The longest gaps, of 13.3 and 12.7 s, were not analysed.
+
+| Growth, seeds 1 and 2 (target) | Heap MB | Resident MB | Goroutines | Descriptors |
+|---|---|---|---|---|
+| Voter | 3.6, 3.7 (16) | 24.9, 15.4 (128) | -2, -1 (8) | -4, 1 (8) |
+| Follower | -12.4, -0.6 (4) | -8.3, -2.8 (32) | 0, -1 (4) | 0, 1 (4) |
+| Gateway | 0.3, 0.2 (2) | 4.3, -6.7 (16) | 0, 0 (4) | -1, -2 (4) |
+
+A voter's median heap still rose by 1 to 2 MB in each quarter. We did not attribute that; the archive's catalog and its cache of indexes grow during an hour.
+One voter of each run ended with 269 and 220 threads, which no target covers.
 
 ## An hour on 18 machines
 
