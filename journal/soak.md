@@ -127,3 +127,11 @@ Goroutines and descriptors stayed flat. After the load the median gateway had 35
   The highest sample was 267, and in local soaks a voter of each of two clusters on one disk went from 37 to 268 at the same time.
 - **Gateways gained 2 MiB after minute 10,** mostly in steps at outages. Of their 33 MiB, 19 are shared pages of the executable. Two gateways that profiled every 4 KiB had heaps of
   2.8 and 2.5 MiB in minute 7, 3.5 and 3.1 in minute 33, and 3.2 and 3.3 in minute 60. The largest steady growth was 0.3 MiB in gossip's replay filter, which has a bounded number of entries, one for each process.
+
+## Thirty minutes after the last fix
+
+Seed 3 at `3817be9` met all 12 growth targets and violated no promise, but **3,208 appends reached their timeout of 30 s**. The native load's failures were all in one round, whose faults allowed almost no commits
+for 15 of its 20 s. The backlog then drained at only 5,000 to 10,000 a second. The race tests and two other soaks shared the machine, and that round's check took 13 s instead of 3.
+We therefore suspect a lack of CPU, but have no profile of it.
+
+In the hour-long runs, only 30 to 170 MiB of a voter's 250 to 760 MiB stayed on huge pages. A killed leader may then take longer to exit than a newly started one; we did not measure that.
