@@ -67,6 +67,14 @@ the send queues, the native API's connections and the client's calls. A connecti
 
 Both builds met every target in those runs of 14 and 15 minutes. The old one had most of its steps in the first half.
 
+### A test that measured the runtime
+
+`TestIdleMemberReleasesTheMemoryOfItsBacklog` limits the heap's growth to 512 KiB, and failed once in CI, which left no profile. In 400 runs on contended CPUs the growth reached 510 KiB.
+The three worst had 240 to 400 KiB of the runtime's own objects, such as descriptors of threads and goroutines, which it never frees. They also had 256 KiB of reply buffers,
+and up to 128 KiB in a pooled slice of results. That slice was a real fault: a pool keeps an element for as long as it is reused.
+
+Both buffers are now released, and the test counts only this module's allocations, against the same limit. The worst of 192 such runs was 213 KiB.
+
 ### Each run of the index held two descriptors
 
 The targets of `/proc/PID/fd` showed no leak in 14 minutes: sockets varied without a trend, and 6 to 14 descriptors were runs of the request ID index.

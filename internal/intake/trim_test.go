@@ -17,7 +17,7 @@ func TestLeaderReleasesTheMemoryOfItsBacklog(t *testing.T) {
 		voter.requireReceipt("first", 0, false)
 		voter.SetAdmission(AdmissionPaused)
 		synctest.Wait()
-		initialBytes := servicetest.MeasureHeapBytes()
+		measureGrowthBytes := servicetest.TrackHeap(t)
 		for number := range 50_000 {
 			voter.startAppend(strconv.Itoa(number), "")
 		}
@@ -26,7 +26,7 @@ func TestLeaderReleasesTheMemoryOfItsBacklog(t *testing.T) {
 			voter.TrimQueues()
 			synctest.Wait()
 		}
-		if growth := servicetest.MeasureHeapBytes() - initialBytes; growth > 256<<10 {
+		if growth := measureGrowthBytes(); growth > 256<<10 {
 			t.Errorf("the heap grew by %d bytes, expected at most 256 KiB", growth)
 		}
 		voter.SetAdmission(AdmissionOpen)

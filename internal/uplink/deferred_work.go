@@ -34,6 +34,9 @@ func (w *deferredWork) flushAndComplete() {
 	w.flushAll()
 	clear(w.results)
 	w.results = w.results[:0]
+	if cap(w.results) > 2*maxReplyGroupCount {
+		w.results = nil // A pool never drops an element that is reused between collections.
+	}
 }
 
 func (w *deferredWork) flushAll() {

@@ -3,6 +3,7 @@ package uplink
 import (
 	"fmt"
 
+	"github.com/quorlog/quorlog/internal/capacity"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -50,6 +51,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 				deliverReplies(now)
 				c.deliverAnnouncement(now, voter, view)
 			})
+			replies = capacity.Trim(replies)
 		default:
 			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 		}

@@ -12,8 +12,9 @@ import (
 func TestIdleMemberReleasesTheMemoryOfItsBacklog(t *testing.T) {
 	cluster := newTestCluster(t)
 	client := cluster.startGateway(t.Context())
-	initialBytes := servicetest.MeasureHeapBytes()
+	measureGrowthBytes := servicetest.TrackHeap(t)
 	cluster.voters["a"].stop()
+	<-cluster.voters["a"].gatewayConn.Load().Context().Done()
 	var replies sync.WaitGroup
 	for range 30_000 {
 		replies.Add(1)
@@ -21,5 +22,5 @@ func TestIdleMemberReleasesTheMemoryOfItsBacklog(t *testing.T) {
 	}
 	cluster.electLeader("b")
 	replies.Wait()
-	waitUntil(t, "the heap is within 512 KiB of its initial size", func() bool { return servicetest.MeasureHeapBytes() < initialBytes+512<<10 })
+	waitUntil(t, "the heap is within 512 KiB of its initial size", func() bool { return measureGrowthBytes() < 512<<10 })
 }
