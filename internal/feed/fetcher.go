@@ -55,17 +55,17 @@ func (f *fetcher) rankSources() []feedplan.Source {
 
 // beginRequest counts a request as open until endRequest is called. Replays are not counted, so
 // they stay in rotation: their sources limit them deliberately. See journal/history-pacing.md.
-func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priority) (endRequest func()) {
+func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priority) (endRequest func(hasBatches bool)) {
 	if priority == feedplan.PriorityReplay {
-		return func() {}
+		return func(bool) {}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.selector.BeginRequest(source.Name)
-	return func() {
+	request := f.selector.BeginRequest(clock.Now(), source.Name)
+	return func(hasBatches bool) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.selector.EndRequest(source.Name)
+		f.selector.EndRequest(clock.Now(), request, hasBatches)
 	}
 }
 
@@ -117,8 +117,9 @@ func (f *fetcher) askSources(ctx context.Context, request historyRequest) (excha
 			recordActivity()
 			endRequest := f.beginRequest(source, request.priority)
 			attempts.Go(func() {
-				defer endRequest()
-				results <- f.askForBatches(ctx, source, request, recordActivity)
+				result := f.askForBatches(ctx, source, request, recordActivity)
+				endRequest(result.err == nil)
+				results <- result
 			})
 			continue
 		}

@@ -1,6 +1,7 @@
 package feedplan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	maxSourceBackoff = 16 * time.Second
 	// backoffRetention is how long after its end a backoff is kept. A departed source never succeeds.
 	backoffRetention = time.Minute
+	// loadRetention is how long the sourceLoad of an idle source is kept.
+	loadRetention = 10 * time.Second
 )
 
 // Source is a member to request history from.
@@ -37,12 +40,33 @@ type sourceBackoff struct {
 	endTime  clock.Instant
 }
 
+// sourceLoad describes this member's requests to one source.
+type sourceLoad struct {
+	openCount int
+	// serviceTime is the moving average of the source's time for one reply, or 0 before the first.
+	serviceTime time.Duration
+	lastEndTime clock.Instant
+}
+
+// estimateBacklog returns the time that the source needs for its open requests. It is 0 for an
+// idle source, which therefore gets a request however slow it was, and so is measured again.
+func (l sourceLoad) estimateBacklog() time.Duration {
+	return time.Duration(l.openCount) * cmp.Or(l.serviceTime, HedgeDelay)
+}
+
+// OpenRequest is the result of BeginRequest.
+type OpenRequest struct {
+	sourceName string
+	startTime  clock.Instant
+	// queueLength counts the source's open requests at startTime, including this one.
+	queueLength int
+}
+
 // SourceSelector spreads history requests over the members. The zero value is ready to use.
 type SourceSelector struct {
 	requestCount int
 	backoffs     map[string]sourceBackoff
-	// openCounts holds the positive counts of unanswered requests, by source.
-	openCounts map[string]int
+	loads        map[string]sourceLoad
 }
 
 // RankSources lists the sources for one request: followers, which are off the commit path; then
@@ -53,7 +77,7 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 		func(follower service.Endpoint) bool { return follower.Name == topology.Name })
 	followers = takeFirst(s.moveFailedLast(now, followers), maxFollowerSources)
 	voters, leader := topology.splitVoters(0)
-	endpoints := slices.Concat(s.sortByOpenRequests(followers), s.sortByOpenRequests(voters))
+	endpoints := slices.Concat(s.sortByBacklog(followers), s.sortByBacklog(voters))
 
 	sources := make([]Source, 0, len(endpoints)+len(leader))
 	var delay time.Duration
@@ -69,11 +93,14 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 	return sources
 }
 
-// sortByOpenRequests returns a copy of endpoints with the fewest open requests first, and ties in rotation.
-// With rotation alone, the receiver's whole window would wait at the slowest source, and the others would be idle.
-func (s *SourceSelector) sortByOpenRequests(endpoints []service.Endpoint) []service.Endpoint {
+// sortByBacklog returns a copy of endpoints with the shortest backlog first, and ties in rotation.
+// Replies are consumed in log order. With equal numbers of open requests, those at a slow source
+// would be so late that the others' replies filled the Reassembler, and the fast sources would be idle.
+func (s *SourceSelector) sortByBacklog(endpoints []service.Endpoint) []service.Endpoint {
 	sorted := rotateLeft(endpoints, s.requestCount)
-	slices.SortStableFunc(sorted, func(a, b service.Endpoint) int { return s.openCounts[a.Name] - s.openCounts[b.Name] })
+	slices.SortStableFunc(sorted, func(a, b service.Endpoint) int {
+		return cmp.Compare(s.loads[a.Name].estimateBacklog(), s.loads[b.Name].estimateBacklog())
+	})
 	return sorted
 }
 
@@ -95,18 +122,28 @@ func (s *SourceSelector) hasFailed(now clock.Instant, name string) bool {
 }
 
 // BeginRequest records that a request to a source is open until EndRequest.
-func (s *SourceSelector) BeginRequest(name string) {
-	if s.openCounts == nil {
-		s.openCounts = make(map[string]int)
+func (s *SourceSelector) BeginRequest(now clock.Instant, name string) OpenRequest {
+	if s.loads == nil {
+		s.loads = make(map[string]sourceLoad)
 	}
-	s.openCounts[name]++
+	maps.DeleteFunc(s.loads, func(_ string, load sourceLoad) bool {
+		return load.openCount == 0 && now.Sub(load.lastEndTime) > loadRetention
+	})
+	load := s.loads[name]
+	load.openCount++
+	s.loads[name] = load
+	return OpenRequest{sourceName: name, startTime: now, queueLength: load.openCount}
 }
 
-// EndRequest records the end of a request, whatever its result.
-func (s *SourceSelector) EndRequest(name string) {
-	if s.openCounts[name]--; s.openCounts[name] == 0 {
-		delete(s.openCounts, name)
+// EndRequest records the end of request. Its duration counts only if hasBatches, because a refusal is fast.
+func (s *SourceSelector) EndRequest(now clock.Instant, request OpenRequest, hasBatches bool) {
+	load := s.loads[request.sourceName]
+	load.openCount, load.lastEndTime = load.openCount-1, now
+	if hasBatches {
+		sample := now.Sub(request.startTime) / time.Duration(request.queueLength)
+		load.serviceTime = (7*cmp.Or(load.serviceTime, sample) + sample) / 8
 	}
+	s.loads[request.sourceName] = load
 }
 
 // ObserveFailure records that a source was unreachable, was silent or lacked the batches.
