@@ -80,7 +80,7 @@ type run struct {
 	// openOutageIndexes maps a bit set of disabled voters to its element of outages.
 	openOutageIndexes map[uint]int
 	permittedExitPIDs sync.Map
-	// linkBytesPerSecond is the cap that capVoterLinks chose.
+	// linkBytesPerSecond is the cap that chooseLinkRate set.
 	linkBytesPerSecond float64
 	// removedNames are the members that are never restarted.
 	removedNames []string

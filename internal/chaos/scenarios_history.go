@@ -32,21 +32,29 @@ const (
 
 var noFalseSuspicion = targetExactly(figureFalseSuspicions, 0)
 
-var historyScenarios = []Scenario{{
-	Name:            "history-voter-catch-up",
-	Description:     "A voter restarts --history-size behind, with each voter's link capped at twice the leader's traffic.",
-	Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
-	hasHistory:      true,
-	hasLaggingVoter: true,
-	setupSteps:      []step{measureSpareDiskRate, capVoterLinks},
-	steps:           []step{shareSegmentsDuring(runCatchUp), measureHistorySize},
-}, {
-	Name:        "history-follower-replay",
-	Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
-	Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
-	hasHistory:  true,
-	steps:       []step{compareLatency(1, replayDuration, replayHistory), measureHistorySize},
-}}
+var historyScenarios = []Scenario{
+	newCatchUpScenario("history-voter-catch-up", "A voter restarts --history-size behind, with each voter's link capped at twice the leader's traffic.", 100),
+	newCatchUpScenario("history-slow-source", "As history-voter-catch-up, but one source's link has 45% of the others' rate.", 45),
+	{
+		Name:        "history-follower-replay",
+		Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
+		Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
+		hasHistory:  true,
+		steps:       []step{compareLatency(1, replayDuration, replayHistory), measureHistorySize},
+	},
+}
+
+func newCatchUpScenario(name, description string, firstSourceRatePercent int) Scenario {
+	return Scenario{
+		Name:            name,
+		Description:     description,
+		Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
+		hasHistory:      true,
+		hasLaggingVoter: true,
+		setupSteps:      []step{measureSpareDiskRate, chooseLinkRate, capVoterLinks(firstSourceRatePercent)},
+		steps:           []step{shareSegmentsDuring(runCatchUp), measureHistorySize},
+	}
+}
 
 // measureSpareDiskRate writes and syncs as a voter does, without pacing, beside the live load.
 func measureSpareDiskRate(r *run) error {
@@ -66,8 +74,8 @@ func measureSpareDiskRate(r *run) error {
 	return nil
 }
 
-// capVoterLinks measures what the leader sends, and caps each voter's link at twice that.
-func capVoterLinks(r *run) error {
+// chooseLinkRate sets linkBytesPerSecond to twice what the leader sends.
+func chooseLinkRate(r *run) error {
 	const unlimitedBytesPerSecond = 4_000_000_000
 	if err := r.network.SetConditions(netfault.Conditions{Caps: []netfault.Cap{{Address: r.listIPs(firstLeader(r))[0], BytesPerSecond: unlimitedBytesPerSecond}}}); err != nil {
 		return err
@@ -82,12 +90,25 @@ func capVoterLinks(r *run) error {
 	}
 	r.linkBytesPerSecond = 2 * float64(sentBytes) / time.Since(start).Seconds()
 	r.result.Figures["link_cap_mb_per_second"] = Figure(r.linkBytesPerSecond / megabyte)
-	return r.injectFault(fault{name: "cap link", keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
-		for _, address := range r.listIPs(names) {
-			conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: int(r.linkBytesPerSecond)})
-		}
-		return conditions
-	}}, sortedVoterNames)
+	return nil
+}
+
+// capVoterLinks caps each voter's link at linkBytesPerSecond, and that of the first voter that does
+// not lead at firstSourceRatePercent of it. No other voter feeds more followers than that one.
+func capVoterLinks(firstSourceRatePercent int) step {
+	return func(r *run) error {
+		firstSource := r.listIPs(selectVoters("B")(r))[0]
+		return r.injectFault(fault{name: "cap link", keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+			for _, address := range r.listIPs(names) {
+				bytesPerSecond := int(r.linkBytesPerSecond)
+				if address == firstSource {
+					bytesPerSecond = bytesPerSecond * firstSourceRatePercent / 100
+				}
+				conditions.Caps = append(conditions.Caps, netfault.Cap{Address: address, BytesPerSecond: bytesPerSecond})
+			}
+			return conditions
+		}}, sortedVoterNames)
+	}
 }
 
 // runCatchUp has a control window of a second for each gigabyte. A copy that takes minutes meets
