@@ -5,10 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -19,8 +17,8 @@ const refreshTimeout = 250 * time.Millisecond
 // pendingRead drives a feedplan.Read.
 type pendingRead struct {
 	feedplan.Read
-	log                    *Log
-	startTime, waitEndTime time.Time
+	waiter
+	waitEndTime time.Time
 }
 
 // Read implements service.Reader. Its errors are problem.NoQuorum if a leader read cannot be
@@ -50,7 +48,7 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 
 func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendingRead {
 	now := time.Now()
-	read := &pendingRead{log: l, startTime: now, waitEndTime: now.Add(request.Wait), Read: feedplan.Read{
+	read := &pendingRead{waiter: waiter{log: l, startTime: now}, waitEndTime: now.Add(request.Wait), Read: feedplan.Read{
 		Start:        feedplan.AtOffset(request.From),
 		MinEndOffset: request.MinEndOffset,
 		MayWait:      request.Wait > 0,
@@ -91,13 +89,13 @@ func (r *pendingRead) awaitAnswer(ctx context.Context) (event.Tip, error) {
 		case feedplan.StepConfirm:
 			err = r.confirmCommit(ctx)
 		case feedplan.StepAwaitTip:
-			if err = l.awaitChange(ctx, changed, r.startTime, noTimeout); err != nil {
+			if err = r.awaitChange(ctx, changed, noTimeout); err != nil {
 				err = r.newLagError(tip)
 			}
 		case feedplan.StepAwaitEvent:
 			if remaining := time.Until(r.waitEndTime); remaining <= 0 {
 				r.EndWait()
-			} else if err = l.awaitChange(ctx, changed, r.startTime, remaining); err != nil {
+			} else if err = r.awaitChange(ctx, changed, remaining); err != nil {
 				err = r.newConfirmationError(err)
 			}
 		}
@@ -161,19 +159,4 @@ func (l *Log) logChainMismatch(err error) {
 	if errors.Is(err, feedplan.ErrChainMismatch) {
 		l.config.Logger.Error("members hold different histories", "error", err)
 	}
-}
-
-// awaitChange waits for changed on behalf of a reader that began at startTime, for at most
-// timeout, and may return early. It returns ctx's error, or problem.Lagging if the member is partitioned.
-func (l *Log) awaitChange(ctx context.Context, changed <-chan struct{}, startTime time.Time, timeout time.Duration) error {
-	l.mutex.Lock()
-	remaining := l.view.GetIsolationDeadline(clock.FromTime(startTime)).Sub(clock.Now())
-	l.mutex.Unlock()
-	if remaining <= 0 {
-		return problem.Errorf(problem.Lagging, "this member has been partitioned from the leader or from its sources for %s; use another member", feedplan.IsolationTimeout)
-	}
-	l.addWaiter()
-	defer l.removeWaiter()
-	notify.WaitWithTimeout(ctx, changed, min(timeout, remaining))
-	return ctx.Err()
 }

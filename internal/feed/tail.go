@@ -20,7 +20,7 @@ const (
 
 // tailReader is the position of one Tail call.
 type tailReader struct {
-	log     *Log
+	waiter
 	deliver func(service.Page) error
 	next    event.Offset
 	// last is the tip of the last batch read. Its Index is 0 before the first.
@@ -36,11 +36,11 @@ func (l *Log) Tail(ctx context.Context, from event.Offset, deliver func(service.
 	defer l.removeWaiter()
 	startTime := time.Now()
 	// Every log reaches index 0, so this read only waits until the member may answer.
-	readiness := pendingRead{log: l, startTime: startTime, Read: feedplan.Read{Start: feedplan.AtIndex(0), MayWait: true}}
+	readiness := pendingRead{waiter: waiter{log: l, startTime: startTime}, Read: feedplan.Read{Start: feedplan.AtIndex(0), MayWait: true}}
 	_, err := readiness.awaitAnswer(ctx)
-	reader := tailReader{log: l, deliver: deliver, next: from, deliveryTime: startTime}
+	reader := tailReader{waiter: readiness.waiter, deliver: deliver, next: from, deliveryTime: startTime}
 	for err == nil && ctx.Err() == nil {
-		err = reader.advancePosition(ctx, startTime)
+		err = reader.advancePosition(ctx)
 	}
 	if reader.deliveryError != nil {
 		return reader.deliveryError
@@ -52,7 +52,7 @@ func (l *Log) Tail(ctx context.Context, from event.Offset, deliver func(service.
 }
 
 // advancePosition delivers what is available, or waits for the next change.
-func (r *tailReader) advancePosition(ctx context.Context, startTime time.Time) error {
+func (r *tailReader) advancePosition(ctx context.Context) error {
 	query := feedplan.NewQuery(feedplan.AtOffset(r.next), feedplan.ChunkBytes)
 	if r.last.Index > 0 {
 		query.Start = feedplan.AtIndex(r.last.Index + 1)
@@ -68,7 +68,7 @@ func (r *tailReader) advancePosition(ctx context.Context, startTime time.Time) e
 	case time.Since(r.deliveryTime) >= idlePageInterval:
 		return r.deliverPage(nil, r.next)
 	default:
-		return r.log.awaitChange(ctx, memory.changed, startTime, idlePageInterval-time.Since(r.deliveryTime))
+		return r.awaitChange(ctx, memory.changed, idlePageInterval-time.Since(r.deliveryTime))
 	}
 	if err != nil {
 		return r.log.convertHistoryError(err)
