@@ -46,6 +46,11 @@ func (c *catalog) runQuery(request query) (first record, batches []event.Batch, 
 		if err != nil {
 			return record{}, nil, err
 		}
+		// A follower's reader asks for each part of a hole, and the index alone proves the miss.
+		if c.isCache() && !request.isReached(segment.index.end.tip) {
+			reader.close()
+			return record{}, nil, ErrNotStored
+		}
 		first, batches, gap, err := querySegment(reader, &segment, request)
 		reader.close()
 		if err != nil {
