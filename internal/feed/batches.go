@@ -57,7 +57,7 @@ func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes 
 func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
 	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
 	query.Through = through
-	return l.readRemote(ctx, historyRequest{Query: query})
+	return l.fetchUnshared(ctx, historyRequest{Query: query})
 }
 
 // readQuery waits until the request's start is committed, and returns at least one batch.
@@ -132,6 +132,14 @@ func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.
 }
 
 func (l *Log) readRemote(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+	// An urgent request must not wait for a paced one.
+	if request.priority == feedplan.PriorityUrgent {
+		return l.fetchUnshared(ctx, request)
+	}
+	return l.sharedFetcher.readBatches(ctx, request)
+}
+
+func (l *Log) fetchUnshared(ctx context.Context, request historyRequest) ([]event.Batch, error) {
 	result, err := l.fetcher.fetchChunk(ctx, request)
 	return result.batches, err
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// These bound, separately, the history that is being sent, being received and read ahead.
+// These bound, separately, the history that is being sent, being received, read ahead and kept for other readers.
 const (
 	historyBytes        = 32 << 20
 	gatewayHistoryBytes = 2 << 20
@@ -58,6 +58,7 @@ type Log struct {
 	// readAheadBudget is only ever tried, so a slow reader that holds a part of it blocks nobody.
 	readAheadBudget *semaphore.Weighted
 	prefetcher      prefetcher
+	sharedFetcher   sharedFetcher
 	catchUpProgress atomic.Pointer[service.CatchUpProgress]
 	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
 	storedEventBytes atomic.Int64
@@ -99,6 +100,7 @@ func New(config Config) *Log {
 		getTopology: l.getTopology, checkTip: l.checkTip, logger: config.Logger,
 	}
 	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
+	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
 	l.SetStoredIndex(config.Committed.Index)
 	return l
 }
