@@ -45,13 +45,16 @@ func (s *catchUpState) hasGap() bool { return !isContinuedByPeers(s.commitIndex,
 // disks: by a replay, in which the ordinary catch-up's sources read the archive, or by a checkpoint.
 // See journal/lagging-voters.md.
 type checkpointPlanner struct {
-	// isReplaying lasts until the voter has caught up or the replay stalls, whatever the gap. It is true
+	// isReplaying lasts until the voter has caught up or the replay stalls or diverges. It is true
 	// after an installation: sources remove segments during every copy, so another would leave another gap.
 	isReplaying bool
 	// stallDuration is the time for which a replay has stayed at commitIndex, or a copy at stagedBytes.
 	stallDuration time.Duration
 	commitIndex   event.Index
 	stagedBytes   int64
+	trend         replayTrend
+	// hasDiverged keeps the decision until a source has accepted the copy.
+	hasDiverged bool
 }
 
 // planCheckpoint returns the sources to try now, in order. elapsed is the time since the last call.
@@ -64,6 +67,7 @@ func (p *checkpointPlanner) planCheckpoint(state catchUpState, elapsed time.Dura
 	if p.commitIndex, p.stagedBytes, p.stallDuration = state.commitIndex, state.stagedBytes, p.stallDuration+elapsed; !isStalled {
 		p.stallDuration = 0
 	}
+	isDiverging := p.trend.detectDivergence(state, elapsed, getReplayTimeout(state.indexBytes))
 	candidates, sourceTimeout := rankCheckpointSources(state), estimateCopyDuration(state.stagedBytes)
 	switch {
 	case hasBegun:
@@ -71,7 +75,8 @@ func (p *checkpointPlanner) planCheckpoint(state catchUpState, elapsed time.Dura
 		// fails does the voter rebuild its index from the archive.
 		isNeeded = state.hasGap() || state.indexBytes == 0 && p.stallDuration < sourceTimeout+minStallTimeout
 	case state.hasGap() && len(candidates) > 0:
-		p.isReplaying = p.prefersReplay(candidates[0].gapBytes, state.indexBytes)
+		p.hasDiverged = p.hasDiverged || isDiverging
+		p.isReplaying = !p.hasDiverged && p.prefersReplay(candidates[0].gapBytes, state.indexBytes)
 		isNeeded = !p.isReplaying
 	}
 	for _, candidate := range candidates {
@@ -86,7 +91,11 @@ func (p *checkpointPlanner) planCheckpoint(state catchUpState, elapsed time.Dura
 // prefersReplay waits for a stalled replay about as long as it would take to replace the index.
 // A replay stalls if the archive is down or lacks an object, or if this voter's disk is full.
 func (p *checkpointPlanner) prefersReplay(gapBytes, indexBytes int64) bool {
-	return (p.isReplaying || gapBytes < indexBytes) && p.stallDuration < minStallTimeout+estimateCopyDuration(indexBytes)
+	return (p.isReplaying || gapBytes < indexBytes) && p.stallDuration < getReplayTimeout(indexBytes)
+}
+
+func getReplayTimeout(indexBytes int64) time.Duration {
+	return minStallTimeout + estimateCopyDuration(indexBytes)
 }
 
 func estimateCopyDuration(byteCount int64) time.Duration {
@@ -113,7 +122,7 @@ func rankCheckpointSources(state catchUpState) []peerRange {
 
 // isContinuedByPeers reports whether the peers' disks together have all batches from index to the highest base.
 func isContinuedByPeers(index event.Index, peers []peerRange) bool {
-	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }) {
+	for _, peer := range slices.SortedFunc(slices.Values(peers), compareBases) {
 		if peer.baseIndex > index {
 			return false
 		}
@@ -121,3 +130,5 @@ func isContinuedByPeers(index event.Index, peers []peerRange) bool {
 	}
 	return true
 }
+
+func compareBases(a, b peerRange) int { return cmp.Compare(a.baseIndex, b.baseIndex) }

@@ -99,3 +99,38 @@ func TestBegunCopyContinuesWithoutAGapUntilItsSourcesFailOrTheIndexIsRebuilt(t *
 	planner.requirePlan(t, state, testCopyDuration, true, 3, 2)
 	planner.requirePlan(t, state, minStallTimeout, false)
 }
+
+func TestReplayIsAbandonedOnlyIfItKeepsFallingBehind(t *testing.T) {
+	// The sources remove one segment every segmentSeconds. Rates are in batches a second.
+	const removalRate, segmentSeconds, periodSeconds = 1000, 3, int((minStallTimeout + testCopyDuration) / time.Second)
+	for name, test := range map[string]struct {
+		gapBatchCount, replayRate, logRate int
+		// expectedSecond is when a checkpoint is planned, or 0 for never.
+		expectedSecond int
+	}{
+		"far slower than the log":              {100_000, 1, 1000, periodSeconds},
+		"slightly slower than the log":         {10_000, 900, 1000, 9 * periodSeconds},
+		"slightly faster than the log":         {1_000_000, 1100, 1000, 0},
+		"slower than the removal of a backlog": {100_000, 500, 400, 0},
+		"faster than a slow removal":           {1_000_000, 1100, 2000, 0},
+	} {
+		for _, isInstalled := range []bool{false, true} {
+			planner, checkpointSecond := checkpointPlanner{isReplaying: isInstalled}, 0
+			for second := 0; second < 100*periodSeconds && checkpointSecond == 0; second++ {
+				state := newLaggingState(1)
+				state.commitIndex = event.Index(second * test.replayRate)
+				for i := range state.peers {
+					state.peers[i].baseIndex = event.Index(test.gapBatchCount + (second-second%segmentSeconds)*removalRate)
+					state.peers[i].storedIndex = event.Index(100_000_000 + second*test.logRate)
+				}
+				if isNeeded, _ := planner.planCheckpoint(state, time.Second); isNeeded {
+					checkpointSecond = second
+					planner.requirePlan(t, state, time.Second, true, 3, 2)
+				}
+			}
+			if checkpointSecond != test.expectedSecond {
+				t.Errorf("%s, isInstalled %t: a checkpoint is planned at second %d, expected %d", name, isInstalled, checkpointSecond, test.expectedSecond)
+			}
+		}
+	}
+}
