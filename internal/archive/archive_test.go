@@ -31,6 +31,7 @@ type memoryStore struct {
 	objects   sync.Map
 	readCount atomic.Int64
 	isHung    atomic.Bool
+	readDelay time.Duration
 	// afterPut, unless nil, runs after each write.
 	afterPut func(key string)
 }
@@ -50,6 +51,7 @@ func (m *memoryStore) OpenRange(ctx context.Context, key string, offset, length 
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	time.Sleep(m.readDelay)
 	stored, exists := m.objects.Load(key)
 	if !exists {
 		return nil, objectstore.ErrMissing
@@ -186,6 +188,10 @@ func TestAddObjectFailsUnlessTheClustersStoreHasTheObject(t *testing.T) {
 			stored, _ := store.objects.Load(key)
 			store.objects.Store(key, stored.([]byte)[:200])
 		},
+		"truncated predecessor": func(store *memoryStore, previousKey, _ string) {
+			stored, _ := store.objects.Load(previousKey)
+			store.objects.Store(previousKey, stored.([]byte)[:len(stored.([]byte))-1])
+		},
 		"unmounted in write": func(store *memoryStore, previousKey, _ string) { store.objects.Delete(previousKey) },
 	} {
 		store, catalog, objects := buildArchive(t, log[:2], 2)
@@ -194,6 +200,19 @@ func TestAddObjectFailsUnlessTheClustersStoreHasTheObject(t *testing.T) {
 			t.Errorf("%s: AddObject returned %v", name, err)
 		}
 	}
+}
+
+func TestAddObjectWaitsForThreeReadsInSequence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := segmenttest.ExtendLog(nil, 1, 4, 0)
+		store, catalog, _ := buildArchive(t, log[:2], 2)
+		store.readDelay = time.Second
+		startTime := time.Now()
+		_, err := Writer{Reader: NewReader(store, time.Minute)}.AddObject(t.Context(), catalog, log[2:])
+		if readCount := int(time.Since(startTime) / store.readDelay); err != nil || readCount != 3 {
+			t.Errorf("AddObject returned %v after %d reads in sequence, expected 3", err, readCount)
+		}
+	})
 }
 
 func TestLeaderIsTheLastUploader(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/segment"
@@ -36,11 +38,20 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {
 		return Catalog{}, newOutageError(w.store, err)
 	}
-	if err := w.verifyObject(ctx, extended.GetLast()); err != nil {
-		return Catalog{}, err
-	}
+	var checks errgroup.Group
+	checks.Go(func() error { return w.verifyObject(ctx, extended.GetLast()) })
 	// A directory that was unmounted since the first check has taken the object on the local disk.
-	return extended, w.checkStoreIdentity(ctx, catalog)
+	checks.Go(func() error { return w.checkPredecessor(ctx, catalog) })
+	return extended, checks.Wait()
+}
+
+// checkPredecessor is checkStoreIdentity, and also fails for a truncated object. That object then
+// stays the newest, which is repaired at once.
+func (w Writer) checkPredecessor(ctx context.Context, catalog Catalog) error {
+	if last := catalog.GetLast(); last.Number > 0 {
+		return w.probeObject(ctx, last)
+	}
+	return w.checkStoreIdentity(ctx, catalog)
 }
 
 // checkStoreIdentity verifies that this voter's store is the cluster's archive: it has the
@@ -48,7 +59,8 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 // a directory on its own disk would record objects that vanish with its host.
 func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
 	if last := catalog.GetLast(); last.Number > 0 {
-		return w.probeObject(ctx, last)
+		_, err := w.fetchIndex(ctx, last)
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
