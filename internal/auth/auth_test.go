@@ -128,3 +128,21 @@ func FuzzAuthenticate(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheKeyHolderSeesTheStatusWithoutAList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator := newUnconfirmedAuthenticator()
+		for _, held := range [][]Scope{{ScopeKeyHolder}, {ScopeKeyHolder, ScopeAdmin}, {ScopeAdmin}, {ScopeMonitor}} {
+			grant := requireGrant(t, authenticator, Claims{Scopes: held})
+			for _, required := range []Scope{ScopeAny, ScopeAppend, ScopeRead, ScopeAdmin} {
+				isPermitted := required == ScopeAny && slices.Equal(held, []Scope{ScopeKeyHolder})
+				if err := grant.Authorize(required); (err == nil) != isPermitted {
+					t.Errorf("the scopes %q for a request that needs %q got %v", held, required, err)
+				}
+			}
+		}
+	})
+	if _, err := ParseScopes([]string{string(ScopeKeyHolder)}); err == nil {
+		t.Errorf("a new token may have the scope %q", ScopeKeyHolder)
+	}
+}

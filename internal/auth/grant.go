@@ -39,8 +39,10 @@ func (g *Grant) Authorize(required Scope) error {
 		return problem.Errorf(problem.Forbidden, "this request needs the scope %s, and the token %q has %v; create another with `quorlog token create`",
 			cmp.Or(required, ScopeAdmin), g.claims.Name, g.claims.Scopes)
 	}
-	if err := g.revocations.waitForList(required); err != nil {
-		return err
+	if !g.claims.isKeyHolder() {
+		if err := g.revocations.waitForList(required); err != nil {
+			return err
+		}
 	}
 	if g.ctx.Err() != nil {
 		return context.Cause(g.ctx)

@@ -15,7 +15,7 @@ const StartupTimeout = 3 * time.Second
 
 var (
 	errUnconfirmed = problem.Errorf(problem.NoQuorum, "this member has not reached a quorum since it started, so it cannot check the token for revocation; retry later or through another member")
-	errNoList      = problem.Errorf(problem.NoQuorum, "this member has reached no voter since it started, so it cannot check the token for revocation; use another member, and see this one's log for the cause")
+	errNoList      = problem.Errorf(problem.NoQuorum, "this member has reached no voter with data since it started, so it cannot check the token for revocation; use another member, or run `quorlog status` with the admin directory for the cause")
 )
 
 // latch is a condition that becomes true once.

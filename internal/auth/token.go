@@ -68,6 +68,8 @@ func (c Claims) HasExpired(now time.Time) bool {
 	return !c.ExpiresAt.IsZero() && !now.Before(c.ExpiresAt)
 }
 
+func (c Claims) isKeyHolder() bool { return len(c.Scopes) == 1 && c.Scopes[0] == ScopeKeyHolder }
+
 // Encode writes:
 //
 //	ID 8 bytes | key ID | cluster | name | expiry in Unix seconds, or 0, uvarint | scope count uvarint | scope...

@@ -30,6 +30,8 @@ type connectionFlags struct {
 	timeout     time.Duration
 
 	credentialsDirectory, caFile, tokenFile string
+	// keyHolderToken, unless empty, replaces the token that the flags select.
+	keyHolderToken string
 }
 
 // addConnectionFlags registers the flags for the servers, the timeout and the credentials.
@@ -100,6 +102,9 @@ func (f *connectionFlags) selectCredentials() (client.Credentials, error) {
 		source.TokenFile = f.tokenFile
 	} else if token != "" {
 		source.TokenFile, source.Token = "", token
+	}
+	if f.keyHolderToken != "" {
+		source.TokenFile, source.Token = "", f.keyHolderToken
 	}
 	if hasToken := source.TokenFile != "" || source.Token != ""; hasToken != (source.CAFile != "") {
 		return source, fmt.Errorf("a secure connection needs both --ca-file and a token from --token-file or $%s; pass both, or --credentials", tokenVariable)

@@ -23,7 +23,7 @@ GAP is the time from the last commit of the old term to the first of the new one
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
-	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
+	command.RunE = connection.bindInspectionClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		report, err := cluster.ListElections(command.Context(), "")
 		if err != nil {
 			return err

@@ -24,7 +24,7 @@ PHI is the failure detector's suspicion level, for the members that this server 
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
-	command.RunE = connection.bindVoterClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
+	command.RunE = connection.bindInspectionClient(func(_ *cobra.Command, cluster *client.Client, _ []string) error {
 		members, err := cluster.ListMembers(command.Context(), "")
 		if err != nil {
 			return err

@@ -40,7 +40,7 @@ attestation can lose acknowledged events.`,
 		Args: rejectArguments,
 	}
 	options.connection = addConnectionFlags(command)
-	command.RunE = options.connection.bindVoterClient(options.run)
+	command.RunE = options.connection.bindInspectionClient(options.run)
 	command.Flags().BoolVar(&options.isNotRestored, "attest-not-restored", false, "attest that no waiting voter's disk was restored from an image")
 	command.Flags().StringVar(&options.takeOverName, "take-over", "", "attest that the previous machine of voter `NAME` is permanently lost")
 	markAlternatives(command, "attest-not-restored", "take-over")

@@ -147,6 +147,28 @@ func TestRevocationEndsStreamsAndSurvivesRestartsWithoutAQuorum(t *testing.T) {
 	requireNoError(t, <-resumed)
 }
 
+func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	tokenPath := cluster.createToken("read")
+	cluster.runCommand("token", "revoke", "read")
+	requireNoError(t, errors.Join(cluster.Kill(cluster.ListMembers().ListNames()...), cluster.Wipe("voter-1"), cluster.Restart("gateway-1")))
+	for _, name := range []string{"voter-1", "gateway-1"} {
+		waitUntil(t, func() error {
+			_, err := cluster.connectWithToken(name, tokenPath).GetStatus(t.Context(), "")
+			if err == nil {
+				t.Fatalf("%s showed its status to the revoked token", name)
+			} else if strings.Contains(err.Error(), "has reached no voter") {
+				return nil
+			}
+			return err
+		})
+	}
+	cluster.startCommand("status").waitForExit(3, "No quorum")
+	cluster.startCommand("recover").waitForExit(0, "start or reconnect voter-2, voter-3")
+	cluster.startCommand("status", "--token-file", tokenPath).waitForExit(1, "has reached no voter")
+}
+
 func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)

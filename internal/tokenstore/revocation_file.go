@@ -22,8 +22,7 @@ const (
 	revocationFileName    = "revoked-tokens"
 	revocationFileVersion = 1
 	replicaPollInterval   = 500 * time.Millisecond
-	// peerListTimeout is how long a voter without that file waits for another voter's list. It may
-	// have lost its disk, and its own empty list would accept every revoked token.
+	// peerListTimeout is how long a voter with an intact log but without that file prefers another voter's list.
 	peerListTimeout = auth.StartupTimeout - replicaPollInterval
 )
 
@@ -62,7 +61,7 @@ func (s *Server) Run(ctx context.Context) {
 }
 
 func (s *Server) isWaitingForPeerList() bool {
-	return !s.Authenticator.HasRevocationList() && time.Now().Before(s.peerListDeadline)
+	return !s.Authenticator.HasRevocationList() && (!s.HasIntactLog || time.Now().Before(s.peerListDeadline))
 }
 
 func readRevocationFile(path string) ([]auth.TokenID, error) {

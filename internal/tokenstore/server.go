@@ -26,6 +26,9 @@ type Server struct {
 	Replica       *logstate.Replica
 	DataDirectory string
 	Logger        *slog.Logger
+	// HasIntactLog is false if the voter started with an empty log, or one that lost data. A list
+	// from that log would accept revoked tokens, so the voter neither uses nor sends one.
+	HasIntactLog bool
 
 	// savedCount is the number of IDs in the revocation file.
 	savedCount       int

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
@@ -26,7 +27,7 @@ func TestSavedRevocationsAreLoadedBeforeTheHandlerExists(t *testing.T) {
 		_, stop := startTokenStore(&member.Host{
 			Config:   member.Config{DataDirectory: directory, Logger: slog.New(slog.DiscardHandler)},
 			Identity: identity,
-		}, &consensus{})
+		}, &consensus{}, raft.DiskImage{})
 		defer stop()
 		if ids := identity.Authenticator.ListRevocations(); !slices.Equal(ids, []auth.TokenID{revokedID}) {
 			t.Errorf("the revoked IDs are %v, expected %v", ids, revokedID)

@@ -82,7 +82,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
-	serveTokens, stopTokenStore := startTokenStore(host, c)
+	serveTokens, stopTokenStore := startTokenStore(host, c, image)
 	defer stopWithin(diskShutdownTimeout, stopTokenStore)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
