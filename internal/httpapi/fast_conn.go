@@ -153,7 +153,8 @@ func (c *fastConn) setDeadline(deadline time.Time) {
 
 // interruptRead ends the wait for a request, and leaves time to answer the one in progress.
 func (c *fastConn) interruptRead() {
-	_ = errors.Join(c.SetReadDeadline(time.Now()), c.SetWriteDeadline(time.Now().Add(drainTimeout))) // Both fail only on a closed connection.
+	writeDeadline := time.Now().Add(service.GetDrainLimits(c.handler.serving).Timeout)
+	_ = errors.Join(c.SetReadDeadline(time.Now()), c.SetWriteDeadline(writeDeadline)) // Both fail only on a closed connection.
 }
 
 // prefixedConn returns prefix before the unread bytes of Conn.

@@ -14,10 +14,10 @@ import (
 type handler struct {
 	backend service.Backend
 	metrics http.Handler
-	// serving ends when the server starts to shut down.
-	serving    context.Context
-	isLoopback bool
-	logger     *slog.Logger
+	// serving ends when the server starts to shut down, and reading after the grace period.
+	serving, reading context.Context
+	isLoopback       bool
+	logger           *slog.Logger
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -27,10 +27,12 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, qu
 	}
 	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx)+request.Wait)
 	defer cancel()
+	interruption := h.reading
 	if request.Wait > 0 {
-		defer context.AfterFunc(h.serving, cancel)()
+		interruption = h.serving
 		defer extendWriteDeadline(response)
 	}
+	defer context.AfterFunc(interruption, cancel)()
 	page, err := readfilter.Read(ctx, h.backend.Reader, request)
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted

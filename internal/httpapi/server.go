@@ -20,16 +20,16 @@ const (
 	// writeTimeout bounds the sending of a small response, and of each chunk of a large one.
 	writeTimeout = 30 * time.Second
 	idleTimeout  = 5 * time.Minute
-	// drainTimeout lets an append that was accepted just before shutdown reach its deadline.
-	drainTimeout = service.DefaultTimeout + time.Second
 )
 
 // Serve answers requests until ctx ends or listener fails. It then closes listener, ends tails
-// and long polls, and waits for other requests to finish.
+// and long polls, and waits for other requests within service.GetDrainLimits.
 func Serve(ctx context.Context, listener net.Listener, backend service.Backend, metrics http.Handler, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
+	reading, stopReading := context.WithCancel(context.Background())
+	defer stopReading()
 	address, isTCP := listener.Addr().(*net.TCPAddr)
-	api := &handler{backend: backend, metrics: metrics, serving: ctx, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger}
+	api := &handler{backend: backend, metrics: metrics, serving: ctx, reading: reading, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger}
 	var connections connectionTracker
 	server := &http.Server{
 		Handler:                      api,
@@ -47,7 +47,9 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 	var shutdown sync.WaitGroup
 	shutdown.Go(func() {
 		<-ctx.Done()
-		drainCtx, cancelDrain := context.WithTimeout(context.Background(), drainTimeout)
+		limits := service.GetDrainLimits(ctx)
+		defer time.AfterFunc(limits.GracePeriod, stopReading).Stop()
+		drainCtx, cancelDrain := context.WithTimeout(context.Background(), limits.Timeout)
 		defer cancelDrain()
 		if server.Shutdown(drainCtx) != nil {
 			_ = server.Close()

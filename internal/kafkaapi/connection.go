@@ -14,12 +14,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// maxPipelinedRequests exceeds the five of an idempotent producer.
-	maxPipelinedRequests = 32
-	// drainTimeout lets the appends of a closing connection reach their deadline.
-	drainTimeout = service.DefaultTimeout + time.Second
-)
+// maxPipelinedRequests exceeds the five of an idempotent producer.
+const maxPipelinedRequests = 32
 
 // connection has two goroutines. The receiver decodes requests and starts appends, so that they are
 // pipelined. The responder does all else, one request at a time, as Kafka's order requires.
@@ -69,7 +65,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
 		_ = socket.SetReadDeadline(time.Now()) // Both fail only on a closed socket.
-		_ = socket.SetWriteDeadline(time.Now().Add(drainTimeout))
+		_ = socket.SetWriteDeadline(time.Now().Add(service.GetDrainLimits(ctx).Timeout))
 	})()
 	queue := make(chan pendingResponse, maxPipelinedRequests)
 	var receiveError, sendError error

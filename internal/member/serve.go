@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
-
-// drainTimeout lets an append with the default deadline get its answer during shutdown.
-const drainTimeout = service.DefaultTimeout + time.Second
 
 // Role is what a voter, follower or gateway adds to its Host.
 type Role struct {
@@ -65,8 +61,9 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		return nil
 	})
 	<-serving.Done()
-	draining, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	draining, cancel := context.WithTimeout(context.Background(), service.GetDrainLimits(serving).Timeout)
 	defer cancel()
+	go h.failBlockedRequests(serving, draining)
 	nativeServer.Drain(draining)
 	if err := apis.Wait(); err != nil {
 		return fmt.Errorf("serve HTTP at %s: %w", h.HTTPURL, err)

@@ -99,11 +99,14 @@ func (c *Client) Run(ctx context.Context) {
 				c.forwarder.Tick(now)
 			})
 		case <-ctx.Done():
-			c.applyInput(func(clock.Instant) { c.forwarder.Close() })
+			c.Close()
 			return
 		}
 	}
 }
+
+// Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
+func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
 
 // RefreshVoters makes the client read ListVoters again, and redial disconnected voters at once.
 // It never blocks.

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
@@ -19,7 +21,7 @@ const planInterval = time.Second
 
 // errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
 // store opens, so a running voter never sees its log, index or state jump.
-var errCheckpointStaged = errors.New("a checkpoint is staged")
+var errCheckpointStaged = fmt.Errorf("%w to install a checkpoint", service.ErrRestarting)
 
 // waitUntilUnlocked returns false if ctx ends first. A disk that is slower than diskShutdownTimeout
 // keeps the stopped voter's lock, and the voter would exit instead of installing its checkpoint.
