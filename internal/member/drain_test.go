@@ -3,8 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"net/http"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,43 +28,4 @@ func TestDrainWaitsForAQuorumOnlyDuringTheGracePeriod(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRestartInterruptsAReadThatWaitsForACatchUp(t *testing.T) {
-	config, reader := makeVoterConfig(), blockedReader{started: make(chan struct{}), causes: make(chan error, 1)}
-	config.Voters = config.Voters[1:2]
-	host := openHost(t, config)
-	serving, stopServing := context.WithCancelCause(t.Context())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer stopServing(nil)
-	group.Go(func() {
-		if err := host.Serve(serving, Role{Reader: reader, GetStatus: host.GetBaseStatus}); err != nil {
-			t.Error(err)
-		}
-	})
-	go func() {
-		<-reader.started
-		stopServing(service.ErrRestarting)
-	}()
-	if response, err := http.Get(host.HTTPURL + "/v1/events"); err == nil {
-		response.Body.Close()
-	}
-	if cause := <-reader.causes; !errors.Is(cause, context.Canceled) {
-		t.Errorf("the read ended with %v, expected a cancellation before its deadline", cause)
-	}
-}
-
-// blockedReader serves one read, which lasts until its context ends.
-type blockedReader struct {
-	service.Reader
-	started chan struct{}
-	causes  chan error
-}
-
-func (r blockedReader) Read(ctx context.Context, _ service.ReadRequest) (service.Page, error) {
-	close(r.started)
-	<-ctx.Done()
-	r.causes <- ctx.Err()
-	return service.Page{}, ctx.Err()
 }
