@@ -133,3 +133,9 @@ the disk has under 4 GiB free. Merged index runs, which are far larger and which
 | Round 3 | 9.4; 12.4; 0.05 | 9.9; 8.7; 0.09 | 11.8; 14.3; 0.06 |
 
 Only in round 3 was the host as idle for the reference as for the others. Its ratios are 1.06 in steps and 1.26 at once.
+
+## A store with slow reads
+
+An upload waited for six reads in sequence: two for the preceding object, two for the new one, and the first two again. At peak load an object of 32 MiB fills in about 1.3 s,
+and its paced transfers take half of that, so reads of 100 ms left no margin (derived). The first check now reads only the index, and the second overlaps the verification.
+With a fake store and a virtual clock, the wait fell from 600 to 300 ms. Caching each new index could save one more, but a check would then not see damage to that index.

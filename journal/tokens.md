@@ -41,3 +41,16 @@ commit confirmation, so the leader sends no lists.
 Two audits saw a just-wiped voter show its status to a revoked token, 3 times in 91,000 attempts. Its own empty list counted as a list after
 100 to 500 ms, sometimes before another voter's arrived. A voter without the file now vouches for no list for 2.5 s. It cannot wait for ever,
 because the first voter of a new cluster must show for whom it waits.
+
+That left the leak whenever no peer answered in time. The empty list then also admitted admin requests, and went to every gateway that asked.
+A test that starts a wiped voter alone got its status with a revoked token. A wiped voter cannot be told from a new one, so the options were:
+
+| Option | Result |
+|---|---|
+| Accept only the token from `init` | Not built: it can be revoked too. |
+| Show a reduced status | Not built: every endpoint would need its own rule. |
+| Use a member's certificate in the CLI | Not built: the client would need mutual TLS, and the operator a member's key. |
+| Refuse every token, and admit the holder of the signing key | Chosen. No revocation restricts that holder, and the CLI's token permits no more than a member's certificate. |
+
+A voter that starts with an empty log, or has recorded a loss, now never vouches for its own list. The cost is that monitoring and the dashboard
+get `no_quorum` from a secure cluster that has not formed yet. A voter that is behind or rolled back still misses later revocations until it reaches a current one.
