@@ -55,6 +55,9 @@ type Forwarder[Token any] struct {
 	route route
 	// routeStart is when route was selected.
 	routeStart clock.Instant
+	// previousRouteFailedAt keeps a route that never worked from restarting NoQuorumTimeout. In a
+	// partition, a link with a longer round trip stalls later, and is the route until then.
+	previousRouteFailedAt clock.Instant
 	// refusalStart, while there is no route, is when new operations begin to be refused.
 	refusalStart clock.Instant
 	// urgentPingAt keeps the answers to an urgent ping from causing the next one.

@@ -74,13 +74,13 @@ func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 }
 
 // updateRoute resends every pending attempt, in order, if the route has changed. If the route
-// is lost, failedAt estimates when it last worked.
+// is lost or replaced, failedAt estimates when it last worked.
 func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	selected := f.router.selectRoute(now, f.route)
 	if selected == f.route {
 		return
 	}
-	f.route, f.routeStart = selected, now
+	f.route, f.routeStart, f.previousRouteFailedAt = selected, now, failedAt
 	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
@@ -156,7 +156,9 @@ func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock
 			l.stallAt = now.Add(ownPauseThreshold)
 		default:
 			if l.voter == f.route.voter {
-				failedAt = max(l.lastMessageAt, f.routeStart)
+				if failedAt = l.lastMessageAt; failedAt < f.routeStart {
+					failedAt = f.previousRouteFailedAt
+				}
 			}
 			f.router.removeLink(l.voter, l.lastMessageAt)
 			f.effects.Redials = append(f.effects.Redials, l.voter)

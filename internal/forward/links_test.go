@@ -3,6 +3,8 @@ package forward
 import (
 	"slices"
 	"testing"
+
+	"github.com/quorlog/quorlog/internal/problem"
 )
 
 func TestSilentKernelIsRedialedAndOnlyVoterThatHearsLeaderIsUsed(t *testing.T) {
@@ -24,6 +26,20 @@ func TestSilentKernelIsRedialedAndOnlyVoterThatHearsLeaderIsUsed(t *testing.T) {
 			h.requireSends("b", "x")
 		}
 	}
+}
+
+func TestLinkThatStallsLaterInAPartitionDoesNotDelayRefusals(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.advanceTime(AnnouncementInterval)
+	h.announceView("b", makeView(1, "a"))
+	clear(h.pingAnswers)
+	h.silentKernel = "a" // The others stall only at stallTimeout, and b is the route until then.
+	h.advanceTime(NoQuorumTimeout - AnnouncementInterval - 1)
+	h.submitAppends("held")
+	h.requirePending("held")
+	h.advanceTime(1)
+	h.submitAppends("refused")
+	h.requireResult("refused", problem.NoQuorum)
 }
 
 func TestSenderToBusyLeaderPingsOnceForEachAnnouncement(t *testing.T) {
