@@ -140,7 +140,10 @@ func (v *testVoter) serveConn(conn *transport.Conn) {
 // cutGatewayLink rejects the gateway's new connections, and makes the kernel silently drop the
 // segments of its open one, by demanding a time to live that they do not have.
 func (v *testVoter) cutGatewayLink() {
-	waitUntil(v.cluster.t, "the gateway is connected", func() bool { return v.gatewayConn.Load() != nil })
+	waitUntil(v.cluster.t, "the gateway is connected", func() bool {
+		conn := v.gatewayConn.Load()
+		return conn != nil && conn.Context().Err() == nil
+	})
 	v.isGatewayBlocked.Store(true)
 	if err := transport.SetSocketOption(v.gatewayConn.Load().SyscallConn(), unix.IPPROTO_IP, unix.IP_MINTTL, 255); err != nil {
 		v.cluster.t.Fatal(err)
