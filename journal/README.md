@@ -89,6 +89,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [simulator](simulator.md): The deterministic simulator
 - [planted-bugs](planted-bugs.md): Whether the simulator detects a removed safety rule
+- [test-stress](test-stress.md): Tests on contended CPUs, and late refusals in a partition
 - [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [fault-injection](fault-injection.md): Faults in an unmodified binary
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up

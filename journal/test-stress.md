@@ -1,0 +1,19 @@
+# Tests on contended CPUs
+
+A test failed once in CI, so we repeated the others on CPUs with far more runnable threads than CI has. The load average reached 600 on 32 CPUs.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `TestIdleMemberDetectsAPartition` | 4 of about 270 | A defect; see below | The forwarder |
+| The same, with 124 processes on two CPUs | 2 of about 1,280 | It tried to cut a connection that the starved gateway had already closed | It waits for an open one |
+| `TestRotationOfEveryKeyUnderLoadFailsNoAppend` | 2 of 2 under the race detector, 0 of 5 without | Once a status request took over 2 s, and once HTTP appends timed out. The test uses 2.7 cores when it gets them, so we infer a lack of CPU. | That request is repeated after a timeout. CI runs the end-to-end tests after the other packages. |
+| `TestElectionsAreExplainedWithoutQuorum` | 1 of 2 under the race detector | The leader had been silent for its whole pause allowance before its kill closed its sockets, and the report correctly said so | The same change to CI |
+
+## A partition restarted the hold of appends
+
+A gateway refuses appends 3 s after its route last worked. In a partition it pings all voters together, so we had assumed that all links stall together.
+But a kernel's silence excludes two round trips, so a link with a round trip above 15 ms stalls one probe later than the others.
+It was the indirect route until then, and its loss restarted the 3 s: refusals began after 4.5 s.
+
+We first counted from the later of the two routes' last messages. That still failed 7 of about 1,380 runs, in which the second voter had sent a message 0.5 to 1 s after the leader.
+A route that delivers no message after its selection now leaves the time unchanged. In about 1,280 runs, with 675 such routes, no append was held too long.
