@@ -95,10 +95,35 @@ which took 21 round trips instead of 8 when large batches followed small ones.
 - `interrupted` kills a receiver and then a source during a copy, and runs in CI. `gap-closed` kills a receiver, and closes its gap before it returns.
 - `filled` is strict enough: without `freeFullDisk` it fails, because a voter replaces its index. `gap-closed` fails if a begun copy does not continue without a gap.
 
+## The drain before an installation
+
+An audit saw 6 s between the end of a copy and the reopening. We reproduced it with three voters: one is killed as a lagging one returns, and four HTTP clients use the lagging one.
+The drain waited for appends, which needed this voter for their quorum. It also waited for reads, which needed its suspended catch-up, and would have done so with a quorum too.
+
+| Seconds, in three alternating runs | Before | After |
+|---|---|---|
+| From the voter's start to a commit, with appends | 5.09, 5.10, 6.20 | 0.21, 0.25, 0.26 |
+| The same with reads | 5.36, 5.40, 5.49 | 0.26, 0.27, 0.28 |
+| From SIGTERM to the exit of a gateway or a replica without a quorum, with appends that are 1 s old | 4.02 to 4.03 | 1.51 to 1.52 |
+
+A restart now closes the uplink and interrupts reads after 100 ms, so that every request still gets its correct outcome, and closes connections after 500 ms.
+SIGTERM waits 1.5 s, to outlast a failover, and closes the uplink only without a quorum. A leader in a commit stall still waits for its own clients' appends (derived).
+
+## A replay that is slower than the log
+
+| Rule | Result |
+|---|---|
+| Copy if the rest of the replay would take longer than a copy at 50 MB/s | Not built. On a slow link, it would abandon the replay after every copy. |
+| Copy if the gap grows | Dropped. Sources that remove a backlog enlarge the gap of a replay that is gaining (derived). |
+| **Copy if the gap and the lag both grow for as long as a stall may last, and the gap would take that long again** | Below |
+| Also end a checkpoint inside its source's window | Not built. A base would no longer prove that a voter has found those objects in the archive. |
+
+We added 1 s to each read of archived batches in `lagging`, for one run each at a load average over 200. Before, the first voter had not caught up after 60 s, and neither began a copy.
+Now both began one after 24 s, and had caught up after 33 s. We ended that run during its final replay of the log, which the delay slows too.
+
 ## Limits
 
-- A replay that is slower than the log ends only when the load falls. It never changes to a checkpoint.
-- An upload waits for about six reads in sequence. At 100 ms each, even objects of 32 MiB would only just keep up with peak load (derived).
+- A voter that cannot replay from a checkpoint's base as fast as the log grows repeats its copy until the load falls.
 - The gap's estimate is far too low when small events follow large ones. Both routes recover, so this costs only time.
 - If the archive fails between the last pass of a copy and the end of its replay, and stays down, the voter copies the whole index again.
 - A source that is lost for good costs the whole copy.
