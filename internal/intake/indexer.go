@@ -33,6 +33,8 @@ type indexer struct {
 	isInsertBlocked atomic.Bool
 	// isSuspended keeps a discarded index from being rebuilt.
 	isSuspended atomic.Bool
+	// wasCurrent is true if the index has been current since it was opened or found damaged.
+	wasCurrent atomic.Bool
 	// firstStepDone is closed after the first step of maintenance, which loads the filters.
 	firstStepDone chan struct{}
 	// progress is notified after inserts.
@@ -97,6 +99,7 @@ func (x *indexer) maintainIndex(ctx context.Context) {
 		x.maintenanceDone.Notify()
 		switch {
 		case errors.Is(err, dedup.ErrDamaged):
+			x.wasCurrent.Store(false)
 			if !x.isSuspended.Load() {
 				x.logger.Warn("rebuilding the request ID index from the log", "error", err)
 			}

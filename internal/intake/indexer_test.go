@@ -79,6 +79,18 @@ func TestOneUnindexedBatchOfManyEventsIsCurrent(t *testing.T) {
 	}
 }
 
+func TestOnlyAnIndexThatWasNeverCurrentIsRebuilding(t *testing.T) {
+	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
+	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
+	requireNoError(t, err)
+	distantTip := event.Tip{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
+	for step, tip := range []event.Tip{distantTip, {}, distantTip} {
+		if voter.committed = tip; pipeline.IsRebuildingIndex() != (step == 0) {
+			t.Errorf("IsRebuildingIndex is %t in step %d", step != 0, step)
+		}
+	}
+}
+
 func TestStalledOrFailingFlushDoesNotDelayCommits(t *testing.T) {
 	for _, syncErr := range []error{nil, syscall.ENOSPC} {
 		synctest.Test(t, func(t *testing.T) {

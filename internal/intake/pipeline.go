@@ -178,6 +178,17 @@ func (p *Pipeline) SetAdmission(admission Admission) {
 // IsIndexCurrent reports whether this voter could order appends without a long wait for its
 // index. A voter for which it is false should not campaign, and a leader should transfer.
 func (p *Pipeline) IsIndexCurrent() bool {
+	isCurrent := p.isIndexNearTip()
+	p.indexer.wasCurrent.CompareAndSwap(false, isCurrent)
+	return isCurrent
+}
+
+// IsRebuildingIndex reports whether the index has yet to become current after a start or damage. A lag under load does not count.
+func (p *Pipeline) IsRebuildingIndex() bool {
+	return !p.IsIndexCurrent() && !p.indexer.wasCurrent.Load()
+}
+
+func (p *Pipeline) isIndexNearTip() bool {
 	if p.indexer.isSuspended.Load() {
 		return false
 	}
