@@ -48,9 +48,9 @@ A test that starts a wiped voter alone got its status with a revoked token. A wi
 | Option | Result |
 |---|---|
 | Accept only the token from `init` | Not built: it can be revoked too. |
-| Show a reduced status | Not built: every endpoint would need its own rule. |
+| Show a reduced status | Added for `GET /v1/status` and `/v1/members` only, which scripts expect to answer from start-up. A revoked token can thus still learn such a member's name, role and state, and the names of the voters that it waits for. |
 | Use a member's certificate in the CLI | Not built: the client would need mutual TLS, and the operator a member's key. |
 | Refuse every token, and admit the holder of the signing key | Chosen. No revocation restricts that holder, and the CLI's token permits no more than a member's certificate. |
 
-A voter that starts with an empty log, or has recorded a loss, now never vouches for its own list. The cost is that monitoring and the dashboard
+A voter that starts with an empty log, or has recorded a loss, now never vouches for its own list. The cost is that metrics and the dashboard
 get `no_quorum` from a secure cluster that has not formed yet. A voter that is behind or rolled back still misses later revocations until it reaches a current one.

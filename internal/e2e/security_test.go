@@ -164,6 +164,19 @@ func TestWipedVoterWithoutPeersShowsItsStatusOnlyToTheKeyHolder(t *testing.T) {
 			return err
 		})
 	}
+	for request, expected := range map[string]string{
+		"GET /v1/status":   `{"name":"voter-1","role":"voter","state":"recovering","version":"","leader":null,"term":0,"end_offset":0,"has_quorum":false,"waiting_for":["voter-2","voter-3"],"ready":false,"cluster_id":"","warnings":["` + service.ReducedStatusWarning + `"]}`,
+		"GET /v1/members":  `{"members":[{"name":"voter-1","role":"voter","state":"alive","phi":null,"address":"","http_url":""}]}`,
+		"GET /v1/replicas": `"status":503`,
+		"GET /metrics":     `"status":503`,
+	} {
+		if body, err := io.ReadAll(cluster.sendHTTPS("voter-1", request, tokenPath).Body); err != nil || !strings.Contains(string(body), expected) {
+			t.Errorf("%s returned %s and error %v, expected %s", request, body, err, expected)
+		}
+		if statusCode := cluster.sendHTTPS("voter-1", request, "").StatusCode; statusCode != http.StatusUnauthorized {
+			t.Errorf("%s without a token returned status %d, expected 401", request, statusCode)
+		}
+	}
 	cluster.startCommand("status").waitForExit(3, "No quorum")
 	cluster.startCommand("recover").waitForExit(0, "start or reconnect voter-2, voter-3")
 	cluster.startCommand("status", "--token-file", tokenPath).waitForExit(1, "has reached no voter")

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -55,7 +56,9 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 	}
 	arrivalTime := time.Now()
 	grant, err := h.authorizeRequest(request, matched)
-	if err != nil {
+	if errors.Is(err, problem.NoQuorum) {
+		return h.serveWithoutRevocationList(response, matched, err)
+	} else if err != nil {
 		return err
 	}
 	if grant != nil {

@@ -16,6 +16,21 @@ func (h *handler) serveMembers(response http.ResponseWriter, _ *http.Request, _ 
 	return writeDocument(response, map[string][]service.Member{"members": h.backend.ListMembers()})
 }
 
+// serveWithoutRevocationList lets /v1/status and /v1/members answer from start-up, and returns refusal for other routes.
+// The token has a valid signature but may be revoked, so the documents have nothing about the log, and no address.
+func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, matched *route, refusal error) error {
+	if matched != routes["/v1/status"] && matched != routes["/v1/members"] {
+		return refusal
+	}
+	status := h.backend.GetStatus()
+	if matched == routes["/v1/members"] {
+		return writeDocument(response, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
+	}
+	return writeDocument(response, service.Status{
+		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, Warnings: []string{service.ReducedStatusWarning},
+	})
+}
+
 func (h *handler) serveElections(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
 	return writeDocument(response, h.backend.ListElections())
 }

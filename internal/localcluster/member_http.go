@@ -3,9 +3,11 @@ package localcluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -38,6 +40,9 @@ func (m Member) fetchJSON(ctx context.Context, path string, result any) error {
 // FetchStatus asks the member for its status.
 func (m Member) FetchStatus(ctx context.Context) (status service.Status, err error) {
 	err = m.fetchJSON(ctx, "/v1/status", &status)
+	if slices.Contains(status.Warnings, service.ReducedStatusWarning) {
+		return service.Status{}, errors.New(service.ReducedStatusWarning)
+	}
 	return status, err
 }
 

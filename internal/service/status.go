@@ -113,5 +113,8 @@ type LatencySummary struct {
 	P99Milliseconds float64 `json:"p99_ms"`
 }
 
-// WarmUpWarning is in Status.Warnings for a short time after a voter starts.
-const WarmUpWarning = "this voter is prefaulting its heap or loading its index's filters; wait until it is ready before you stop another"
+// ReducedStatusWarning marks a Status that has only Name, Role, State and WaitingFor.
+const ReducedStatusWarning = "this member has reached no voter with data and cannot check the token for revocation, so only name, role, state and waiting_for are set; run `quorlog status` with the admin directory for the rest"
+
+// WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index.
+const WarmUpWarning = "this voter is prefaulting its heap, or loading or rebuilding its request ID index; wait until it is ready before you stop another"
