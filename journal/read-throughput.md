@@ -61,3 +61,30 @@ Medians of three replays of JSON on an idle 32-core machine, `go test ./internal
 | HTTP tail | 406 | 549 |
 | Client pages of 1,000 | 373 | 461 |
 | `Client.Tail` | 1,693 | 1,823 |
+
+## Other designs for random events
+
+Random events replay at about the target of 1,000 MB/s. We put seven changes behind run-time switches, and alternated them on one cluster, five replays each.
+These are medians in MB/s, with ranges, on an idle 32-core machine. They repeat the replay in the same processes, which `-benchtime 1x` does not. **We kept none.**
+
+| Change | Disk, first cluster | Disk, second cluster | tmpfs |
+|---|---|---|---|
+| None | 1,071 (995-1,112) | 967 (946-1,037) | 1,161 (1,101-1,421) |
+| A: another goroutine writes a page while the next one's checksum is computed | 1,038 (975-1,043) | 933 (886-1,007) | 1,308 (1,271-1,546) |
+| B: disk reads of 768 KiB instead of 256 | 1,118 (1,050-1,158) | 1,031 (1,008-1,042) | 1,129 (1,078-1,507) |
+| C: direct reads of the newest sealed segments too | 1,020 (911-1,060) | | |
+| D: 24 MiB of read-ahead instead of 8 | 1,078 (1,027-1,170) | | |
+| No kernel read-ahead | 1,028 (1,002-1,060) | | |
+| The client's buffers are not zeroed | 1,048 (991-1,093) | | |
+| The follower's buffers are not zeroed | 1,069 (1,007-1,113) | | |
+| A and B | | 1,081 (984-1,127) | 1,398 (1,374-1,611) |
+| A to D | 1,073 (992-1,125) | | |
+
+Three limits are close together, so removing one gains little:
+
+- The disk read the same files at 1,700 MB/s in direct reads of 256 KiB, and at 1,330 to 1,430 MB/s in reads of 1 MiB. The follower reads 1.18 bytes for each byte of data, so at most 1,440 MB/s are possible.
+- The sending goroutine is 74% busy: 54% of that is `writev`, and 33% the frame's checksum. It already references large batches instead of copying them.
+- The client's receiving goroutine is 62% busy, with allocation, `read` and checksums.
+
+B gains 4 to 7%, which is less than the two clusters differ. It suits only the local disk, because another member's reply holds 384 KiB, and the reassembler does not know which will answer.
+A gains nothing by itself on this disk, and doubles the memory that a blocked reader holds. Together they gained 12% once, and 20% on tmpfs, so they are the first to try with a faster disk.

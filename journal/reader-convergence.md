@@ -67,6 +67,43 @@ That the same holds on the separate machines is an inference from their load.
 
 With CPU to spare, the lag grows for 0.1 to 1.1 s while the follower subscribes again. The longest waits followed partitions, and fit TCP's 1 s between SYNs.
 
+## Profiling the follower
+
+The conclusion above was incomplete: with one reader on each follower, those runs could not show the largest cost. We traced every request again, with a test that is not in the repository.
+It had 3 voters, 9 followers, TLS, and a log that grew by 13 MB/s. Four followers shared one CPU with two spinning threads, and were paused for 7 s. Their readers stayed with them.
+
+| Suspect | Evidence | Change |
+|---|---|---|
+| Repeated fetches | Each reader fetched the whole gap of 90 MB through the member's one window. Three readers fetched it 3.0 times. | Readers share open requests, and replies for 2 s. Three now fetch it 1.1 to 1.2 times, and eight 1.2 to 1.3 times. |
+| The cache | By the code, each request for a hole first read and verified the end of the preceding segment. | The index answers. We did not measure this by itself. |
+| Round trips | A reply of 200 KB took 20 to 80 ms, often with one to three open. That is near the log's growth. The feed has no round trips. | None; see below |
+| CPU for each byte | The live feed took about 45% of the CPU. A replay at the same rate added about 25%, so it is the cheaper one. Page faults were a quarter of the profile, and a follower decompresses nothing. | None |
+
+The table has the highest lag in seconds, one figure for each run. Four or five clusters ran at once on 32 otherwise idle cores. The runs in parentheses
+had their followers on the CPU that also handles the disk's interrupts, as we found afterwards. There the followers kept losing their subscriptions.
+
+| Variant | One reader on each follower | Three readers on each |
+|---|---|---|
+| Before | 8.6, 9.7, 10.7 (16.5) | 16.2, 18.9, 19.1 (18.6). None had recovered when its run ended, 12 or 15 s after the resume. |
+| Both changes (kept) | 8.0, 8.6, 9.6 (15.5) | 11.0, 11.4, 11.6 (17.2). Two recovered after 14 and 15 s; the first lagged by 3 s at its end. |
+| Also a `ReaderCredit` at the receiver | 9.1 | 9.3 |
+| That, with 12 replies in flight on credit instead of 4, and a balance of 6 | 7.5 | 8.2, with about three times the dials and many abandoned requests |
+| No gap, with `--tail-size 400MiB` on the voters | 6.4, 6.8 (8.0) | 7.3, 7.8 (11.6) |
+
+With one reader the changes gain nothing that these runs can show, and on a saturated CPU the lag still rises for some seconds after the resume.
+More credit may lower it, but it lengthens the queues on links that appends use, and one machine cannot measure that. We left it out.
+
+The last row is what a feed from the parent's disk could reach. We did not build that: it is not paced, and the follower
+answers no leader read until it has crossed the gap. An operator can choose the same trade-off with `--tail-size`.
+
+## A pause is not a partition
+
+A reader's isolation deadline also passed while its follower was stopped. After a pause of 7 s, four of five idle followers ended their tails as partitioned at the instant of the resume.
+`feedplan.IsolationTimer` now also requires 4 s of waiting since the last contact, and counts at most 1 s for each wait. None of five followers then ended a tail.
+When the only voter was paused afterwards, the remaining tails of both versions ended 5 s later.
+
+Restarting the deadline after each late wake-up would be simpler, but a partitioned member that is paused repeatedly would then never refuse.
+
 ## Storms
 
 In `reconnect-storm` a voter's memory holds 1.5 s, and commits are slow throughout, so a follower that stalls for that long is in the same state.
