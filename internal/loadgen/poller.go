@@ -10,7 +10,7 @@ import (
 // poller finds the readable sockets of one shard.
 type poller struct {
 	descriptor int
-	events     [maxStepOperations]unix.EpollEvent
+	events     [catchUpStepOperations]unix.EpollEvent
 }
 
 func (p *poller) open() (err error) {
@@ -31,8 +31,8 @@ func (p *poller) removeSocket(socket *polledSocket) {
 }
 
 // listReadable does not block. The Fd of each event is a producer index.
-func (p *poller) listReadable() []unix.EpollEvent {
-	count, _ := unix.EpollWait(p.descriptor, p.events[:], 0) // After an interruption, the next call has the events.
+func (p *poller) listReadable(maxCount int) []unix.EpollEvent {
+	count, _ := unix.EpollWait(p.descriptor, p.events[:maxCount], 0) // After an interruption, the next call has the events.
 	return p.events[:max(count, 0)]
 }
 

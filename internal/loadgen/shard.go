@@ -27,8 +27,10 @@ const (
 	minProducersPerShard = 8
 	// maxStepOperations bounds how long sending delays receiving, and the reverse.
 	maxStepOperations = 512
-	minStepInterval   = 100 * time.Microsecond
-	maxStepInterval   = 500 * time.Microsecond
+	// catchUpStepOperations is several times the default number of a shard's producers.
+	catchUpStepOperations = 8192
+	minStepInterval       = 100 * time.Microsecond
+	maxStepInterval       = 500 * time.Microsecond
 	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
 	maxSleep          = 5 * time.Millisecond
 	sendDelayPeriod   = 16
@@ -104,7 +106,7 @@ func (s *shard) run() {
 	s.advanceArrival()
 	for isDone := false; !isDone; {
 		s.mutex.Lock()
-		readable := s.poller.listReadable()
+		readable := s.poller.listReadable(s.getStepLimit())
 		for _, current := range readable {
 			s.producers[current.Fd].receiveReplies(&buffers)
 		}
@@ -132,6 +134,15 @@ func (s *shard) run() {
 			s.waitForNextStep(now, wakeTime)
 		}
 	}
+}
+
+// getStepLimit returns how many attempts a step may send, and how many sockets it may read. Large steps
+// let a long backlog share writes. With a write for each attempt, it may drain more slowly than it grows.
+func (s *shard) getStepLimit() int {
+	if len(s.backlog) >= catchUpStepOperations {
+		return catchUpStepOperations
+	}
+	return maxStepOperations
 }
 
 // waitForNextStep returns at wakeTime or on a reply, but spaces the steps of a busy shard. The
@@ -191,8 +202,8 @@ func (s *shard) admitDueOperations(now, endTime clock.Instant) {
 
 // assignBacklog registers operations as in flight until no producer is available.
 func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) []transmission {
-	emptyBacklog := s.backlog[:0]
-	for ; len(s.backlog) > 0 && len(transmissions) < maxStepOperations; s.backlog = s.backlog[1:] {
+	emptyBacklog, stepLimit := s.backlog[:0], s.getStepLimit()
+	for ; len(s.backlog) > 0 && len(transmissions) < stepLimit; s.backlog = s.backlog[1:] {
 		current := s.backlog[0]
 		if now.Sub(current.intendedTime) > s.generator.config.Timeout {
 			s.completeOperation(current, infiniteLatency)
