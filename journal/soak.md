@@ -32,7 +32,7 @@ The figure misses a leak that starts in the last quarter, and up to 64 MiB on a 
 | Reading | Idle history connections to a departed source stayed open while any history read continued | A timer for each connection |
 | Reading | One backoff, certificate expiry and receipt key for every member name ever seen | Remove each after the member leaves |
 
-These still grow, by design: the IDs of revoked tokens (8 bytes each), the archive's catalog, and the list of segments when there is no archive.
+These still grow, by design: the IDs of revoked tokens (8 bytes each), the archive's catalog (logarithmically), and the list of segments when there is no archive.
 
 ## Two missed runs
 
@@ -93,7 +93,7 @@ A lookup whose run has been merged and removed starts again. `EMFILE` fails the 
 ## Two hours at `94c09f8`
 
 The same command with `--duration 1h` met every target with both seeds, with no violated promise and no failed append. They ran together on 32 cores, beside other tests.
-Each had about 3,250 faults and 290 elections, stored 13,400 events a second through the three protocols, and took 18 GB. The longest gaps, of 13.3 and 12.7 s, were not analysed.
+Each had about 3,250 faults and 290 elections, stored 13,400 events a second through the three protocols, and took 18 GB. The [longest gaps](#long-gaps) were 13.3 and 12.7 s.
 
 | Growth, seeds 1 and 2 (target) | Heap MB | Resident MB | Goroutines | Descriptors |
 |---|---|---|---|---|
@@ -101,7 +101,7 @@ Each had about 3,250 faults and 290 elections, stored 13,400 events a second thr
 | Follower | -12.4, -0.6 (4) | -8.3, -2.8 (32) | 0, -1 (4) | 0, 1 (4) |
 | Gateway | 0.3, 0.2 (2) | 4.3, -6.7 (16) | 0, 0 (4) | -1, -2 (4) |
 
-A voter's median heap still rose by 1 to 2 MB in each quarter. We did not attribute that; the archive's catalog and its cache of indexes grow during an hour.
+A voter's median heap still rose by 1 to 2 MB in each quarter. See [a voter's memory](#a-voters-memory).
 One voter of each run ended with 269 and 220 threads, which no target covers.
 
 ## An hour on 18 machines
@@ -140,6 +140,81 @@ Goroutines and descriptors stayed flat. After the load the median gateway had 35
 
 Seed 3 at `3817be9` met all 12 growth targets and violated no promise, but **3,208 appends reached their timeout of 30 s**. The native load's failures were all in one round, whose faults allowed almost no commits
 for 15 of its 20 s. The backlog then drained at only 5,000 to 10,000 a second. The race tests and two other soaks shared the machine, and that round's check took 13 s instead of 3.
-We therefore suspect a lack of CPU, but have no profile of it.
+We therefore suspected a lack of CPU, but had no profile of it.
 
 In the hour-long runs, only 30 to 170 MiB of a voter's 250 to 760 MiB stayed on huge pages. A killed leader may then take longer to exit than a newly started one; we did not measure that.
+
+## A slow drain after an outage
+
+We reproduced those timeouts with a temporary scenario: 9,000 appends a second with TLS, and three voters paused for 15 s.
+We guessed that the [uplink's windows](overload.md) stayed small after the outage. But on a loaded machine, no member had refused an append as overloaded, and new appends waited 9.7 s in the load generator.
+
+At that rate the generator has one sending goroutine. Its steps of 512 attempts were spread over 1,157 connections, so each attempt cost a write and a read, about 27 µs.
+A whole core thus gave 35,000 a second, and a third of a core barely the arrival rate. A sender with 8,192 overdue attempts now takes steps of that size.
+Shorter backlogs keep the small steps, because a long step delays the reading of replies, which counts as latency.
+
+Seeds 1 to 3, with both builds side by side on separate CPUs of an otherwise idle machine. The generator shares its CPUs with the cluster.
+
+| CPUs | Step | Best second of the drain, thousands of appends | Send delay p99, s | Failed appends |
+|---|---|---|---|---|
+| 10 | 512 | 35, 34, 27 | 3.4, 3.3, 4.8 | 0, 0, 0 |
+| | **8,192** | 80, 89, 71 | 0.4, 0.1, 0.7 | 0, 0, 0 |
+| 2 | 512 | 12, 16, 13 | 12.0, 10.8, 12.8 | 0, 0, 61 |
+| | **8,192** | 36, 40, 30 | 2.9, 2.8, 4.1 | 0, 0, 0 |
+| 3, shared with six spinning processes | 512 | 10, 10, 8 | 12.9, 13.9, 15.0 | 0, 1, 565 |
+| | **8,192** | 27, 22, 13 | 3.7, 3.2, 6.0 | 0, 0, 0 |
+
+The cluster now refuses three to five times as many attempts, since the generator keeps its retry schedule. Without spare CPU, the gap is up to 0.7 s longer.
+
+A 17-minute soak at 14,000 a second, whose steps could always be large, still failed 7 appends. The machine's load average was 300 to 600, and the only round with failed native appends committed about 10,000 a second for 16 s after healing.
+It met all 12 growth targets. We infer a lack of CPU there.
+
+## A voter's memory
+
+That soak ran with `GODEBUG=memprofilerate=32768`, and kept the heap profile of every round. These are all the sites that gained over 0.3 MiB on both long-lived voters,
+apart from the tail of the log. Each cell has the two voters' medians.
+
+| Live KiB | First quarter | Second | Third | Last | Bound |
+|---|---|---|---|---|---|
+| The archive's cache of blocks | 0, 0 | 5,111, 5,465 | 5,562, 5,161 | 5,313, 5,311 | 64 blocks, 8 MiB |
+| Its cache of indexes, with their catalogs | 35, 33 | 931, 853 | 1,268, 1,519 | 1,349, 1,628 | 128 objects, about 8 MiB, and as much for the scrubber |
+| The results of state writes | 47, 94 | 127, 292 | 587, 720 | 829, 1,064 | 16,384 results. A model of that map held 1.6 MiB after both 100,000 and 100 million writes. |
+| The Go runtime's own allocations | 1,334, 1,431 | 1,693, 1,464 | 2,018, 1,659 | 2,050, 1,659 | Presumably the peak numbers of goroutines and threads |
+
+The run wrote about 65 objects, so the cache of indexes was not full. It and the results grew by 1 to 1.5 MiB from the second quarter to the last, which fits the rise in the hour-long runs.
+The three caches total at most about 26 MiB at any size of the log (derived). We had suspected the catalog, but a million objects take 76 references.
+
+Resident memory has two more parts, and neither is a leak:
+
+- **Free pages.** From minute 9, one voter's samples ranged from 689 to 880 MB. The runtime's released pages were 497 and 298 MB in those two samples, which is the whole difference.
+- **The index's filters,** which are outside the Go heap and so in no profile. They take 2.25 bytes an ID until `--index-memory` is full.
+  At peak load and the default of 1 GiB, that is 90 MiB in each ten minutes, for the first 105 minutes (derived). The soak's 8 MiB fill in its first minutes.
+
+Either could be the 129 MiB that the voter gained on 18 machines; its samples cannot separate them.
+
+We left the threads alone. The pools of lookup workers bound them, and a test program that blocked 256 goroutines in system calls gained 249 threads and 4.5 MiB.
+
+## Long gaps
+
+Three 7-minute runs of the soak's faults, at 300 appends a second on a loaded machine, had 1,708 faults and 60 gaps of at least 1.5 s. The longest were 14.0, 13.7 and 13.0 s.
+We classified each 100 ms of those gaps from the fault intervals and the phases in the voters' logs.
+
+| State | Seconds |
+|---|---|
+| No majority was running and connected | 155.9 |
+| A majority needed an unverified voter, which could not reach all the others | 63.6 |
+| A majority needed an unverified voter, which could | 11.7 |
+| A majority needed a voter with a capped or lossy link, or one that dropped its packets to clients | 4.7 |
+| A majority was available | 27.7 |
+
+The third and last rows are recovery. It lasted at most 1.5 s at a time, except twice, when a link was capped at half the load:
+1.8 s with the leader's, and 2.9 s at a time, 5 s in all, with that of a voter whose answer three rebooted voters needed. We found no slow recovery.
+
+A fault can outlast its drawn duration, because the schedule waits for each injection. A SIGTERM took up to 5 s, and saving a voter's image up to 4 s.
+An image grows with the index, so outages lengthen with the rate and the duration of a soak.
+
+## Disk and CPU
+
+After 14.3 million events, the archive had 154 bytes an event, and each of the five indexes 17.4. Five images copy those, and the logs and caches with their images take 3.9 GB.
+At `--rate 25000`, 100 s on 20 idle cores used 12 of them, stored 30,600 events a second and failed no append. An hour would take 40 GB and the space of merges (derived).
+With one sample in each quarter, that run missed two growth targets: 11 descriptors on a follower, and 5 goroutines on a gateway.
