@@ -39,6 +39,12 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 			t.Errorf("%s supplied %d bytes", source.Name, byteCount)
 		}
 	}
+	// A source that was slow to answer would rank last until its backoff ends.
+	receiver.fetcher.mutex.Lock()
+	for _, source := range c.replicas {
+		receiver.fetcher.selector.ObserveSuccess(source.Name)
+	}
+	receiver.fetcher.mutex.Unlock()
 	if first := receiver.fetcher.rankSources()[0]; first == receiver.fetcher.rankSources()[0] {
 		t.Errorf("%s ranks first twice, expected rotation once no request is open", first.Name)
 	}
