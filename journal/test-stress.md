@@ -6,7 +6,7 @@ A test failed once in CI, so we repeated the others on CPUs with far more runnab
 |---|---|---|---|
 | `TestIdleMemberDetectsAPartition` | 4 of about 270 | A defect; see below | The forwarder |
 | The same, with 124 processes on two CPUs | 2 of about 1,280 | It tried to cut a connection that the starved gateway had already closed | It waits for an open one |
-| `TestRotationOfEveryKeyUnderLoadFailsNoAppend` | 2 of 2 under the race detector, 0 of 5 without | Once a status request took over 2 s, and once HTTP appends timed out. The test uses 2.7 cores when it gets them, so we infer a lack of CPU. | That request is repeated after a timeout. CI runs the end-to-end tests after the other packages. |
+| `TestRotationOfEveryKeyUnderLoadFailsNoAppend` | 2 of 2 under the race detector, 0 of 5 without | Once a status request took over 2 s, and once HTTP appends timed out. The test uses 2.7 cores when it gets them, so we infer a lack of CPU. | Under the race detector, CI runs the end-to-end tests after the other packages. A retry of that request made the test weaker, and was removed. |
 | `TestElectionsAreExplainedWithoutQuorum` | 1 of 2 under the race detector | The leader had been silent for its whole pause allowance before its kill closed its sockets, and the report correctly said so | The same change to CI |
 | `TestBurstIsServedAfterTheClientsClockHasStopped` | 1 of 8, with 96 processes on eight CPUs | From the code: the preceding flood tests had left the process marked as saturated | It waits for that state to expire |
 | `TestCatchUpUsesNonLeadersAndResumes` | 1 of 8, likewise | From the code: a slow source was in backoff, so its successor ranked first twice | It clears the backoffs before it checks the rotation |

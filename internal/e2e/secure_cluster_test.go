@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,7 +15,6 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/localcluster"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 // startSecureCluster runs 3 voters, a follower and 2 gateways until the test ends.
@@ -75,14 +72,8 @@ func (c testCluster) reloadCredentials(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
 		member := c.GetMember(name)
-		var previous service.Status
-		// FetchStatus has a shorter timeout than waitTimeout. Any other error fails the test at once.
-		waitUntil(c.t, func() (err error) {
-			if previous, err = member.FetchStatus(c.t.Context()); !errors.Is(err, context.DeadlineExceeded) {
-				requireNoError(c.t, err)
-			}
-			return err
-		})
+		previous, err := member.FetchStatus(c.t.Context())
+		requireNoError(c.t, err)
 		requireNoError(c.t, syscall.Kill(member.PID, syscall.SIGHUP))
 		waitUntil(c.t, func() error {
 			status, err := member.FetchStatus(c.t.Context())
