@@ -169,3 +169,60 @@ beside a slow voter, every commit waits for both fast ones, which rotation had l
 
 Replays stay in rotation. With the fewest open requests, two runs of `history-follower-replay --peak` gave 243 and 134 MB/s, which is no gain, and p99 ratios of 1.73 and 1.80.
 The first also had [a receiver's credit](reader-convergence.md#a-host-without-spare-cpu). Their control p99 was 10 and 50 ms, and we ran no unchanged version beside them.
+
+## A slow source still blocked the others
+
+`history-slow-source` reproduces the 46%. A trace of every reply showed two causes.
+
+1. **The slow source had almost no spare rate.** The lagging voter's two followers both move to the first other voter. Four copies of the feed need 51 MB/s,
+   and its link had 45. It supplied 2 to 6 MB/s of history, and the followers' lag had a p99 of 0.5 to 0.9 s.
+2. **It still got a third of the open requests.** They took 230 to 510 ms on average, and up to 1.1 s, against 30 to 60 ms at the others. Replies are installed in log order,
+   and the 32 MiB of read-ahead last a third of a second, so the fast sources waited. The model lacked that bound, and had predicted 97%.
+
+A request now goes to the source with the shortest backlog: its open requests times its measured time for one reply. An idle source always gets one, and so is measured again.
+
+### Model
+
+`catchUpModel` now has the read-ahead bound, the feed, and commits that wait for two of the three sources. The cells are the share of the spare link and the p99 ratio,
+for sources with four, two and two copies of the feed. "Slow" forces the verdict that commits are slow, which real sources gave for most replies on the busy machine.
+
+| Sources, MB/s | Round trip + mean jitter, ms | Fewest open | Shortest backlog (kept) | Also: slow commits leave two replies in flight | Or: always at least two |
+|---|---|---|---|---|---|
+| 45, 100, 100 | 0.2 + 0.5, slow | 26%, 1.12 | 100%, 1.22 | 100%, 1.29 | 100%, 1.22 |
+| 45, 100, 100 | 2.5 + 1 | 71%, 1.30 | 94%, 1.32 | 94%, 1.32 | 100%, 1.22 |
+| 45, 100, 100 | 2.5 + 1, slow | 24%, 1.11 | 73%, 1.16 | 89%, 1.22 | 100%, 1.22 |
+| 45, 100, 100 | 2.5 + 3, slow | 25%, 1.29 | 53%, 1.32 | 85%, 1.35 | 96%, 1.35 |
+| 45, 100, 100 | 2.5 + 6 | 83%, 1.50 | 84%, 1.58 | 84%, 1.58 | 87%, 1.52 |
+| 100, 100, 100 | 2.5 + 3, slow | 76%, 1.04 | 76%, 1.04 | 95%, 1.07 | 100%, 1.06 |
+| 100, 100, 100 | 2.5 + 6, slow | 54%, 1.02 | 55%, 1.03 | 86%, 1.05 | 96%, 1.05 |
+| 60, 60, 60 | 0.2 + 0.5 | 59%, 2.17 | 66%, 2.17 | 66%, 2.17 | 67%, 2.60 |
+| 60, 60, 60 | 2.5 + 1, slow | 53%, 1.31 | 62%, 1.33 | 63%, 1.79 | 67%, 1.96 |
+
+Giving a very slow source no request, except one each second, gained nothing over the kept rule.
+
+### Runs
+
+These are all the timed runs, at 70,000 appends/s with 500 MB of history and tracing, on 32 cores. Two more runs on an overloaded machine were useless.
+
+| Setting | Design | Share of the spare link | p99 ratio | Control p99, ms | Ratio of the median p99 of 100 ms |
+|---|---|---|---|---|---|
+| Slow source, 47 members | Fewest open | 47%, 51% | 1.09, 0.99 | 35, 35 | 1.27, 1.55 |
+| | **Shortest backlog** | 90%, 90% | 1.73, 1.20 | 28, 40 | 1.36, 1.64 |
+| | Also two replies while commits are slow | 90%, 91% | 1.08, 1.03 | 35, 35 | 1.88, 1.49 |
+| Equal sources, 47 members | **Shortest backlog**, 300 MB | 90% | 0.81 | 42 | 1.34 |
+| | Also two replies while commits are slow | 92% | 1.03 | 47 | 1.40 |
+| Slow source, 635 members with TLS | Fewest open | 55% | 1.68 | 40 | 1.42 |
+| | **Shortest backlog**, with 5 to 9% of CPU steal | 59% | 1.25 | 63 | 1.13 |
+| | Also the lagging voter's followers move to other followers | 71% | 1.90 | 69 | 1.19 |
+
+- **The p99 ratios decide nothing.** Latency has a spike of 50 to 240 ms about every 5 s, also with equal sources and before the copy. That is the time to fill a segment, but we did not trace it.
+  In windows of 6 to 17 s, one spike sets the p99. The runs with 47 members also had a shortened setup, which put a spike just after the caps into the control window and so lowered their ratios.
+- The last column ignores such spikes. By it and by the model, a slow source costs 0.1 to 0.3 more than equal ones, because each commit then waits for both fast sources.
+  The 2.42 did not recur in nine runs. Its remainder was probably noise, which is not proven.
+- In the run with 59%, the fast sources never lacked requests. Commits were slow, so each had mostly one reply in flight, and scheduling made a round trip last 3 to 7 ms.
+
+### Not kept
+
+- **Two replies in flight** would raise that case, but gained nothing in the real runs, and raise the modelled p99 wherever the sources' links are the limit.
+- **Moving the lagging voter's followers to other followers** kept each voter at two copies, and the followers' lag at 51 ms instead of 607. It ranks the lower-named heads
+  directly after a head's own voter. It also changes the feed after every failure of a voter, and can put four copies on one follower's link. One run does not justify that.
