@@ -134,7 +134,43 @@ a quarter of the machine's memory would remove them. It measures instead of deri
 
 **The gap of 971 ms in `leader-pauses`** did not recur. We used 170 million IDs, an evicted cache and 227 MiB, which leaves the same bits for each ID as a billion have by default, and took 0.14 reads an append.
 In three alternating pairs of runs, nine pauses had gaps of 898 to 901 ms with the index, and 900 to 923 ms on an empty log. The index does slow the backlog after a pause:
-p99 was 1,135 to 1,264 ms, against 972 to 994. The single 971 remains unexplained, and we did not repeat it with a billion IDs.
+p99 was 1,135 to 1,264 ms, against 972 to 994. The next section repeats it with a billion IDs.
+
+## A billion IDs with the pool of open files
+
+We measured `8c05549`. A patch that is not in the repository reused one built log. To save disk space, its sealed filler segments and their sparse indexes were on tmpfs,
+so the scrubber's reads of them did not reach the disk, and restarts may be faster than otherwise. The 20 GB request ID index and all new segments were on the disk, and the index was evicted before each run.
+
+| Pair | A billion IDs: p50, p99 ms; withheld cores | Empty log | Ratio |
+|---|---|---|---|
+| 1 | 6.3, 16.1; 0.22 | 5.3, 15.7; 0.15 | 1.03 |
+| 2 | 6.0, 15.6; 0.29 | 3.5, 8.6; 0.03 | **1.82** |
+| 3 | 3.4, 7.9; 0.02 | 3.4, 8.0; 0.02 | 0.99 |
+
+Pair 2 misses the target of 1.5; the host became idle between its runs. The largest voter had 1.9 GB, and 2.1 GB after 30 pauses. One voter restarted in 1.4 s, and all five in 3.2 s.
+Single runs had gaps of 82 ms for `leader-killed`, 298 for `leader-host-vanishes`, 14 for `leader-terminated`, 11 for `leader-disk-hangs` and 907 for `leader-pauses`.
+No append failed, and the oldest ID was a duplicate in every run. We did not repeat the other `leader-*` scenarios.
+
+### Where the time goes after SIGCONT
+
+A temporary build logged when each stage of the leader first ran after a pause of 900 ms.
+
+Wrong guess: that the first batch waits for the backlog's lookups. Only an append that passes a filter waits for one, and the first batch was usually built within 2 ms.
+The gap is usually 901 ms, because a reply was under way at SIGSTOP. Otherwise the first reply needs the sequencing goroutine, a delivery goroutine and a write,
+and each competes for the leader's eight threads with 600 connections that read a backlog of 63,000 appends. In the gap of 947 ms, a batch committed 10 ms after SIGCONT, the sequencer saw that
+at 27 ms, and a producer at 47. Single calls of `Submit` took 2 to 8 ms for most steps of over 4,000 appends, and one took 51.
+
+| Log; change | Pauses | Gaps over 920 ms | ms from SIGCONT to acknowledgement 1,000: median (worst) | To 60,000 |
+|---|---|---|---|---|
+| Empty | 20 | 922, 925, 935 | 38 (81) | 159 (190) |
+| A billion IDs | 34 | 922, 923, 934, 939, 947 | 103 (179), of 13 pauses | 329 (403) |
+| The same; the sequencing goroutine yields to a delivery before it submits over 2,048 appends | 10 | None | 93 (123) | 348 (378) |
+| The same; it also applies commits after each 2,048 appends | 10 | 924, 938 | 87 (124) | 354 (431) |
+
+The two trials alternated with ten of the unchanged pauses in one run. The second includes the first and still had long gaps, so neither shows a gain, and both are removed.
+Long gaps are as frequent on an empty log. The index doubles the time for which the threads are saturated, also in the three pauses that shared the empty log's idle host (240 to 300 ms).
+One unchanged pause delivered its first new commit after 103 ms, and only a reply that was under way hid that. We infer that the 971 ms was such a pause without one, so it can recur.
+A bound would need commits and replies to take priority over reading, for example by limiting the connections that read at once. That is untried.
 
 ## 160 billion IDs (derived)
 

@@ -50,6 +50,29 @@ While the leader is overloaded, gateways write four times in each queueing delay
 **The cost.** Refusals start earlier. A 2 s burst at 67,500/s lost 5% to 10% of its first attempts, where design 3 queued them all. If commits take over 225 ms
 longer than before an overload, as on a disk that has become slow, refusals continue after the load has fallen (derived).
 
+### One run with 86%
+
+One of four `--peak` runs had a goodput of 86% of its best. Three more had 100, 100 and 96%, and our time limit cut off a fourth. A temporary patch sampled the leader's CPU.
+
+| Suspected cause | Evidence |
+|---|---|
+| The cost of refusing | The gateways refuse, and the leader does not. In `perf record -C` at 1.5 and 2 times the capacity, the kernel had 33% and 29% of its CPU, zstd 28% and 31%, and the Go runtime 11% and 12%. |
+| The generator, which may run on that CPU, or steal | Other processes had about 1%, and steal at most 4% in any half second. |
+| Garbage collection | About two collections in 8 s, of 50 to 130 ms each |
+| A lucky 2 s step as the denominator | The best 2 s step had 53,000 to 65,000/s. The best goodput was always that of an 8 s step, 69,000 to 72,000/s. |
+
+The denominator is thus often an earlier 8 s step at a lower rate. So one cluster alternated two rates, for 8 s each:
+
+| Offered | Thousands acknowledged a second, in order | Mean |
+|---|---|---|
+| 105,000/s | 66.6, 64.9, 58.9, 79.2 | 67.4 |
+| 140,000/s | 60.0, 67.2, 72.3, 85.5 | 71.3 |
+
+More refusals did not lower the goodput. But with the leader's CPU 98% busy throughout, equal steps differed by up to 30%, and one step had 88% of its predecessor.
+The host withheld 0.5 to 1.1 of the machine's cores in the five slow steps, and under 0.1 in the three fast ones. We infer that other guests change the speed of the leader's core,
+and that the 86% compared two such periods; that run's own samples do not exist. A small part is systematic: appends that are still queued at the end of a step do not count,
+and the queue is about 0.15 s longer at the higher rate, which is 2% (derived). Neither the product nor the scenario changed.
+
 ## A gateway whose CPU is the limit
 
 `quorlog-chaos run overload-gateways` puts three gateways on one CPU. At twice their capacity, requests waited in socket buffers,
