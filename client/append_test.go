@@ -231,3 +231,24 @@ func TestAppendLeavesAGatewayThatStaysOverloaded(t *testing.T) {
 	expectError(t, err, nil)
 	expectRequestIDs(t, log, "a")
 }
+
+func TestRefusalsWithoutAQuorumCauseFewConnections(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, replaceAppender(servicetest.NewLog(), func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		callback(event.Receipt{}, problem.NoQuorum)
+	}))
+	counter := startProxy(t, server.address, 0)
+	cluster, startTime := newClient(t, client.Config{Timeout: time.Second}, counter.address), time.Now()
+	var appends sync.WaitGroup
+	for number := range 100 {
+		appends.Go(func() {
+			if _, err := cluster.Append(t.Context(), fmt.Sprint(number), scan); err == nil {
+				t.Error("an append succeeded without a quorum")
+			}
+		})
+	}
+	appends.Wait()
+	if count, limit := counter.connectionCount.Load(), 2+int64(time.Since(startTime)/(100*time.Millisecond)); count > limit {
+		t.Errorf("the client opened %d connections, expected at most %d", count, limit)
+	}
+}

@@ -13,8 +13,9 @@ import (
 const (
 	// connectTimeout allows for two lost SYN segments.
 	connectTimeout = 4 * time.Second
-	// hedgeDelay is how long one connection attempt runs before the next starts beside it.
-	hedgeDelay = 250 * time.Millisecond
+	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
+	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
+	firstHedgeDelay = 250 * time.Millisecond
 )
 
 // errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
@@ -110,6 +111,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 		}
 	}
 	var failure error
+	hedgeDelay := firstHedgeDelay
 	for startedCount, failedCount := 0, 0; failedCount < len(candidates); {
 		var hedge <-chan time.Time
 		if startedCount < len(candidates) {
@@ -131,6 +133,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 				failure = received.err
 			}
 		case <-hedge:
+			hedgeDelay *= 2
 			s.recordFailure(candidates[startedCount-1].address)
 		case <-ctx.Done():
 			return nil, newConnectTimeoutError(ctx)

@@ -11,7 +11,13 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const maxIdleReadSessions = 16
+const (
+	maxIdleReadSessions = 16
+	// Without a quorum every server refuses at once, and each move costs a handshake. Successive
+	// append sessions are therefore kept for a time that doubles between these bounds.
+	minMoveDelay = 100 * time.Millisecond
+	maxMoveDelay = 4 * time.Second
+)
 
 // sessionPool holds a client's connections. All appends share one. Each read or tail has one to
 // itself, so that a large page or a slow consumer delays nothing else.
@@ -20,6 +26,9 @@ type sessionPool struct {
 	appendSession    atomic.Pointer[session]
 	connecting       singleflight.Group
 	idleReadSessions chan *session
+	// Only the function that connecting runs uses these fields.
+	lastAppendOpenTime time.Time
+	moveDelay          time.Duration
 }
 
 func newSessionPool(servers *serverSet) *sessionPool {
@@ -43,6 +52,9 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 			return current, nil
 		}
 		opened, err := p.servers.connectForRole(p.servers.ctx, service.RoleGateway)
+		if err == nil {
+			opened.moveDelay = p.takeMoveDelay(opened.openTime)
+		}
 		p.appendSession.Store(opened)
 		return opened, err
 	})
@@ -52,6 +64,15 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 	case <-ctx.Done():
 		return nil, newConnectTimeoutError(ctx)
 	}
+}
+
+func (p *sessionPool) takeMoveDelay(openTime time.Time) time.Duration {
+	p.moveDelay = min(max(2*p.moveDelay, minMoveDelay), maxMoveDelay)
+	if openTime.Sub(p.lastAppendOpenTime) > failurePenalty {
+		p.moveDelay = 0
+	}
+	p.lastAppendOpenTime = openTime
+	return p.moveDelay
 }
 
 // acquireReadSession returns a session for the caller alone, until releaseReadSession.
@@ -86,6 +107,9 @@ func (p *sessionPool) releaseReadSession(used *session, err error) {
 
 // reportError directs later calls to another server if err is a failure of the one behind used.
 func (p *sessionPool) reportError(used *session, err error) {
+	if errors.Is(err, ErrNoQuorum) && time.Since(used.openTime) < used.moveDelay {
+		return
+	}
 	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()
 	if isServerFailure(err) || isAppendOverload && p.servers.recordOverload(used.address, time.Now()) {
 		p.servers.recordFailure(used.address)

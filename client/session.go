@@ -32,6 +32,8 @@ type session struct {
 	address  string
 	conn     *transport.Conn
 	openTime time.Time
+	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.
+	moveDelay time.Duration
 	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
 	isHistoryVerified bool
 
