@@ -348,3 +348,51 @@ We read each change from `7bac4ba` to `18638e8`, and found no schedule that viol
 | The tests of holds are removed | So are holds. The cases of source selection moved to the planner's test. |
 | The index may keep 128 files open in the descriptor test | It follows the new pool, and still requires none after they are closed |
 | The gap of `archive-small-disk-briefly-lagging` | It had been shrunk before it landed, after failures that a real fault caused. We missed that; another model found it, and `18638e8` enlarges the gap. |
+
+## Before the first release, at `952ea54` and `feab71f`
+
+A further model wrote a new recorder and checker, which caught all 59 doctored records. Both runs had TLS, tokens, an S3 archive and the three protocols. To the previous requests it added
+uploads of several lines, some invalid, and requests at and just beyond each size limit of an append. Every receipt and read was matched with a live copy of the log, and that with a final replay
+through the voters. Intervals without a majority again came from datagrams between the voters' hosts.
+
+| | One machine, `952ea54` | Nine machines with 23 cores, `feab71f` |
+|---|---|---|
+| Members; bulk appends a second; duration | 635; 69,000; 280 s | 111; 10,000; 465 s |
+| Events; matched bulk receipts; other records | 13.7 million; 13.1 million; 525,000 | 5.2 million; 4.5 million; 578,000 |
+| Bulk appends that failed; not sent because 3 s of load were pending | 346,000; 5.4 million | 0; 117,000 |
+| Gap when two lagging voters return as a third fails | 2.5 s, by checkpoints of 115 MB | 2.2 s, by a replay |
+| Faults of that run alone | Three wipes, a rollback, all voters killed with their markers lost, a paused archive | Power loss on the leader and twice on all five; two voters destroyed and replaced |
+
+Both also had paused leaders, a paused and a killed host, minority and one-way partitions, 10 s without a majority, flipped bits in a voter's files, and a rotation of all keys.
+**No promise from P1 to P5 was violated.** No member crashed, and `verify` found all directories intact.
+
+### Go clients starve their own process after an outage
+
+The 635 members held 68,600 appends a second until the 10 s without a majority. For the remaining 90 s they averaged 13,800, so the rotation, corruption, rollback and last restarts did not run at peak load.
+Each load process had 1,500 `Client` values and two threads. For most of that time the gateways answered HTTP in 5 to 15 ms.
+
+`feab71f` spaces each client's handshakes, and **does not close this.** With 1,500 clients on one CPU that was half busy before the same outage, 17,297, 9,711 and 2,534 appends failed
+before that commit, and 3,085, 0 and 8,686 after it. In a further run, dialing took 86% of the new client's CPU samples after the heal. A limit on a process's concurrent handshakes is untried.
+On the nine machines, 1,000 clients with two threads recovered within 6 s.
+
+| Earlier finding | State |
+|---|---|
+| 6 s between a checkpoint's copy and the reopening | Closed: 5.3 s at `52a474c`, and now under 0.6 s |
+| A wiped voter shows its status to a revoked token | Closed but for the documented reduced status, which an isolated one gave 53 times. At `52a474c` it gave 112 full answers. Nothing else was served in 115,000 attempts. |
+| Answers after over 5.6 s from running gateways | Open, and attributed to their CPUs. With 635 members, 27 came 5.6 to 7.7 s after the request was written. Those CPUs were 90 to 100% busy, a sampled gateway's threads spent at least 5.5 s in the run queue, and the recorder's own delay was under 0.1 s. The nine machines had none. |
+| Tail lag after a host's pause | Open without spare CPU. On the nine machines, a pause of 7 s gave 7.7 s, gone within 3 s. On the saturated machine, lag reached 23 s before that pause and 33 s after it. |
+| Slow failovers beyond 170 million request IDs; a change of a copy's source | Not covered |
+
+Also not covered: restores, full disks, and 635 members on separate machines. A takeover at a new address and an attestation passed only with 17 members, at `8c05549`.
+The nine machines keep direct writes through a power loss.
+
+Our own errors: a rehearsal starved its load processes of CPU, another was cut short by our timeout, one doctored record did not trigger its expected rule until we changed that record, and a first comparison
+of the clients saturated them before the outage. Four requests that the checker listed as late had gone to voters that then lost power.
+
+We read each change from `52a474c` to `feab71f`, and found no schedule that violates P1 to P5. A voter reported that it was ready while it rebuilt its index, which `d1828a2` fixes.
+
+| Changed test | Judgment |
+|---|---|
+| The heap tests count only this module's allocations | As strict: we disabled 12 trims in turn, and both versions catch the same five. Neither catches that of the reply buffers. |
+| The rotation test repeated a status request after a timeout | Weaker, and reverted |
+| The catch-up test clears backoffs; the stopped clock test waits for an earlier saturation to expire; the uplink tests cut only an open connection | As strict: no assertion changed |
