@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -112,9 +113,12 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 	}
 	var failure error
 	hedgeDelay := firstHedgeDelay
+	requestPermit := sync.OnceValue(func() <-chan struct{} { return requestHedgePermit(ctx, s.hedgeSlots) })
+	// permit is not nil while a hedge is due and has yet to start.
+	var permit <-chan struct{}
 	for startedCount, failedCount := 0, 0; failedCount < len(candidates); {
 		var hedge <-chan time.Time
-		if startedCount < len(candidates) {
+		if permit == nil && startedCount < len(candidates) {
 			go connect(candidates[startedCount].address)
 			startedCount++
 			hedge = time.After(hedgeDelay)
@@ -127,13 +131,17 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 			if !errors.Is(received.err, errFollower) {
 				s.recordFailure(received.address)
 			}
-			failedCount++
+			failedCount, permit = failedCount+1, nil
 			// The answer of a server explains more than a failed connection.
 			if failure == nil || !errors.Is(received.err, ErrUnreachable) {
 				failure = received.err
 			}
 		case <-hedge:
-			hedgeDelay *= 2
+			if startedCount < len(candidates) {
+				permit = requestPermit()
+			}
+		case <-permit:
+			hedgeDelay, permit = 2*hedgeDelay, nil
 			s.recordFailure(candidates[startedCount-1].address)
 		case <-ctx.Done():
 			return nil, newConnectTimeoutError(ctx)

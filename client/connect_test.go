@@ -8,18 +8,45 @@ import (
 	"time"
 )
 
-func TestSlowHandshakesStartFewOthers(t *testing.T) {
+// connectClients runs connectToFirst in clientCount clients until just before connectTimeout.
+// Only the second of their candidates answers, and only if isSecondReachable.
+func connectClients(t *testing.T, clientCount int, isSecondReachable bool) (attemptCount, connectedCount int) {
+	var attempts, connections atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), connectTimeout-time.Millisecond)
-		defer cancel()
-		var attemptCount atomic.Int64
-		_, err := newServerSet(t.Context(), Config{}).connectToFirst(ctx, make([]server, maxDiscoveredServers), func(context.Context, string) (*session, error) {
-			attemptCount.Add(1)
+		candidates := make([]server, maxDiscoveredServers)
+		candidates[1].address = "second"
+		open := func(_ context.Context, address string) (*session, error) {
+			if attempts.Add(1); isSecondReachable && address == "second" {
+				time.Sleep(20 * time.Millisecond)
+				return new(session), nil
+			}
 			<-t.Context().Done()
 			return nil, ErrUnreachable
-		})
-		if err == nil || attemptCount.Load() != 5 {
-			t.Errorf("connectToFirst made %d attempts and returned %v, expected 5 attempts and an error", attemptCount.Load(), err)
 		}
+		slots := make(chan struct{}, maxHedgingCount)
+		for range clientCount {
+			go func() {
+				if _, err := (&serverSet{ctx: t.Context(), hedgeSlots: slots}).connectToFirst(t.Context(), candidates, open); err == nil {
+					connections.Add(1)
+				}
+			}()
+		}
+		time.Sleep(connectTimeout - time.Millisecond)
+		attemptCount, connectedCount = int(attempts.Load()), int(connections.Load())
 	})
+	return attemptCount, connectedCount
+}
+
+func TestSlowHandshakesStartFewOthers(t *testing.T) {
+	for clientCount, expectedCount := range map[int]int{1: 5, 1500: 1500 + 4*maxHedgingCount} {
+		if attemptCount, connectedCount := connectClients(t, clientCount, false); attemptCount != expectedCount || connectedCount != 0 {
+			t.Errorf("%d clients made %d attempts and %d connections, expected %d and 0", clientCount, attemptCount, connectedCount, expectedCount)
+		}
+	}
+}
+
+func TestAllClientsLeaveASilentServerBeforeItsTimeout(t *testing.T) {
+	if attemptCount, connectedCount := connectClients(t, 1500, true); attemptCount != 3000 || connectedCount != 1500 {
+		t.Errorf("1500 clients made %d attempts and %d connections, expected 3000 and 1500", attemptCount, connectedCount)
+	}
 }

@@ -53,6 +53,7 @@ type serverSet struct {
 	ctx              context.Context
 	silenceTimeout   time.Duration
 	disableDiscovery bool
+	hedgeSlots       chan struct{}
 	// identity pins the ID of the first cluster that the client exchanges data with.
 	identity transport.Identity
 
@@ -66,7 +67,7 @@ type serverSet struct {
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
-	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery}
+	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, hedgeSlots: hedgeSlots}
 	for _, address := range config.Servers {
 		if set.findLocked(address) == nil {
 			set.servers = append(set.servers, server{address: address, isConfigured: true})
