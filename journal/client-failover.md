@@ -29,3 +29,19 @@ The first version only ranked followers last for appends. Once every gateway had
 The cluster ID misses a cluster whose disks were all restored from old images. Checking that each page follows the
 previous one fails for random reads, and where batches without events lie between pages. So each new read connection
 fetches the highest batch that the client has seen, and compares its chained checksum. That costs one round trip a connection.
+
+## Handshakes after an outage
+
+An [audit](audit.md#go-clients-starve-their-own-process-after-an-outage) found that a process with 1,500 clients did not recover from 10 s without a majority. Dialing took 86% of its CPU time.
+Each `no_quorum` refusal opened a new connection, and a slow handshake started another every 250 ms. Sharing one CPU, they all approached the 4 s timeout together.
+
+These runs had 1,500 clients with TLS on one CPU, at 4,000 appends a second, beside a soak on other CPUs. The first two rows alternated, and the third followed them.
+
+| Cumulative change | Attempts of 1,500 stalled clients in 4 s | Failed appends in each run |
+|---|---|---|
+| None | 24,000 | 17,297, 9,711, 2,534 |
+| The hedge delay doubles, and so does the time between moves for `no_quorum` | 7,500 | 3,085, 0, 8,686 |
+| **At most 64 clients of a process hedge at once** | 1,756 | 0, 0, 0 |
+
+A limit on all handshakes was not built: attempts at one silent server would hold every slot, and block those to healthy servers.
+With the limit on hedges, a client that gets no slot still moves on at the timeout of its first attempt.
