@@ -137,12 +137,12 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 				failure = received.err
 			}
 		case <-hedge:
+			s.recordFailure(candidates[startedCount-1].address)
 			if startedCount < len(candidates) {
 				permit = requestPermit()
 			}
 		case <-permit:
 			hedgeDelay, permit = 2*hedgeDelay, nil
-			s.recordFailure(candidates[startedCount-1].address)
 		case <-ctx.Done():
 			return nil, newConnectTimeoutError(ctx)
 		case <-s.ctx.Done():

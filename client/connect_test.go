@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,4 +50,23 @@ func TestAllClientsLeaveASilentServerBeforeItsTimeout(t *testing.T) {
 	if attemptCount, connectedCount := connectClients(t, 1500, true); attemptCount != 3000 || connectedCount != 1500 {
 		t.Errorf("1500 clients made %d attempts and %d connections, expected 3000 and 1500", attemptCount, connectedCount)
 	}
+}
+
+func TestSilentServerRanksLastWithoutAHedgeSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerSet(t.Context(), Config{Servers: []string{"silent", "second"}})
+		if servers.hedgeSlots != hedgeSlots {
+			t.Error("newServerSet does not use the process's hedgeSlots")
+		}
+		servers.hedgeSlots = make(chan struct{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := servers.connectToFirst(ctx, servers.listCandidates(""), func(context.Context, string) (*session, error) {
+			<-t.Context().Done()
+			return nil, ErrUnreachable
+		})
+		if first := servers.listCandidates("")[0].address; !errors.Is(err, context.DeadlineExceeded) || first != "second" {
+			t.Errorf("connectToFirst returned %v and %q ranks first, expected a deadline error and \"second\"", err, first)
+		}
+	})
 }

@@ -45,3 +45,5 @@ These runs had 1,500 clients with TLS on one CPU, at 4,000 appends a second, bes
 
 A limit on all handshakes was not built: attempts at one silent server would hold every slot, and block those to healthy servers.
 With the limit on hedges, a client that gets no slot still moves on at the timeout of its first attempt.
+That is the cost: in a model, 1,500 clients of one process behind two silent servers need 4.25 s instead of 0.75. A review also found that the first version
+did not rank a silent server last without a slot, so calls with short deadlines kept dialing it. That is fixed.
