@@ -19,3 +19,11 @@ It was the indirect route until then, and its loss restarted the 3 s: refusals b
 
 We first counted from the later of the two routes' last messages. That still failed 7 of about 1,380 runs, in which the second voter had sent a message 0.5 to 1 s after the leader.
 A route that delivers no message after its selection now leaves the time unchanged. In about 1,280 runs, with 675 such routes, no append was held too long.
+
+## Garbage counted as the memory of stalled clients
+
+`TestStalledClientsOccupyBoundedMemory` once measured 466 MiB against its limit of 384, under the race detector beside a soak. Repeats on contended CPUs exceeded the limit twice more, and had 260 MiB a second later.
+The server was still reading uploads. In the worst run `HeapAlloc` was 529 MiB, and the heap profile had 367, so the rest was garbage allocated around the concurrent collection.
+
+The test now stops the world to collect, and reads the marked bytes. Its limit, load and time of measurement are unchanged. The highest of about 50 such repeats was 314 MiB.
+That excess over the budget is real and brief: by the code, an evicted upload keeps its buffer until its goroutine runs, and a line's buffer doubles before its reservation does.

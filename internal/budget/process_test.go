@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,11 +77,11 @@ func runServer() {
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,
 		transport.ChannelRaft: func(conn *transport.Conn) {
 			requireValue(os.Open(os.Args[0])).Close()
-			var statistics runtime.MemStats
 			runtime.GC()
 			runtime.GC() // The second collection empties the pools.
-			runtime.ReadMemStats(&statistics)
-			_ = conn.Send(1, binary.LittleEndian.AppendUint64(nil, statistics.HeapAlloc))
+			samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+			metrics.Read(samples)
+			_ = conn.Send(1, binary.LittleEndian.AppendUint64(nil, samples[0].Value.Uint64()))
 		},
 	})
 	fmt.Println(nativeListener.Addr(), httpListener.Addr())
@@ -97,7 +98,8 @@ type serverProcess struct {
 // startServer returns a server whose first event has the maximum size.
 func startServer(t *testing.T, descriptorLimit int) *serverProcess {
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -n "$1" && exec "$0"`, os.Args[0], strconv.Itoa(descriptorLimit))
-	command.Env, command.Stderr = append(command.Environ(), serverVariable+"=1"), os.Stderr
+	// A concurrent collection counts all that is allocated during it as live, garbage included.
+	command.Env, command.Stderr = append(command.Environ(), serverVariable+"=1", "GODEBUG=gcstoptheworld=1"), os.Stderr
 	requireValue(command.StdinPipe())
 	output := requireValue(command.StdoutPipe())
 	if err := command.Start(); err != nil {
