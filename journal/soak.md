@@ -218,3 +218,14 @@ An image grows with the index, so outages lengthen with the rate and the duratio
 After 14.3 million events, the archive had 154 bytes an event, and each of the five indexes 17.4. Five images copy those, and the logs and caches with their images take 3.9 GB.
 At `--rate 25000`, 100 s on 20 idle cores used 12 of them, stored 30,600 events a second and failed no append. An hour would take 40 GB and the space of merges (derived).
 With one sample in each quarter, that run missed two growth targets: 11 descriptors on a follower, and 5 goroutines on a gateway.
+
+## An hour at 25,000 appends a second
+
+Seed 3 at `feab71f` ran on 20 cores, while tests used the other 12. It met all 12 growth targets, violated no promise and failed no append.
+It had 3,032 faults and 237 elections, stored 27,700 events a second, and took 38 GB. The longest gap was 14.5 s. Only the Go client's limit on hedges changed afterwards.
+
+| Growth (target) | Heap MB | Resident MB | Goroutines | Descriptors |
+|---|---|---|---|---|
+| Voter | 2.3 (16) | 16 (128) | -6 (8) | -3 (8) |
+| Follower | -53 (4) | -31 (32) | -9 (4) | -17 (4) |
+| Gateway | 0.2 (2) | 5.4 (16) | 0 (4) | -3 (4) |
