@@ -94,3 +94,14 @@ Unlike the scenario's, the peak load was not the mixed workload, and the storm's
 The limit is the CPU time of the gateways' hosts, of which peak load alone takes 3.6 to 4.2 cores with default settings. The backlog is in the generators: each sends from one goroutine,
 which competes with its own dials and with 50 gateways of eight threads each. The last column, a single run, tests that explanation and is not a result for the target. Once the
 generators got the CPU time, the storm drained within 0.2 s, and the delay moved to the peak load.
+
+## A regression after `52a474c`
+
+One run at `feab71f` failed 32,692 appends. Replies were so late that producers reconnected, and gateways refused handshakes after 1 s in their queue. We then alternated two builds, each with its own generator.
+
+| Build | Failed appends | Backlog, s |
+|---|---|---|
+| `52a474c` | 2, 1,216, 0 | 4.8, 4.1, 3.2 |
+| `3e8aee7` | 1,390, 1,218, 5,983 | 5.7, 7.2, 7.9 |
+
+We suspect `14942a0`, with which the generator sends a backlog in larger steps.
