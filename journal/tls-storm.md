@@ -105,3 +105,4 @@ One run at `feab71f` failed 32,692 appends. Replies were so late that producers 
 | `3e8aee7` | 1,390, 1,218, 5,983 | 5.7, 7.2, 7.9 |
 
 We suspect `14942a0`, with which the generator sends a backlog in larger steps.
+With it reverted, three further runs failed 0, 662 and 33 appends, with backlogs of 6.0, 6.6 and 4.7 s. So it explains at most a part.
