@@ -396,3 +396,8 @@ We read each change from `52a474c` to `feab71f`, and found no schedule that viol
 | The heap tests count only this module's allocations | As strict: we disabled 12 trims in turn, and both versions catch the same five. Neither catches that of the reply buffers. |
 | The rotation test repeated a status request after a timeout | Weaker, and reverted |
 | The catch-up test clears backoffs; the stopped clock test waits for an earlier saturation to expire; the uplink tests cut only an open connection | As strict: no assertion changed |
+
+### After the limit on hedges
+
+That harness ran again for 80 s with 635 members on one machine, after the [client's last fix](client-failover.md#handshakes-after-an-outage), through 10 s without a majority and kills.
+No promise was violated in 4.6 million events, and no bulk append failed. The load was back above 69,000 a second within 4 s of the heal. The checker listed 106 late answers, the longest after 6.1 s.
