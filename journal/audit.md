@@ -401,3 +401,4 @@ We read each change from `52a474c` to `feab71f`, and found no schedule that viol
 
 That harness ran again for 80 s with 635 members on one machine, after the [client's last fix](client-failover.md#handshakes-after-an-outage), through 10 s without a majority and kills.
 No promise was violated in 4.6 million events, and no bulk append failed. The load was back above 69,000 a second within 4 s of the heal. The checker listed 106 late answers, the longest after 6.1 s.
+Another 583,000 appends were not sent because 3 s of load were pending, and tail lag reached 13 s. A further model judged the changed client tests and the test of stalled clients to be as strict.
