@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Conn is a framed connection. Any goroutine may send or close; one at a time may receive.
@@ -17,6 +18,8 @@ type Conn struct {
 	peer   Hello
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	version wire.Version
 
 	// tls is nil without TLS. peerChain holds the verified certificates of a member.
 	tls       *tlsStream
@@ -44,6 +47,9 @@ func newConn(socket *net.TCPConn) (*Conn, error) {
 
 // Peer returns the handshake of the other side.
 func (c *Conn) Peer() Hello { return c.peer }
+
+// Version returns the negotiated wire version. Neither side may send a frame or field of a later one.
+func (c *Conn) Version() wire.Version { return c.version }
 
 // Context is cancelled when the connection is closed locally or a write fails.
 func (c *Conn) Context() context.Context { return c.ctx }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 func newIdentity(name string, clusterID event.ClusterID) *Identity {
@@ -71,12 +72,11 @@ func TestDialRejectsAnotherCluster(t *testing.T) {
 
 func TestServerAnswersAnInvalidHandshakeOnlyWithItsOwn(t *testing.T) {
 	address, _ := startServer(t)
-	otherVersion := helloMessage{Hello: Hello{Channel: ChannelClient}}.encode()
-	otherVersion[len(helloMagic)]++
+	otherVersion := helloMessage{versions: futureVersions, Hello: Hello{Channel: ChannelClient}}.encode()
 	for name, hello := range map[string][]byte{
-		"other cluster":   helloMessage{Hello: Hello{Channel: ChannelClient, ClusterID: event.ClusterID{2}}}.encode(),
-		"unknown channel": helloMessage{Hello: Hello{Channel: 99}}.encode(),
-		"oversized":       helloMessage{Hello: Hello{Channel: ChannelClient, Name: strings.Repeat("x", maxHelloBytes)}}.encode(),
+		"other cluster":   helloMessage{versions: wire.SupportedVersions, Hello: Hello{Channel: ChannelClient, ClusterID: event.ClusterID{2}}}.encode(),
+		"unknown channel": helloMessage{versions: wire.SupportedVersions, Hello: Hello{Channel: 99}}.encode(),
+		"oversized":       helloMessage{versions: wire.SupportedVersions, Hello: Hello{Channel: ChannelClient, Name: strings.Repeat("x", maxHelloBytes)}}.encode(),
 		"other version":   otherVersion,
 	} {
 		socket, err := net.Dial("tcp", address)
@@ -125,7 +125,7 @@ func TestSourceIPReservesNoPortAtBind(t *testing.T) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(helloMessage{Hello: Hello{Channel: ChannelRaft, ClusterID: event.ClusterID{1}, Name: "voter-1"}}.encode())
+	f.Add(helloMessage{versions: wire.SupportedVersions, Hello: Hello{Channel: ChannelRaft, ClusterID: event.ClusterID{1}, Name: "voter-1"}}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		hello, err := decodeHello(Frame{Kind: helloKind, Payload: payload})
 		if err != nil {

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // ErrClusterMismatch reports contact between two different histories.
@@ -15,9 +17,13 @@ var ErrClusterMismatch = errors.New("cluster ID mismatch")
 type Identity struct {
 	// Name is the member's name, or empty for a client. It is immutable.
 	Name string
+	// Versions, unless zero, replaces wire.SupportedVersions, so that a test can act as another release. It is immutable.
+	Versions wire.VersionRange
 	Security
 	clusterID atomic.Pointer[event.ClusterID]
 }
+
+func (i *Identity) getVersions() wire.VersionRange { return cmp.Or(i.Versions, wire.SupportedVersions) }
 
 // ClusterID returns the adopted cluster ID, or zero.
 func (i *Identity) ClusterID() event.ClusterID {

@@ -22,6 +22,7 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const unlistedChannel Channel = 200
@@ -142,7 +143,7 @@ func TestServerRejectsAVoterWithoutATrustedCertificate(t *testing.T) {
 		config.VerifyConnection, config.NextProtos = nil, []string{getProtocolName(announcedRole)}
 		session, err := tls.Dial("tcp", address, config)
 		requireError(t, err, nil)
-		_, _ = session.Write(slices.Concat(encodeFrame(helloKind, helloMessage{Hello: Hello{Channel: ChannelRaft, Name: "v"}}.encode()), encodeFrame(1, []byte("echo"))))
+		_, _ = session.Write(slices.Concat(encodeFrame(helloKind, helloMessage{versions: wire.SupportedVersions, Hello: Hello{Channel: ChannelRaft, Name: "v"}}.encode()), encodeFrame(1, []byte("echo"))))
 		if received, _ := io.ReadAll(session); bytes.Contains(received, []byte("echo")) {
 			t.Errorf("announcing the role %s reached the handler", announcedRole)
 		}

@@ -74,7 +74,7 @@ func (a *acceptedSocket) serveConn(ctx context.Context, admission *admission, ha
 		return
 	}
 	if rejection, isRejected := errors.AsType[*problem.Error](handshakeError); isRejected {
-		_ = conn.Send(helloKind, helloMessage{rejection: rejection}.encode()) // The connection ends in either case.
+		conn.sendRejection(rejection)
 		return
 	}
 	if conn.grant != nil {
