@@ -58,7 +58,10 @@ func NewAppend(requestID, after string, events ...Event) (Append, error) {
 // NewReservedAppend is NewAppend for a requestID that may start with KafkaIDPrefix.
 func NewReservedAppend(requestID, after string, events ...Event) (Append, error) {
 	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
-	totalBytes, err := request.validate(func(index int) Event { return events[index] })
+	totalBytes, err := request.validate(func(index int) (int, bool) {
+		view := RecordView{Record: Record{Event: events[index]}}
+		return view.Size(), view.hasValidHeaderNames()
+	})
 	if err != nil {
 		return Append{}, err
 	}
@@ -82,8 +85,8 @@ func ValidateRequestID(field, id string) error {
 	return nil
 }
 
-// validate calls getEvent once for each index in order, and returns the events' total size.
-func (a Append) validate(getEvent func(index int) Event) (totalBytes int, err error) {
+// validate calls inspectEvent once for each index in order, and returns the events' total size.
+func (a Append) validate(inspectEvent func(index int) (size int, hasValidHeaderNames bool)) (totalBytes int, err error) {
 	if err := ValidateRequestID("request ID", a.RequestID); err != nil {
 		return 0, err
 	}
@@ -101,15 +104,12 @@ func (a Append) validate(getEvent func(index int) Event) (totalBytes int, err er
 		return 0, problem.Errorf(problem.TooLarge, "the append has %d events and the limit is %d; split it", a.EventCount, a.getMaxEventCount())
 	}
 	for index := range a.EventCount {
-		current := getEvent(index)
-		size := current.Size()
+		size, hasValidHeaderNames := inspectEvent(index)
 		if size > MaxEventBytes {
 			return 0, problem.Errorf(problem.TooLarge, "event %d has %d bytes and the limit is %d; send a smaller event", index, size, MaxEventBytes)
 		}
-		for _, header := range current.Headers {
-			if !utf8.ValidString(header.Name) {
-				return 0, problem.Errorf(problem.InvalidRequest, "event %d has a header name that is not valid UTF-8", index)
-			}
+		if !hasValidHeaderNames {
+			return 0, problem.Errorf(problem.InvalidRequest, "event %d has a header name that is not valid UTF-8", index)
 		}
 		totalBytes += size
 	}
@@ -156,17 +156,30 @@ func DecodeAppend(decoder *wire.Decoder) (Append, error) {
 	if err := decoder.Err(); err != nil {
 		return Append{}, problem.Convert(err, problem.InvalidRequest)
 	}
-	if err := request.checkPayloadSize(); err != nil {
+	if err := request.Validate(); err != nil {
 		return Append{}, err
-	}
-	events := wire.NewDecoder(request.Payload)
-	if _, err := request.validate(func(int) Event { return decodeEvent(events) }); err != nil {
-		return Append{}, err
-	}
-	if err := events.Finish(); err != nil {
-		return Append{}, problem.Convert(err, problem.InvalidRequest)
 	}
 	return request, nil
+}
+
+// Validate returns a *problem.Error unless the append is well formed and within all limits.
+// It accepts a reserved request ID, and allocates nothing.
+func (a Append) Validate() error {
+	events := wire.NewDecoder(a.Payload)
+	var view RecordView
+	if _, err := a.validate(func(int) (int, bool) {
+		view.scanEvent(events)
+		return view.Size(), view.hasValidHeaderNames()
+	}); err != nil {
+		return err
+	}
+	if err := a.checkPayloadSize(); err != nil {
+		return err
+	}
+	if err := events.Finish(); err != nil {
+		return problem.Convert(err, problem.InvalidRequest)
+	}
+	return nil
 }
 
 // Encode writes:

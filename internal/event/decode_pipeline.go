@@ -23,11 +23,11 @@ type decodePipeline struct {
 }
 
 // startDecodePipeline has one task for each batch with events in [from, end).
-func startDecodePipeline(batches []Batch, from, end Offset) *decodePipeline {
+func startDecodePipeline(batches []Batch, from, end Offset, shared map[Index]*SharedPayloads) *decodePipeline {
 	p, decodedBytes := &decodePipeline{tasks: make([]decodeTask, 0, len(batches))}, 0
 	for _, batch := range batches {
 		if max(from, batch.FirstOffset()) < min(end, batch.EndOffset()) {
-			p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}})
+			p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}, shared: shared[batch.Index()]})
 			if batch.Codec() != CodecNone {
 				decodedBytes += batch.getPayloadBytes()
 			}
@@ -74,7 +74,9 @@ func (p *decodePipeline) stopDecoders() {
 
 // decodeTask is the decompression of one batch. batch.payloads and err are valid once isDone is set.
 type decodeTask struct {
-	batch  decodedBatch
+	batch decodedBatch
+	// shared may be nil.
+	shared *SharedPayloads
 	err    error
 	once   sync.Once
 	isDone atomic.Bool
@@ -83,9 +85,26 @@ type decodeTask struct {
 // decodeOnce returns when the task is done, by this goroutine or by another.
 func (t *decodeTask) decodeOnce() {
 	t.once.Do(func() {
-		t.batch.payloads, t.err = t.batch.decodePayloads()
+		t.batch.payloads, t.err = t.shared.decodePayloads(t.batch.Batch)
 		t.isDone.Store(true)
 	})
+}
+
+// SharedPayloads lets the readers of one batch use one decompressed copy, which none may modify.
+// The zero value is ready to use.
+type SharedPayloads struct {
+	once     sync.Once
+	payloads []byte
+	err      error
+}
+
+// decodePayloads is Batch.decodePayloads if s is nil.
+func (s *SharedPayloads) decodePayloads(batch Batch) ([]byte, error) {
+	if s == nil {
+		return batch.decodePayloads()
+	}
+	s.once.Do(func() { s.payloads, s.err = batch.decodePayloads() })
+	return s.payloads, s.err
 }
 
 // decodePayloads returns the uncompressed payloads, which alias b if it has CodecNone.

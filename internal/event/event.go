@@ -1,10 +1,6 @@
 package event
 
-import (
-	"slices"
-
-	"github.com/quorlog/quorlog/internal/wire"
-)
+import "github.com/quorlog/quorlog/internal/wire"
 
 // Header is one named value of an event. Names may repeat.
 type Header struct {
@@ -64,7 +60,7 @@ func (e Event) Size() int {
 		size += maxProducerTimeBytes
 	}
 	for _, header := range e.Headers {
-		size += len(header.Name) + len(header.Value) + HeaderOverheadBytes
+		size += header.getSize()
 	}
 	return size
 }
@@ -86,6 +82,8 @@ func (e *Event) getFlags() (flags uint8) {
 	}
 	return flags
 }
+
+func (h *Header) getSize() int { return len(h.Name) + len(h.Value) + HeaderOverheadBytes }
 
 func (h *Header) hasNullValue() bool { return h.IsValueNull && len(h.Value) == 0 }
 
@@ -113,46 +111,4 @@ func (e *Event) encode(encoder *wire.Encoder) {
 	if flags&flagNullData == 0 {
 		encoder.PutBytes(e.Data)
 	}
-}
-
-func decodeEvent(decoder *wire.Decoder) (decoded Event) {
-	flags := decoder.ReadUint8()
-	if flags >= firstUnknownFlag || flags&(flagHeaders|flagNullHeaderValue) == flagNullHeaderValue {
-		decoder.Failf("event has invalid flags %#x", flags)
-	}
-	if flags&flagProducerTime != 0 {
-		if decoded.ProducerTime = NewProducerTime(int64(decoder.ReadUvarint())); decoded.ProducerTime.IsZero() {
-			decoder.Failf("event has a negative producer time")
-		}
-	}
-	if flags&flagKey != 0 {
-		decoded.Key = decoder.ReadBytes()
-	}
-	if flags&flagHeaders != 0 {
-		decoded.Headers = decodeHeaders(decoder, flags&flagNullHeaderValue != 0)
-	}
-	if decoded.IsDataNull = flags&flagNullData != 0; !decoded.IsDataNull {
-		decoded.Data = decoder.ReadBytes()
-	}
-	return decoded
-}
-
-func decodeHeaders(decoder *wire.Decoder, hasNullValue bool) []Header {
-	headerCount := decoder.ReadCount()
-	if headerCount == 0 || headerCount > MaxEventBytes/HeaderOverheadBytes {
-		decoder.Failf("event has the headers flag and %d headers", headerCount)
-		return nil
-	}
-	headers := make([]Header, headerCount)
-	for i := range headers {
-		header := &headers[i]
-		header.Name = decoder.ReadString()
-		if header.IsValueNull = hasNullValue && decoder.ReadBool(); !header.IsValueNull {
-			header.Value = decoder.ReadBytes()
-		}
-	}
-	if hasNullValue && !slices.ContainsFunc(headers, func(header Header) bool { return header.IsValueNull }) {
-		decoder.Failf("event has the null header value flag and no such value")
-	}
-	return headers
 }

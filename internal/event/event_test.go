@@ -8,6 +8,12 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
+func decodeEvent(decoder *wire.Decoder) Event {
+	var view RecordView
+	view.scanEvent(decoder)
+	return view.decodeRecord().Event
+}
+
 func TestNullAndEmptyFieldsStayDistinct(t *testing.T) {
 	empty := []byte{}
 	for _, expected := range []Event{

@@ -2,7 +2,6 @@ package event
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/problem"
@@ -55,15 +54,22 @@ func (f Filter) Validate() error {
 func (f Filter) IsZero() bool { return len(f.KeyPrefix) == 0 && len(f.Headers) == 0 }
 
 // Matches compares keys, names and values byte for byte.
-func (f Filter) Matches(candidate Event) bool {
+func (f Filter) Matches(candidate *RecordView) bool {
 	for _, required := range f.Headers {
-		if !slices.ContainsFunc(candidate.Headers, func(header Header) bool {
-			return header.Name == required.Name && (required.Value == nil || !header.IsValueNull && bytes.Equal(header.Value, required.Value))
-		}) {
+		if !hasMatchingHeader(candidate, required) {
 			return false
 		}
 	}
 	return bytes.HasPrefix(candidate.Key, f.KeyPrefix)
+}
+
+func hasMatchingHeader(candidate *RecordView, required Header) bool {
+	for header := range candidate.IterateHeaders {
+		if header.Name == required.Name && (required.Value == nil || !header.IsValueNull && bytes.Equal(header.Value, required.Value)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Encode ends a message. It writes nothing for the zero Filter, and otherwise:

@@ -13,14 +13,14 @@ func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[
 	if batch.Codec() == CodecNone {
 		return batch.Records(from, end)
 	}
-	return func(yield func(Record, error) bool) {
+	return DecodeRecords(func(yield func(*RecordView, error) bool) {
 		length := batch.getPayloadBytes()
 		d.payloads = slices.Grow(d.payloads[:0], length+decodeSlackBytes)
 		decoded := decodedBatch{Batch: batch, payloads: d.payloads[: length : length+decodeSlackBytes]}
 		if err := batch.decompressPayloads(decoded.payloads); err != nil {
-			yield(Record{}, err)
+			yield(nil, err)
 			return
 		}
-		decoded.yieldRecords(from, end, yield)
-	}
+		decoded.yieldViews(new(RecordView), from, end, yield)
+	})
 }

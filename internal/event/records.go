@@ -27,16 +27,22 @@ func (b Batch) AppendRecords(records []Record, from, end Offset) ([]Record, erro
 // IterateRecords is Batch.Records for consecutive batches. Other goroutines decompress the later
 // ones while it yields the earlier ones; LimitUncompressedBytes bounds the memory for that.
 func IterateRecords(batches []Batch, from, end Offset) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		pipeline := startDecodePipeline(batches, from, end)
+	return DecodeRecords(IterateViews(batches, from, end, nil))
+}
+
+// IterateViews is IterateRecords that yields the same RecordView with new content each time. A batch
+// whose index is in shared is decompressed only if no other reader has done that.
+func IterateViews(batches []Batch, from, end Offset, shared map[Index]*SharedPayloads) iter.Seq2[*RecordView, error] {
+	return func(yield func(*RecordView, error) bool) {
+		pipeline, view := startDecodePipeline(batches, from, end, shared), new(RecordView)
 		defer pipeline.stopDecoders()
 		for i := range pipeline.tasks {
 			current, err := pipeline.awaitBatch(i)
 			if err != nil {
-				yield(Record{}, err)
+				yield(nil, err)
 				return
 			}
-			if !current.yieldRecords(from, end, yield) {
+			if !current.yieldViews(view, from, end, yield) {
 				return
 			}
 		}
@@ -61,8 +67,8 @@ type decodedBatch struct {
 	payloads []byte
 }
 
-// yieldRecords returns false if the iteration has ended.
-func (b decodedBatch) yieldRecords(from, end Offset, yield func(Record, error) bool) bool {
+// yieldViews returns false if the iteration has ended.
+func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(*RecordView, error) bool) bool {
 	next, end := max(from, b.FirstOffset()), min(end, b.EndOffset())
 	payloads := wire.NewDecoder(b.payloads)
 	for entry := range b.Directory() {
@@ -74,24 +80,24 @@ func (b decodedBatch) yieldRecords(from, end Offset, yield func(Record, error) b
 		if entryEnd <= next {
 			continue
 		}
-		requestID := string(entry.RequestID)
+		view.RequestID, view.Timestamp = string(entry.RequestID), b.Timestamp()
 		for offset := entry.Offset; offset < entryEnd; offset++ {
-			decoded := decodeEvent(events)
+			view.scanEvent(events)
 			if err := events.Err(); err != nil {
-				yield(Record{}, fmt.Errorf("%w: event at offset %d: %w", ErrCorruptBatch, offset, err))
+				yield(nil, fmt.Errorf("%w: event at offset %d: %w", ErrCorruptBatch, offset, err))
 				return false
 			}
 			if offset != next {
 				continue
 			}
-			if !yield(Record{Event: decoded, Offset: offset, RequestID: requestID, Timestamp: b.Timestamp()}, nil) {
+			if view.Offset = offset; !yield(view, nil) {
 				return false
 			}
 			next++
 		}
 	}
 	if next < end {
-		yield(Record{}, fmt.Errorf("%w: the directory of batch %d lacks offset %d", ErrCorruptBatch, b.Index(), next))
+		yield(nil, fmt.Errorf("%w: the directory of batch %d lacks offset %d", ErrCorruptBatch, b.Index(), next))
 	}
 	return next >= end
 }

@@ -17,25 +17,33 @@ type Selection struct {
 }
 
 // Add copies record.
-func (s *Selection) Add(record Record) {
+func (s *Selection) Add(record *RecordView) {
 	encoder := wire.Encoder{Buffer: s.Encoded}
 	encoder.PutUvarint(uint64(record.Offset))
 	encoder.PutUint64(uint64(record.Timestamp))
 	encoder.PutString(record.RequestID)
-	record.encode(&encoder)
+	if encoder.PutRaw(record.encoded); record.encoded == nil {
+		record.encode(&encoder)
+	}
 	s.Encoded = encoder.Buffer
 }
 
 // Records iterates over the events, whose byte slices alias Encoded. It yields an error, and
 // ends, unless their offsets ascend within [from, end).
 func (s *Selection) Records(from, end Offset) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
+	return DecodeRecords(s.IterateViews(from, end))
+}
+
+// IterateViews is Records that yields the same RecordView with new content each time.
+func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error] {
+	return func(yield func(*RecordView, error) bool) {
+		var view RecordView
 		for decoder, next := wire.NewDecoder(s.Encoded), from; decoder.Len() > 0; {
-			record := Record{Offset: Offset(decoder.ReadUvarint()), Timestamp: Timestamp(decoder.ReadUint64()), RequestID: decoder.ReadString()}
-			if record.Event = decodeEvent(decoder); record.Offset < next || record.Offset >= end {
-				decoder.Failf("offset %d is outside [%d, %d)", record.Offset, next, end)
+			view.Offset, view.Timestamp, view.RequestID = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadString()
+			if view.scanEvent(decoder); view.Offset < next || view.Offset >= end {
+				decoder.Failf("offset %d is outside [%d, %d)", view.Offset, next, end)
 			}
-			if next = record.Offset + 1; !yield(record, decoder.Err()) {
+			if next = view.Offset + 1; !yield(&view, decoder.Err()) {
 				return
 			}
 		}

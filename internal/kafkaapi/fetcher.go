@@ -142,11 +142,11 @@ func readPage(ctx context.Context, reader service.Reader, from event.Offset, lim
 // encodePage stops after the event that reaches maxBytes.
 func encodePage(page service.Page, query pageQuery, buffer []byte, maxBytes int) encodedPage {
 	encoder := kafkarecord.Encoder{Buffer: buffer, MaxBytes: query.maxBatchBytes, LeaderEpoch: query.leaderEpoch}
-	for record, err := range page.Records() {
+	for record, err := range page.IterateViews() {
 		if err != nil {
 			return encodedPage{err: err}
 		}
-		if encoder.Add(&record); len(encoder.Buffer) >= maxBytes {
+		if encoder.Add(record); len(encoder.Buffer) >= maxBytes {
 			break
 		}
 	}

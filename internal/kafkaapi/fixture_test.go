@@ -125,7 +125,7 @@ type testBatch struct {
 func (b testBatch) buildRequest(values ...string) *kmsg.ProduceRequest {
 	encoder := kafkarecord.Encoder{MaxBytes: maxDiscardedBytes}
 	for _, value := range values {
-		encoder.Add(&event.Record{Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}})
+		encoder.Add(&event.RecordView{Record: event.Record{Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}}})
 	}
 	var batch kmsg.RecordBatch
 	_ = batch.ReadFrom(encoder.Finish()[0].Bytes)

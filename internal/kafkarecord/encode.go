@@ -41,8 +41,8 @@ func GetTimestamp(record *event.Record) int64 {
 }
 
 // Add copies record, whose offset follows that of the previous one.
-func (e *Encoder) Add(record *event.Record) {
-	timestamp, header := GetTimestamp(record), &e.header
+func (e *Encoder) Add(record *event.RecordView) {
+	timestamp, header := GetTimestamp(&record.Record), &e.header
 	if len(e.Buffer)-e.start+record.Size()+maxRecordOverheadBytes > e.MaxBytes {
 		e.sealBatch()
 	}
@@ -53,7 +53,7 @@ func (e *Encoder) Add(record *event.Record) {
 		}
 		e.start, e.Buffer = len(e.Buffer), append(e.Buffer, make([]byte, headerBytes)...)
 	}
-	e.Buffer = appendRecord(e.Buffer, &record.Event, timestamp-header.FirstTimestamp, header.NumRecords)
+	e.Buffer = appendRecord(e.Buffer, record, timestamp-header.FirstTimestamp, header.NumRecords)
 	header.MaxTimestamp = max(header.MaxTimestamp, timestamp)
 	header.NumRecords++
 }
@@ -77,18 +77,18 @@ func (e *Encoder) sealBatch() {
 	header.NumRecords = 0
 }
 
-func appendRecord(buffer []byte, source *event.Event, timestampDelta int64, offsetDelta int32) []byte {
-	headerCount := int32(len(source.Headers))
+func appendRecord(buffer []byte, source *event.RecordView, timestampDelta int64, offsetDelta int32) []byte {
+	headerCount := int32(source.CountHeaders())
 	length := 1 + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
 		getFieldSize(len(source.Key)) + getFieldSize(len(source.Data)) + kbin.VarintLen(headerCount)
-	for _, header := range source.Headers {
+	for header := range source.IterateHeaders {
 		length += getFieldSize(len(header.Name)) + getFieldSize(len(header.Value))
 	}
 	buffer = append(kbin.AppendVarint(buffer, int32(length)), 0)
 	buffer = kbin.AppendVarint(kbin.AppendVarlong(buffer, timestampDelta), offsetDelta)
 	buffer = appendField(appendField(buffer, source.Key, source.Key == nil), source.Data, source.IsDataNull)
 	buffer = kbin.AppendVarint(buffer, headerCount)
-	for _, header := range source.Headers {
+	for header := range source.IterateHeaders {
 		buffer = appendField(kbin.AppendVarintString(buffer, header.Name), header.Value, header.IsValueNull)
 	}
 	return buffer

@@ -25,7 +25,7 @@ var sampleEvents = []event.Event{
 func encodeEvents(maxBytes int, events []event.Event) []EncodedBatch {
 	encoder := Encoder{MaxBytes: maxBytes}
 	for i, current := range events {
-		encoder.Add(&event.Record{Event: current, Offset: event.Offset(i)})
+		encoder.Add(&event.RecordView{Record: event.Record{Event: current, Offset: event.Offset(i)}})
 	}
 	return encoder.Finish()
 }

@@ -102,11 +102,11 @@ func (b *pageBuilder) isFull() bool {
 // scanPage advances NextOffset to the end of source, or until the page is full.
 func (b *pageBuilder) scanPage(source service.Page) error {
 	b.EndOffset = max(b.EndOffset, source.EndOffset)
-	for record, err := range source.Records() {
+	for record, err := range source.IterateViews() {
 		if err != nil {
 			return err
 		}
-		if b.NextOffset++; b.filter.Matches(record.Event) {
+		if b.NextOffset++; b.filter.Matches(record) {
 			b.Selection.Add(record)
 			if b.matchCount++; b.isFull() {
 				break

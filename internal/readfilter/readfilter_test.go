@@ -102,7 +102,7 @@ func FuzzFilterAndSelection(f *testing.F) {
 	event.Filter{KeyPrefix: []byte("a"), Headers: []event.Header{{Name: "b"}, {Name: "c", Value: []byte{}}}}.Encode(&seed)
 	f.Add(seed.Buffer)
 	var selection event.Selection
-	selection.Add(event.Record{Offset: 1, RequestID: "a"})
+	selection.Add(&event.RecordView{Record: event.Record{Offset: 1, RequestID: "a"}})
 	f.Add(selection.Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var encoder wire.Encoder
@@ -115,7 +115,7 @@ func FuzzFilterAndSelection(f *testing.F) {
 			if err != nil {
 				return
 			}
-			copied.Add(record)
+			copied.Add(&event.RecordView{Record: record})
 		}
 		if !slices.Equal(copied.Encoded, encoded) {
 			t.Fatal("the selection does not round-trip")

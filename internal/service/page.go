@@ -21,6 +21,8 @@ type Page struct {
 	EndOffset event.Offset
 	// IsLeaderRead is true when the read had ConsistencyLeader.
 	IsLeaderRead bool
+	// SharedPayloads may name batches whose decompression IterateViews shares with other readers.
+	SharedPayloads map[event.Index]*event.SharedPayloads
 }
 
 // CountBytes returns the total size of the page's batches, or of its selection.
@@ -35,16 +37,20 @@ func (p Page) CountBytes() (byteCount int) {
 }
 
 // Records iterates over the page's events. An error ends the iteration.
-func (p Page) Records() iter.Seq2[event.Record, error] {
+func (p Page) Records() iter.Seq2[event.Record, error] { return event.DecodeRecords(p.IterateViews()) }
+
+// IterateViews is Records that yields the same view with new content each time. Members use it,
+// because decoded headers take up to 24 times their stored size.
+func (p Page) IterateViews() iter.Seq2[*event.RecordView, error] {
 	if p.Selection != nil {
-		return p.Selection.Records(p.From, p.NextOffset)
+		return p.Selection.IterateViews(p.From, p.NextOffset)
 	}
-	return func(yield func(event.Record, error) bool) {
+	return func(yield func(*event.RecordView, error) bool) {
 		for remaining := p.Batches; len(remaining) > 0; {
 			group := event.LimitUncompressedBytes(remaining, decodeBytes)
 			remaining = remaining[len(group):]
-			for record, err := range event.IterateRecords(group, p.From, p.NextOffset) {
-				if !yield(record, err) || err != nil {
+			for view, err := range event.IterateViews(group, p.From, p.NextOffset, p.SharedPayloads) {
+				if !yield(view, err) || err != nil {
 					return
 				}
 			}

@@ -82,6 +82,9 @@ func (d *Decoder) Err() error { return d.err }
 // Len returns the number of unread bytes.
 func (d *Decoder) Len() int { return len(d.remaining) }
 
+// GetRemaining returns the unread bytes, and does not consume them.
+func (d *Decoder) GetRemaining() []byte { return d.remaining }
+
 // Finish returns the first decoding error, or an error if unread bytes remain.
 func (d *Decoder) Finish() error {
 	if len(d.remaining) > 0 {
