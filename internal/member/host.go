@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -27,11 +26,9 @@ type Host struct {
 	State      *logstate.Client
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
-	// LeaveGossip gives up this member's name for the rest of the process's life. It never blocks.
-	LeaveGossip context.CancelFunc
 
-	sockets       *sockets
-	gossipContext context.Context
+	sockets *sockets
+	gossip  gossipSwitch
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.
@@ -50,7 +47,6 @@ func Open(config Config) (*Host, error) {
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
 	h.Metrics = metrics.NewRegistry()
-	h.gossipContext, h.LeaveGossip = context.WithCancel(context.Background())
 	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
 
 	gossip := membership.Config{

@@ -71,13 +71,6 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	return nil
 }
 
-func (h *Host) runGossip(ctx context.Context) {
-	defer context.AfterFunc(ctx, h.LeaveGossip)()
-	if h.gossipContext.Err() == nil {
-		h.Membership.Run(h.gossipContext)
-	}
-}
-
 // StartComponent calls run on a new goroutine. stop cancels it and waits for its return.
 // It suits components that must outlive the context of Serve, until requests have drained.
 func StartComponent(run func(context.Context)) (stop func()) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,22 +60,45 @@ type Service struct {
 	subscribers  []func(service.Member)
 	watchCancels map[service.Endpoint]context.CancelFunc
 	goroutines   sync.WaitGroup
+	hasRun       bool
 }
 
 // New returns a Service that lists only this member until it runs. config must be valid.
 func New(config Config) *Service {
 	s := &Service{config: config, watchCancels: map[service.Endpoint]context.CancelFunc{}}
+	if keys := config.Dialer.Identity.Member; keys != nil {
+		s.envelopes = newEnvelopeCodec(keys)
+	}
+	s.node = newNode(config, config.SeedAddresses)
+	return s
+}
+
+func newNode(config Config, seedAddresses []string) *swim.Node {
 	nodeConfig := swim.Config{
 		Profile:       config.getProfile(),
 		ProcessID:     uint64(time.Now().UnixNano()),
-		SeedAddresses: config.SeedAddresses,
+		SeedAddresses: seedAddresses,
 		Random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if keys := config.Dialer.Identity.Member; keys != nil {
-		nodeConfig.Signer, s.envelopes = keys, newEnvelopeCodec(keys)
+		nodeConfig.Signer = keys
 	}
-	s.node = swim.New(nodeConfig, clock.Now())
-	return s
+	return swim.New(nodeConfig, clock.Now())
+}
+
+// replaceNode begins a new process, because the record of one that has left is final. The voters
+// may have moved since the start, so their addresses are seeds too.
+func (s *Service) replaceNode() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	seedAddresses := slices.Clone(s.config.SeedAddresses)
+	for _, voter := range s.node.ListEndpoints(service.RoleVoter) {
+		if voter.Name != s.config.Name {
+			seedAddresses = append(seedAddresses, voter.Address)
+		}
+	}
+	s.node = newNode(s.config, seedAddresses)
+	clear(s.watchCancels)
 }
 
 // RenewSignature must follow each reload of the credentials.
@@ -102,7 +126,12 @@ func (s *Service) ListEndpoints(role service.Role) []service.Endpoint {
 }
 
 // Run takes part in gossip until ctx ends, and then announces that this member has left.
+// A later call joins again as a new process.
 func (s *Service) Run(ctx context.Context) {
+	if s.hasRun {
+		s.replaceNode()
+	}
+	s.hasRun = true
 	defer s.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
