@@ -8,6 +8,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/cli"
 )
 
@@ -15,6 +16,9 @@ import (
 const waitTimeout = 60 * time.Second
 
 func TestMain(m *testing.M) {
+	if fsyncfault.IsWrapper() {
+		panic(fsyncfault.ExecWrappedCommand())
+	}
 	testscript.Main(m, map[string]func(){"quorlog": func() { os.Exit(cli.Run(os.Args[1:])) }})
 }
 

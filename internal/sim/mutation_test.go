@@ -14,32 +14,50 @@ import (
 	"testing"
 )
 
-var isMutationEnabled = flag.Bool("planted-bugs", false, "TestPlantedBugs builds each bug, and runs the scripts and up to -seeds seeds on it")
+var (
+	isMutationEnabled = flag.Bool("planted-bugs", false, "TestPlantedBugs builds each bug, and runs the scripts and then up to -seeds seeds on it")
+	measuresSeeds     = flag.Bool("detecting-seeds", false, "TestPlantedBugs runs the seeds also on a bug that a script detects")
+)
 
 var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*` + safetyViolationPattern.String())
 
 // Without -planted-bugs, this test checks only that each bug still matches the source.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			sourcePath := filepath.Join("..", bug.file)
-			source, err := os.ReadFile(sourcePath)
-			requireNoError(t, err)
-			if matchCount := strings.Count(string(source), bug.original); matchCount != 1 {
-				t.Fatalf("%s has %d occurrences of %q, expected 1; update plantedBugs", bug.file, matchCount, bug.original)
+		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
+			scriptNames, seedReport := listDetectingTests(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
+			if len(scriptNames) == 0 || *measuresSeeds {
+				seedReport = findDetectingSeed(t, binaryPath)
 			}
-			if !*isMutationEnabled {
-				return
-			}
-			t.Parallel()
-			binaryPath := buildMutant(t, sourcePath, strings.Replace(string(source), bug.original, bug.replacement, 1))
-			scriptNames, seedReport := listDetectingScripts(t, binaryPath), findDetectingSeed(t, binaryPath)
 			if len(scriptNames) == 0 && seedReport == "" {
 				t.Fatalf("no script and none of %d seeds violated a safety check", *seedCount)
 			}
 			t.Logf("seed: %s; scripts: %v", seedReport, scriptNames)
 		})
 	}
+	for _, bug := range plantedDriverBugs {
+		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
+			if len(listDetectingTests(t, binaryPath, "-test.run=^"+bug.testName+"$")) == 0 {
+				t.Fatalf("%s reported no violation of P1 to P5", bug.testName)
+			}
+		})
+	}
+}
+
+// runWithMutant calls check, in a subtest, with the test binary of packageName that has bug.
+func runWithMutant(t *testing.T, bug plantedBug, packageName string, check func(t *testing.T, binaryPath string)) {
+	t.Run(bug.name, func(t *testing.T) {
+		sourcePath := filepath.Join("..", bug.file)
+		source, err := os.ReadFile(sourcePath)
+		requireNoError(t, err)
+		if matchCount := strings.Count(string(source), bug.original); matchCount != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1; update the planted bug", bug.file, matchCount, bug.original)
+		}
+		if *isMutationEnabled {
+			t.Parallel()
+			check(t, buildMutant(t, packageName, sourcePath, strings.Replace(string(source), bug.original, bug.replacement, 1)))
+		}
+	})
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -49,16 +67,16 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// buildMutant compiles this package's tests with source in place of the file at sourcePath.
-func buildMutant(t *testing.T, sourcePath, source string) (binaryPath string) {
+// buildMutant compiles the tests of packageName with source in place of the file at sourcePath.
+func buildMutant(t *testing.T, packageName, sourcePath, source string) (binaryPath string) {
 	directory := t.TempDir()
 	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(mutantPath, []byte(source), 0o600))
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	binaryPath = filepath.Join(directory, "sim.test")
-	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput(); err != nil {
+	binaryPath = filepath.Join(directory, packageName+".test")
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath, "../"+packageName).CombinedOutput(); err != nil {
 		t.Fatalf("cannot build the mutant: %v\n%s", err, output)
 	}
 	return binaryPath
@@ -70,8 +88,9 @@ func runMutant(t *testing.T, binaryPath string, arguments ...string) string {
 	return string(output)
 }
 
-func listDetectingScripts(t *testing.T, binaryPath string) (names []string) {
-	output := runMutant(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs")
+// listDetectingTests returns those of the tests that selectionFlag selects that violate a safety check.
+func listDetectingTests(t *testing.T, binaryPath, selectionFlag string) (names []string) {
+	output := runMutant(t, binaryPath, selectionFlag)
 	for report := range strings.SplitSeq("\n"+output, "\n--- FAIL: ") {
 		if safetyViolationPattern.MatchString(report) {
 			names = append(names, strings.Fields(report)[0])

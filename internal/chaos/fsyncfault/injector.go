@@ -81,11 +81,23 @@ func (i *Injector) Close() error { return i.socket.Close() }
 func (i *Injector) SetMode(mode Mode) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	i.mode = mode
+	i.handleStalledCalls(mode)
+}
+
+// ContinueStalledCalls lets the calls that are stalled now proceed, and keeps the mode for later ones.
+func (i *Injector) ContinueStalledCalls() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.handleStalledCalls(Pass)
+}
+
+func (i *Injector) handleStalledCalls(mode Mode) {
 	stalledIDs := i.stalledIDs
-	i.mode, i.stalledIDs = mode, map[int][]uint64{}
+	i.stalledIDs = map[int][]uint64{}
 	for listener, ids := range stalledIDs {
 		for _, id := range ids {
-			i.handleCall(listener, id)
+			i.handleCall(listener, id, mode)
 		}
 	}
 }
@@ -127,7 +139,7 @@ func (i *Injector) serveListener(listener int) {
 		var received notification
 		if callIoctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&received)) == 0 {
 			i.mutex.Lock()
-			i.handleCall(listener, received.id)
+			i.handleCall(listener, received.id, i.mode)
 			i.mutex.Unlock()
 		}
 	}
@@ -137,9 +149,9 @@ func (i *Injector) serveListener(listener int) {
 	unix.Close(listener)
 }
 
-func (i *Injector) handleCall(listener int, id uint64) {
+func (i *Injector) handleCall(listener int, id uint64, mode Mode) {
 	answer := response{id: id}
-	switch i.mode {
+	switch mode {
 	case Pass:
 		answer.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 	case Fail:

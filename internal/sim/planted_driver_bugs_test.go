@@ -1,0 +1,46 @@
+package sim
+
+// plantedDriverBug is a plantedBug in code that only real processes run.
+type plantedDriverBug struct {
+	plantedBug
+	// testName is the test of package e2e that must report a violation.
+	testName string
+}
+
+const (
+	stalledSyncTest     = "TestAppendIsNeitherAcknowledgedNorVisibleBeforeItsSync"
+	overlappingSyncTest = "TestSyncDoesNotCoverAppendsThatArrivedDuringIt"
+	failedSyncTest      = "TestFailedSyncStopsTheVoterAndAcknowledgesNothing"
+	unconfirmedReadTest = "TestLeaderWithoutAMajorityConfirmsNoRead"
+)
+
+var plantedDriverBugs = []plantedDriverBug{
+	{plantedBug{"sync-is-reported-before-apply", "voter/storage.go",
+		"err := s.store.Apply(group)",
+		"c.applyInput(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) }); err := s.store.Apply(group)"}, overlappingSyncTest},
+	{plantedBug{"sync-is-reported-for-queued-writes", "voter/storage.go",
+		"c.replica.ReportSynced(now, group[len(group)-1].Sequence)",
+		"c.replica.ReportSynced(now, group[len(group)-1].Sequence+raft.WriteSequence(len(c.writes)))"}, overlappingSyncTest},
+	{plantedBug{"failed-sync-is-reported", "voter/storage.go",
+		"err := s.store.Apply(group)", "err := s.store.Apply(group); err = nil"}, failedSyncTest},
+	{plantedBug{"fdatasync-is-omitted", "vfs/os.go",
+		"unix.Fdatasync)", "func(int) error { return nil })"}, stalledSyncTest},
+	{plantedBug{"fdatasync-error-is-ignored", "vfs/os.go",
+		"unix.Fdatasync)", "func(descriptor int) error { _ = unix.Fdatasync(descriptor); return nil })"}, failedSyncTest},
+	{plantedBug{"proposal-is-acknowledged", "voter/consensus.go",
+		"c.commitTimer.RecordProposal(now, batch.Tip())", "c.pipeline.Commit(batch.Tip())"}, stalledSyncTest},
+	{plantedBug{"written-batches-are-published", "voter/consensus.go",
+		"c.writesQueued.Notify()",
+		"c.writesQueued.Notify(); for _, write := range effects.Writes { if c.summary.Commit.EndOffset == 1 && len(write.Batches) > 0 { c.log.Publish(write.Batches) } }"}, stalledSyncTest},
+
+	{plantedBug{"read-does-not-wait-for-its-round", "voter/leader_service.go",
+		"if !isLeader {", "if round = 0; !isLeader {"}, unconfirmedReadTest},
+	{plantedBug{"deposed-leader-confirms-a-read", "voter/leader_service.go",
+		"case summary.ConfirmedRound < round:", "case false:"}, unconfirmedReadTest},
+	{plantedBug{"request-lookup-is-not-confirmed", "voter/leader_service.go",
+		"_, err := l.ConfirmCommit(ctx);", "err := ctx.Err();"}, unconfirmedReadTest},
+	{plantedBug{"state-read-is-not-confirmed", "logstate/server.go",
+		"s.Confirmer.ConfirmCommit(ctx)", "s.Replica.config.Log.Tip(), ctx.Err()"}, unconfirmedReadTest},
+	{plantedBug{"member-confirms-its-own-tip", "feed/run.go",
+		"l.config.Confirmer.ConfirmCommit(ctx)", "l.Tip(), ctx.Err()"}, unconfirmedReadTest},
+}
