@@ -47,7 +47,8 @@ func newStatusCommand() *cobra.Command {
 
 func printReport(output io.Writer, report clusterReport) error {
 	if report.HasQuorum {
-		fmt.Fprintf(output, "%s leads term %d with a quorum. The end offset is %d.\n\n", escapeText(*report.Leader), report.Term, report.EndOffset)
+		fmt.Fprintf(output, "%s leads term %d with a quorum. The end offset is %d.\nThe feature level is %d.\n\n",
+			escapeText(*report.Leader), report.Term, report.EndOffset, report.FeatureLevel)
 	} else {
 		fmt.Fprint(output, "No quorum.\n\n")
 	}

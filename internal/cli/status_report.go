@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // voterStatusTimeout keeps a paused voter from delaying the report by all of --timeout.
@@ -29,6 +30,8 @@ type clusterReport struct {
 	WaitingFor []string      `json:"waiting_for"`
 	Warnings   []string      `json:"warnings"`
 	Voters     []voterReport `json:"voters"`
+	// FeatureLevel is the highest that a voter reports.
+	FeatureLevel wire.FeatureLevel `json:"feature_level"`
 	// Cursors is one voter's view.
 	Cursors []service.CursorStatus `json:"cursors"`
 	// MemberCounts is one member's gossip view.
@@ -111,6 +114,7 @@ func buildReport(members []service.Member, voters []voterReport) clusterReport {
 			continue
 		}
 		report.Term, report.EndOffset = max(report.Term, voter.Term), max(report.EndOffset, voter.EndOffset)
+		report.FeatureLevel = max(report.FeatureLevel, voter.FeatureLevel, wire.FeatureLevel1)
 		report.WaitingFor = append(report.WaitingFor, voter.WaitingFor...)
 		if voter.HasQuorum && voter.Leader != nil {
 			if quorumCount++; voter.Term >= leaderTerm {

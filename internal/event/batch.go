@@ -30,6 +30,9 @@ import (
 // The directory lets voters index request IDs without decoding events. A batch with no
 // appends starts each term and takes no offset.
 //
+// The version is a wire.FeatureLevel. The cluster has at least that level once the batch is
+// committed; later batches may have a lower version.
+//
 // Later versions must keep the version and the checksum in these positions. They are what
 // distinguishes a newer batch from a damaged one.
 type Batch []byte
@@ -39,8 +42,6 @@ const (
 	BatchHeaderBytes = 80
 	// MaxBatchBytes bounds a batch, also uncompressed. It leaves room for the largest append.
 	MaxBatchBytes = 5 << 20
-
-	batchVersion = 1
 
 	versionField          = 0
 	codecField            = 1
@@ -70,8 +71,8 @@ func ParseBatchLength(buffer []byte) (int, error) {
 	if header.Checksum() != Checksum(xxh3.Hash(buffer[:checksumField])) {
 		return 0, fmt.Errorf("%w: header checksum mismatch", ErrCorruptBatch)
 	}
-	if version := header[versionField]; version != batchVersion {
-		return 0, wire.NewFormatError("batch version is %d, expected %d", version, batchVersion)
+	if version := header.FeatureLevel(); !version.IsSupported() {
+		return 0, wire.NewFormatError("batch version is %d, expected 1 to %d", version, wire.MaxFeatureLevel)
 	}
 	if flags := binary.LittleEndian.Uint16(header[flagsField:]); header.Codec() > CodecZstd || flags > flagControlBatch {
 		return 0, wire.NewFormatError("batch %d has codec %d and flags %#x", header.Index(), header[codecField], flags)
@@ -135,6 +136,9 @@ func (b Batch) getPayloadBytes() int {
 func (b Batch) UncompressedLength() int {
 	return len(b) - len(b.getPayloadBlock()) + b.getPayloadBytes()
 }
+
+// FeatureLevel returns the level that a reader of the batch must support.
+func (b Batch) FeatureLevel() wire.FeatureLevel { return wire.FeatureLevel(b[versionField]) }
 
 // Codec returns the compression of the payload block.
 func (b Batch) Codec() Codec { return Codec(b[codecField]) }

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Draft is the content of a batch before it is encoded.
@@ -14,6 +16,8 @@ type Draft struct {
 	Term        Term
 	CommitIndex Index
 	Timestamp   Timestamp
+	// FeatureLevel is the level that a reader of the batch must support. Zero means 1.
+	FeatureLevel wire.FeatureLevel
 	// The sizes of Appends total at most MaxBatchBytes-BatchHeaderBytes.
 	Appends []Append
 	// ControlRecords are an alternative to Appends, with the same bound.
@@ -70,7 +74,7 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	clear(buffers.parts)
 
 	order := binary.LittleEndian
-	batch[versionField], batch[codecField] = batchVersion, byte(codec)
+	batch[versionField], batch[codecField] = byte(max(d.FeatureLevel, wire.FeatureLevel1)), byte(codec)
 	order.PutUint32(batch[lengthField:], uint32(len(batch)))
 	order.PutUint64(batch[termField:], uint64(d.Term))
 	order.PutUint64(batch[timestampField:], uint64(d.Timestamp))

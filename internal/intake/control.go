@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/sequencer"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // controlRecords passes state writes to the driver.
@@ -23,6 +24,14 @@ func (p *Pipeline) SubmitControlRecord(record event.ControlRecord) error {
 	p.records.mutex.Lock()
 	defer p.records.mutex.Unlock()
 	return p.records.queue.Add(record)
+}
+
+// SubmitFeatureLevel proposes a batch that raises the feature level. It never blocks, and the batch may be lost with the term.
+func (p *Pipeline) SubmitFeatureLevel(term event.Term, level wire.FeatureLevel) {
+	defer p.inbox.wakeup.Notify()
+	p.records.mutex.Lock()
+	defer p.records.mutex.Unlock()
+	p.records.queue.RequestFeatureLevel(term, level)
 }
 
 // buildBatch returns the next batch of control records or else of appends, or nil.

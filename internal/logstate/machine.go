@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Machine is the state at one tip of the log. It is not safe for concurrent use.
@@ -27,15 +28,20 @@ type Machine struct {
 	// tombstones it is bounded, and a collision only costs a writer one retry.
 	deletionIndexes [256]event.Index
 	results         resultWindow
+	// featureLevel is the highest among the batches through tip.
+	featureLevel wire.FeatureLevel
 }
 
 // NewMachine returns the state of a log that has no control record through tip.
 func NewMachine(tip event.Tip) *Machine {
-	return &Machine{tip: tip, entries: map[string]service.StateEntry{}, results: resultWindow{byNonce: map[uint64]result{}}}
+	return &Machine{tip: tip, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, results: resultWindow{byNonce: map[uint64]result{}}}
 }
 
 // Tip describes the last applied batch.
 func (m *Machine) Tip() event.Tip { return m.tip }
+
+// FeatureLevel returns the cluster's feature level at Tip.
+func (m *Machine) FeatureLevel() wire.FeatureLevel { return m.featureLevel }
 
 // Get returns the entry of key.
 func (m *Machine) Get(key string) (entry service.StateEntry, exists bool) {
@@ -71,7 +77,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 	if err != nil {
 		return err
 	}
-	m.tip = batch.Tip()
+	m.tip, m.featureLevel = batch.Tip(), max(m.featureLevel, batch.FeatureLevel())
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
 			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.tip.Index})

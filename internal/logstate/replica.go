@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -72,6 +73,13 @@ func (r *Replica) List(prefix string) ([]service.StateEntry, event.Tip) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.machine.List(prefix), r.machine.Tip()
+}
+
+// GetFeatureLevel is Machine.FeatureLevel, with the tip that it reflects.
+func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.Tip) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.FeatureLevel(), r.machine.Tip()
 }
 
 // EncodeSnapshot is Machine.Encode, with the snapshot's tip.
@@ -142,6 +150,9 @@ func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntac
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i := 0; i < len(batches) && machine == r.machine; i++ {
+		if batches[i].FeatureLevel() > machine.FeatureLevel() {
+			r.replayBytes += checkpointReplayBytes // An older binary checks the checkpoint, and not the whole log.
+		}
 		if err := machine.Apply(batches[i]); err != nil {
 			r.discardStateLocked(err)
 			return false

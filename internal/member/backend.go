@@ -37,7 +37,9 @@ type roleAdapter struct {
 	getStatus func() service.Status
 }
 
-func (a roleAdapter) GetStatus() service.Status { return a.host.addSecurityStatus(a.getStatus()) }
+func (a roleAdapter) GetStatus() service.Status {
+	return a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
+}
 
 func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }
 

@@ -41,6 +41,7 @@ func (w gaugeWriter) writeFlag(name, help string, isSet bool) {
 func (w gaugeWriter) writeStatus(status service.Status) {
 	w.writeGauge("quorlog_member_info", "This member's name, role and version.", 1,
 		prometheus.Labels{"name": status.Name, "role": string(status.Role), "version": status.Version})
+	w.writeGauge("quorlog_feature_level", "The cluster's feature level, as far as this member knows.", float64(status.FeatureLevel), nil)
 	w.writeFlag("quorlog_ready", "1 if this member can serve the requests of its role.", status.IsReady)
 	w.writeFlag("quorlog_has_quorum", "1 if this member knows a leader that can commit on a majority.", status.HasQuorum)
 	w.writeFlag("quorlog_commit_stalled", "1 while the leader hears a majority that cannot store its batches.", status.IsCommitStalled)

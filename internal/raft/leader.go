@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // ReadRound numbers the leader's heartbeat broadcasts.
@@ -33,9 +34,16 @@ func (r *Replica) becomeLeader() {
 	}
 	r.addNotice(NoticeElected, NoVoter)
 	// The nonce's low bits in place of a time make the checksum chains of different clusters differ.
-	r.Propose(r.now, event.BuildBatch(r.log.getLast(), r.state.Term, r.log.commitIndex, event.Timestamp(uint32(r.nonce)), nil))
+	first := event.Draft{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: event.Timestamp(uint32(r.nonce))}
+	if r.log.getLastIndex() == 0 {
+		first.FeatureLevel = r.initialFeatureLevel
+	}
+	r.Propose(r.now, first.Encode(event.CodecNone).ChainTo(r.log.getLast()))
 	r.broadcastHeartbeat()
 }
+
+// SetInitialFeatureLevel sets the level of the log's first batch, in case this voter builds it.
+func (r *Replica) SetInitialFeatureLevel(level wire.FeatureLevel) { r.initialFeatureLevel = level }
 
 // Propose appends batch to the leader's log, and writes and replicates it in parallel.
 // It returns false, with no effect, if this voter does not lead the batch's term.

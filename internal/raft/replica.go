@@ -9,6 +9,7 @@ package raft
 import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Phase is how far a voter is from having proof that it has lost no state.
@@ -74,6 +75,8 @@ type Replica struct {
 	resignedTerm event.Term
 	// heartbeatRound rises across terms, so that a ReadRound is never reused.
 	heartbeatRound ReadRound
+
+	initialFeatureLevel wire.FeatureLevel
 }
 
 // contact is the latest message from a peer. It guides timing decisions and is never counted.

@@ -1,6 +1,9 @@
 package service
 
-import "github.com/quorlog/quorlog/internal/event"
+import (
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/wire"
+)
 
 // Role is the job of a member.
 type Role string
@@ -31,6 +34,10 @@ type Status struct {
 	State State  `json:"state"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
+	// FeatureLevel is the cluster's, as far as this member knows. MaxFeatureLevel is the highest that its binary supports.
+	// Both are 0 in the status of v0.1.0, which has only level 1.
+	FeatureLevel    wire.FeatureLevel `json:"feature_level,omitempty"`
+	MaxFeatureLevel wire.FeatureLevel `json:"max_feature_level,omitempty"`
 	// Leader is nil while the member knows no leader.
 	Leader    *string      `json:"leader"`
 	Term      event.Term   `json:"term"`

@@ -38,6 +38,21 @@ const (
 // ErrVersionMismatch reports that two processes have no wire version in common.
 var ErrVersionMismatch = errors.New("no common wire version")
 
+// versionMismatchError is ErrVersionMismatch with both ranges.
+type versionMismatchError struct {
+	own, peer wire.VersionRange
+}
+
+func (e *versionMismatchError) Unwrap() error { return ErrVersionMismatch }
+
+func (e *versionMismatchError) Error() string {
+	older := "the peer"
+	if e.own.Max < e.peer.Max {
+		older = "this process"
+	}
+	return fmt.Sprintf("%v: the peer supports %s and this process supports %s; upgrade %s", ErrVersionMismatch, e.peer, e.own, older)
+}
+
 // Hello is one side's handshake.
 type Hello struct {
 	Channel Channel
@@ -108,7 +123,7 @@ func decodeHello(frame Frame) (hello helloMessage, err error) {
 func (c *Conn) sendHello(identity *Identity, channel Channel, token string) error {
 	return c.Send(helloKind, helloMessage{
 		Hello:    Hello{Channel: channel, ClusterID: identity.ClusterID(), Name: identity.Name},
-		versions: identity.getVersions(), isTLSClient: identity.Member == nil && identity.Client != nil, token: token,
+		versions: identity.getVersions(channel), isTLSClient: identity.Member == nil && identity.Client != nil, token: token,
 	}.encode())
 }
 
@@ -137,18 +152,8 @@ func (c *Conn) receiveHello(identity *Identity) (token string, err error) {
 	if c.tls != nil {
 		err = c.identifyPeer()
 	}
-	return hello.token, cmp.Or(err, c.negotiateVersion(identity.getVersions(), hello.versions), identity.CheckClusterID(c.peer.ClusterID))
-}
-
-func (c *Conn) negotiateVersion(own, peer wire.VersionRange) error {
-	version, exists := own.NegotiateVersion(peer)
-	if exists {
-		c.version = version
-		return nil
+	if err = cmp.Or(err, identity.CheckClusterID(c.peer.ClusterID)); err != nil {
+		return "", err
 	}
-	older := "the peer"
-	if own.Max < peer.Max {
-		older = "this process"
-	}
-	return fmt.Errorf("%w: the peer supports %s and this process supports %s; upgrade %s", ErrVersionMismatch, peer, own, older)
+	return hello.token, identity.negotiateVersion(c, hello.versions)
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -20,10 +19,10 @@ type Identity struct {
 	// Versions, unless zero, replaces wire.SupportedVersions, so that a test can act as another release. It is immutable.
 	Versions wire.VersionRange
 	Security
-	clusterID atomic.Pointer[event.ClusterID]
+	clusterID    atomic.Pointer[event.ClusterID]
+	featureLevel atomic.Uint32
+	peerVersions peerVersionTable
 }
-
-func (i *Identity) getVersions() wire.VersionRange { return cmp.Or(i.Versions, wire.SupportedVersions) }
 
 // ClusterID returns the adopted cluster ID, or zero.
 func (i *Identity) ClusterID() event.ClusterID {

@@ -2,13 +2,11 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/problem"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -73,7 +71,7 @@ func (a *acceptedSocket) serveConn(ctx context.Context, admission *admission, ha
 	if handshakeError != nil && conn.rejectHTTPRequest(handshakeError) {
 		return
 	}
-	if rejection, isRejected := errors.AsType[*problem.Error](handshakeError); isRejected {
+	if rejection := admission.identity.findRejection(handshakeError); rejection != nil {
 		conn.sendRejection(rejection)
 		return
 	}

@@ -47,8 +47,8 @@ func TestBothSidesNegotiateTheHighestCommonVersion(t *testing.T) {
 		{dialer: releasedVersions, expectedVersion: wire.Version1},
 		{server: releasedVersions, expectedVersion: wire.Version1},
 		{dialer: wire.VersionRange{Min: 2, Max: 9}, server: wire.VersionRange{Min: 1, Max: 5}, expectedVersion: 5},
-		{dialer: releasedVersions, server: wire.VersionRange{Min: 3, Max: 4},
-			expectedError: "the peer supports wire versions 3 to 4 and this process supports wire version 1; upgrade this process"},
+		{dialer: wire.VersionRange{Min: 1, Max: 2}, server: wire.VersionRange{Min: 3, Max: 4},
+			expectedError: "the peer supports wire versions 3 to 4 and this process supports wire versions 1 to 2; upgrade this process"},
 		{dialer: futureVersions, expectedError: "upgrade the peer"},
 	} {
 		for name, newIdentities := range identityPairs {

@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -152,7 +153,7 @@ func (s *Server) refreshLatest() {
 	previous := s.latest
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
-	s.latest.clusterID = s.config.Identity.ClusterID()
+	s.latest.clusterID, s.latest.featureLevel = s.config.Identity.ClusterID(), s.config.Identity.FeatureLevel()
 	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
 	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold
 	previous.Commit, previous.IsLeaderSilent = s.latest.Commit, s.latest.IsLeaderSilent
@@ -162,6 +163,9 @@ func (s *Server) refreshLatest() {
 func (s *Server) sendLatest(conn *transport.Conn) {
 	latest := s.latest
 	latest.IsBusy = latest.IsBusy && !conn.IsLocal()
+	if conn.Version() < wire.Version2 {
+		latest.featureLevel = 0
+	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	conn.FlushAsync()
 }

@@ -22,7 +22,7 @@ import (
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
-//	                              busy bool | leader silent bool | commit stalled bool
+//	                              busy bool | leader silent bool | commit stalled bool | feature level u8 (from wire version 2)
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
 //	                saturated reply (the same, from an overloaded leader; see overloadDetector)
@@ -55,6 +55,8 @@ const maxTimeout = 24 * time.Hour
 
 type announcement struct {
 	clusterID event.ClusterID
+	// featureLevel is 0, and not encoded, on a connection of wire version 1.
+	featureLevel wire.FeatureLevel
 	forward.Announcement
 }
 
@@ -67,6 +69,9 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	encoder.PutBool(a.IsBusy)
 	encoder.PutBool(a.IsLeaderSilent)
 	encoder.PutBool(a.IsCommitStalled)
+	if a.featureLevel != 0 {
+		encoder.PutUint8(uint8(a.featureLevel))
+	}
 }
 
 func decodeAnnouncement(payload []byte) (announcement, error) {
@@ -79,6 +84,11 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		Commit:    event.DecodeTip(decoder),
 	}
 	decoded.IsBusy, decoded.IsLeaderSilent, decoded.IsCommitStalled = decoder.ReadBool(), decoder.ReadBool(), decoder.ReadBool()
+	if decoder.Len() > 0 {
+		if decoded.featureLevel = wire.FeatureLevel(decoder.ReadUint8()); !decoded.featureLevel.IsSupported() {
+			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
+		}
+	}
 	return decoded, decoder.Finish()
 }
 

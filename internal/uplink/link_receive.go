@@ -75,6 +75,7 @@ func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error
 	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
 		return forward.Announcement{}, err
 	}
+	identity.RaiseFeatureLevel(received.featureLevel)
 	return received.Announcement, nil
 }
 

@@ -38,6 +38,7 @@ type consensus struct {
 	log       *feed.Log
 	pipeline  *intake.Pipeline
 	state     *logstate.Replica
+	features  *featureLevel
 	links     *links
 	history   *tieredLog
 	watcher   *witness.Watcher
@@ -89,6 +90,7 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 		c.writesQueued.Notify()
 	}
 	if len(effects.Committed) > 0 {
+		c.features.observeCommitted(effects.Committed)
 		c.log.Publish(effects.Committed)
 	}
 	for _, notice := range effects.Notices {

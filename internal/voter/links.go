@@ -159,7 +159,10 @@ func (l *links) compareVoterSets(conn *transport.Conn, id raft.VoterID) error {
 	if frame.Kind != frameVoterSet || voterSet != l.voterSet {
 		return fmt.Errorf("%w: it has %.400q, and this voter has %q", errVoterSetMismatch, voterSet, l.voterSet)
 	}
-	l.updateLink(id, laneControl, func(route *link) { route.statedAddress = address })
+	l.updateLink(id, laneControl, func(route *link) {
+		route.statedAddress = address
+		l.consensus.features.observeVoter(id, conn.Version())
+	})
 	return nil
 }
 

@@ -98,7 +98,7 @@ func (s *storage) reportHealth(ctx context.Context) error {
 			return err
 		}
 		s.isFull.Store(!hasFreeSpace)
-		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
+		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
 		c.applyInput(func(clock.Instant) { c.replica.SetHealth(health) })
 	}
 	return nil

@@ -78,7 +78,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	storage := &storage{store: store, consensus: c, fail: stopServing}
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp} {
+	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
@@ -143,6 +143,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)
+	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.links = newLinks(host, c)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
 	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)

@@ -28,7 +28,7 @@ func TestNewerFilesAreRefused(t *testing.T) {
 		"/data/state-2":             {2},
 		"/data/restored":            {2},
 		"/data/checkpoint/complete": {2},
-		"/data/logstate":            {0: 1, len(event.ClusterID{}): 2},
+		"/data/logstate":            {0: 1, len(event.ClusterID{}): byte(wire.MaxFeatureLevel + 1)},
 	} {
 		host := newMachine()
 		RequireNoError(t, errors.Join(host.disk.MkdirAll(filepath.Dir(path)), vfs.WriteChecksummedFile(host.disk, path, payload)))
