@@ -26,6 +26,8 @@ type driver struct {
 	deliveries errgroup.Group
 	// indexedOffset is what current last received.
 	indexedOffset event.Offset
+	// logTime is the timestamp of the last batch in the leader's log.
+	logTime event.Timestamp
 
 	expiryTimer *time.Timer
 	// timerExpiry is the instant for which expiryTimer was last set.
@@ -91,6 +93,7 @@ func (d *driver) applyControl(received control) {
 		d.endTerm()
 		d.current = sequencer.New(sequencer.GetDefaultLimits(), received.tip)
 		d.proposer = newProposer(&d.config, d.inbox.wakeup, received.tip)
+		d.logTime = received.tip.Timestamp
 		d.index.CheckLeaderTip(received.tip)
 		d.indexer.requestMaintenanceIfDue()
 	case controlCommit:
@@ -122,9 +125,10 @@ func (d *driver) endTerm() {
 func (d *driver) proposeBatch() (hasProposed bool) {
 	d.indexedOffset = d.index.GetIndexedOffset()
 	d.current.SetIndexedOffset(d.indexedOffset)
-	now := time.Now()
-	draft := d.buildBatch(clock.FromTime(now), event.Timestamp(now.UnixNano()))
+	now := clock.Now()
+	draft := d.buildBatch(now, d.config.SelectTimestamp(now, d.logTime))
 	if draft != nil {
+		d.logTime = draft.Timestamp
 		d.proposer.startProposal(draft)
 	}
 	d.startLookups()

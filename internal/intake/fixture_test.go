@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
@@ -50,6 +51,7 @@ func (v *fakeVoter) startPipeline() {
 
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
 	config.GroupReplies = func(deliver func()) { deliver() }
+	config.SelectTimestamp = func(_ clock.Instant, logTime event.Timestamp) event.Timestamp { return logTime + 1 }
 	config.Logger = slog.New(slog.DiscardHandler)
 	pipeline, err := New(config)
 	requireNoError(t, err)

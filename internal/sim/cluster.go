@@ -47,6 +47,9 @@ type cluster struct {
 	interceptMessage func(envelope) bool
 	// interceptRequest does the same for an uplink's request, which transmit sends.
 	interceptRequest func(transmit func()) bool
+
+	// wrongClockNames lists the voters whose wall clocks were stepped.
+	wrongClockNames []string
 }
 
 func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {

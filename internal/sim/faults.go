@@ -132,7 +132,7 @@ func (c *cluster) drawNetworkConditions() networkConditions {
 func (f *faultInjector) jumpClock() {
 	target := f.drawHost()
 	target.clockJump += f.drawDuration(0, drawElement(f.random, 90*time.Millisecond, time.Minute))
-	target.wallClockError = f.drawDuration(-time.Minute, time.Minute)
+	target.stepWallClock(wallClockStepFactor * f.drawDuration(-time.Minute, time.Minute))
 }
 
 func (f *faultInjector) stallDisk() {

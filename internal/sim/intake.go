@@ -102,7 +102,8 @@ func (v *voter) advanceSequencer() {
 	}
 	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsCommitStalled, v.summary.IsTransferring || v.summary.IsBacklogged))
 	current.SetIndexedOffset(v.intake.index.GetIndexedOffset())
-	timestamp := event.Timestamp(v.getTime().Add(time.Hour + v.wallClockError))
+	timestamp := v.logClock.SelectTimestamp(v.getTime(), v.readWallClock(), v.intake.tip.Timestamp)
+	v.cluster.checker.checkTimestamp(v, timestamp)
 	buildBatch := func() *event.Draft {
 		if draft := current.NextControlBatch(&v.state.queue, timestamp); draft != nil {
 			return draft

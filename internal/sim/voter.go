@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/logclock"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -28,6 +29,8 @@ type voter struct {
 	view    *feedplan.View
 	intake  intake
 	state   stateReplica
+
+	logClock *logclock.Clock
 }
 
 func (c *cluster) addVoter(id raft.VoterID) *voter {
@@ -47,6 +50,7 @@ func (v *voter) startVoter() {
 	}, v.getTime(), image)
 	v.summary = raft.Summary{Leader: raft.NoVoter, Commit: image.Committed}
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
+	v.logClock = logclock.New(int(v.id), c.voterCount, v.getTime())
 	v.openIndex()
 	v.openState()
 	v.applyReplicaInput(func(clock.Instant) {})
@@ -116,7 +120,12 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 		c.checker.requireSuccess(err)
 		message = &decoded
 	}
-	c.network.send(v.host, to.host, func() { to.receiveMessage(v, message) })
+	// On a real connection, a reading precedes the first message.
+	wallTime := v.readWallClock()
+	c.network.send(v.host, to.host, func() {
+		to.logClock.ObserveReading(to.getTime(), int(v.id), wallTime)
+		to.receiveMessage(v, message)
+	})
 }
 
 func (v *voter) receiveMessage(sender *voter, message *raft.Message) {

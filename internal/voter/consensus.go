@@ -44,6 +44,8 @@ type consensus struct {
 	watcher   *witness.Watcher
 	announcer *uplink.Server
 
+	wallClocks *wallClocks
+
 	writesQueued notify.Signal
 
 	mutex   sync.Mutex

@@ -163,6 +163,7 @@ func (l *links) compareVoterSets(conn *transport.Conn, id raft.VoterID) error {
 		route.statedAddress = address
 		l.consensus.features.observeVoter(id, conn.Version())
 	})
+	l.consensus.wallClocks.sendReading(conn)
 	return nil
 }
 
@@ -172,6 +173,12 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err
+		}
+		if frame.Kind == frameWallTime {
+			if err := l.consensus.wallClocks.receiveReading(id, frame.Payload); err != nil {
+				return err
+			}
+			continue
 		}
 		message, err := raft.DecodeMessage(frame.Payload)
 		if err != nil {

@@ -78,7 +78,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	storage := &storage{store: store, consensus: c, fail: stopServing}
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.runCatchUp, c.features.run} {
+	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.exchangeReadings, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
@@ -137,9 +137,10 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		return nil, err
 	}
 	c.log = host.NewFeed(c.history, image.Committed)
+	c.wallClocks = newWallClocks(names, c.self, time.Now)
 	c.pipeline, err = intake.New(intake.Config{
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
-		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, Logger: config.Logger,
+		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)
