@@ -53,11 +53,12 @@ func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes 
 }
 
 // FetchBatches returns a non-empty prefix of the committed batches from index from through index
-// through, from other members only. It tries each source once.
+// through, from other members only. It tries each source once. The caller must verify the batches
+// after Tip, for which this member has no checksum.
 func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
 	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
 	query.Through = through
-	return l.fetchUnshared(ctx, historyRequest{Query: query})
+	return l.fetchUnshared(ctx, historyRequest{Query: query, anchor: l.Tip()})
 }
 
 // readQuery waits until the request's start is committed, and returns at least one batch.
@@ -67,7 +68,7 @@ func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeou
 	if err != nil || memory.batches != nil {
 		return memory.batches, err
 	}
-	request.Through = min(request.Through, memory.tip.Index)
+	request.Through, request.anchor = min(request.Through, memory.tip.Index), memory.tip
 	startTime := time.Now()
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		batches, err := l.readHistory(ctx, request)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	// minGainFactor is the multiple of the log's growth below which a catch-up is starved.
 	// Delays may have another cause, and a copy that always yielded would never end.
 	minGainFactor = 2
-	// The sources have tipTimeout to report their tips, or tipGracePeriod after one that is ahead.
-	tipTimeout     = time.Second
-	tipGracePeriod = 20 * time.Millisecond
 )
 
 // errSourcesFailed marks the errors after which a catch-up continues with a new pass.
@@ -35,12 +31,14 @@ var errSourcesFailed = errors.New("no source is available")
 // after must be committed. A former leader's log may end with batches that never committed;
 // a copy that started above them would leave them in place.
 //
-// The copy is paced unless isUrgent, which is called concurrently, returns true. CatchUp returns
-// nil on reaching the highest tip of the sources that answer, and waits while none does. Its
+// getTarget returns a tip that the cluster committed, and only batches whose chain leads to it are
+// installed. The copy is paced unless isUrgent returns true. Both are called concurrently.
+//
+// CatchUp returns nil on reaching the target, and waits while no source supplies the batches. Its
 // errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
-func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
+func (l *Log) CatchUp(ctx context.Context, after event.Tip, getTarget func() event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
-	c := &catchUp{log: l, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
+	c := &catchUp{log: l, getTarget: getTarget, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
 	for ctx.Err() == nil {
 		isDone, err := c.runPass(ctx)
 		switch {
@@ -59,9 +57,10 @@ func (l *Log) CatchUp(ctx context.Context, after event.Tip, isUrgent func() bool
 func (l *Log) GetCatchUpProgress() *service.CatchUpProgress { return l.catchUpProgress.Load() }
 
 type catchUp struct {
-	log      *Log
-	isUrgent func() bool
-	install  func([]event.Batch) error
+	log       *Log
+	getTarget func() event.Tip
+	isUrgent  func() bool
+	install   func([]event.Batch) error
 	// tip is the last installed batch, and target the end of the current pass.
 	tip, target event.Tip
 
@@ -74,10 +73,10 @@ type catchUp struct {
 	isStarved       atomic.Bool
 }
 
-// runPass copies through the sources' present tip.
+// runPass copies through the present target.
 func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
-	if c.target, err = c.findTarget(ctx); err != nil {
-		return false, err
+	if c.target = c.getTarget(); c.target.Index <= c.tip.Index {
+		return true, feedplan.CheckTips(c.target, c.tip)
 	}
 	if c.copiedBytes == 0 {
 		c.startTime, c.startTargetOffset = time.Now(), c.target.EndOffset
@@ -88,37 +87,6 @@ func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
 		return false, err
 	}
 	return time.Since(passStartTime) < finalPassDuration || c.copiedBytes-previousBytes <= feedplan.ChunkBytes, nil
-}
-
-// findTarget returns the highest of the sources' tips and the receiver's own.
-func (c *catchUp) findTarget(ctx context.Context) (event.Tip, error) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(tipTimeout, cancel)
-	defer timer.Stop()
-	sources := c.log.fetcher.rankSources()
-	results := make(chan exchange, len(sources))
-	for _, source := range sources {
-		requests.Go(func() { results <- c.log.fetcher.askSource(ctx, source, historyRequest{}, func() {}) })
-	}
-	target, err := c.tip, errSourcesFailed
-	for range sources {
-		result := <-results
-		if result.err != nil {
-			logSourceError(c.log.config.Logger, result.source.Endpoint, result.err)
-			continue
-		}
-		if err = feedplan.CheckTips(c.tip, result.tip); err != nil {
-			return target, fmt.Errorf("source %q: %w", result.source.Name, err)
-		}
-		if result.tip.Index > target.Index {
-			target = result.tip
-			timer.Reset(tipGracePeriod)
-		}
-	}
-	return target, err
 }
 
 func (c *catchUp) getPriority() feedplan.Priority {
@@ -133,7 +101,12 @@ func (c *catchUp) getPriority() feedplan.Priority {
 }
 
 func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority()})
+	// A pass can take hours, and sources have a recent anchor in memory.
+	anchor := c.getTarget()
+	if anchor.Index < c.target.Index {
+		anchor = c.target
+	}
+	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority(), anchor: anchor})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSourcesFailed, err)
 	}

@@ -20,7 +20,7 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 	receiver := c.startMember(service.RoleVoter, "voter-5")
 	errInterrupted := errors.New("interrupted")
 	var progress *service.CatchUpProgress
-	err := receiver.CatchUp(c.ctx, receiver.Tip(), isNeverUrgent, func(batches []event.Batch) error {
+	err := receiver.CatchUp(c.ctx, receiver.Tip(), c.getTip, isNeverUrgent, func(batches []event.Batch) error {
 		if progress = receiver.GetCatchUpProgress(); batches[0].Index() > 500 {
 			return errInterrupted
 		}
@@ -30,7 +30,7 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 		progress.BytesFromLeader != 0 || progress.BytesPerSecond <= 0 || progress.RemainingSeconds <= 0 {
 		t.Fatalf("error %v with progress %+v", err, progress)
 	}
-	requireNoError(t, receiver.CatchUp(c.ctx, receiver.Tip(), func() bool { return true }, receiver.installBatches))
+	requireNoError(t, receiver.CatchUp(c.ctx, receiver.Tip(), c.getTip, func() bool { return true }, receiver.installBatches))
 	if receiver.Tip() != c.getTip() || receiver.GetCatchUpProgress() != nil {
 		t.Fatalf("tip %+v with progress %+v", receiver.Tip(), receiver.GetCatchUpProgress())
 	}
@@ -60,7 +60,7 @@ func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {
 	c.startMember(service.RoleFollower, "follower-1")
 	receiver := c.startMember(service.RoleVoter, "voter-5")
 	receiver.isCutOff.Store(true)
-	requireNoError(t, receiver.CatchUp(c.ctx, event.Tip{}, isNeverUrgent, func(batches []event.Batch) error {
+	requireNoError(t, receiver.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, func(batches []event.Batch) error {
 		if batches[0].Index() > 100 {
 			c.replicas[3].stop()
 		}
@@ -78,7 +78,7 @@ func TestCatchUpEndsWhileLogGrows(t *testing.T) {
 	receiver := c.startMember(service.RoleVoter, "voter-3")
 	var result atomic.Pointer[error]
 	go func() {
-		result.Store(new(receiver.CatchUp(c.ctx, event.Tip{}, isNeverUrgent, receiver.installBatches)))
+		result.Store(new(receiver.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, receiver.installBatches)))
 	}()
 	c.waitUntil("the catch-up ends", func() bool {
 		c.commitBatches(4, 5, 500)
@@ -104,10 +104,10 @@ func TestFormerLeaderNeverServesUncommittedBatches(t *testing.T) {
 	}
 	// The Store keeps the stale batches, as it does until the disk has caught up.
 	publish := func(batches []event.Batch) error { formerLeader.Publish(batches); return nil }
-	if err := formerLeader.CatchUp(c.ctx, storedTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrChainMismatch) {
+	if err := formerLeader.CatchUp(c.ctx, storedTip, c.getTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrChainMismatch) {
 		t.Fatalf("a catch-up from an uncommitted tip returned %v", err)
 	}
-	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.Tip(), isNeverUrgent, publish))
+	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.Tip(), c.getTip, isNeverUrgent, publish))
 	c.requirePage(formerLeader, newLeaderRead(90), 90, 120)
 
 	c.replicas[1].stop()
@@ -124,9 +124,12 @@ func TestCatchUpWaitsForSource(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 1000)
 	c.replicas[0].stop()
+	lagging := c.replicas[1]
+	c.replicas = c.replicas[:1]
+	c.commitBatches(1, 1, 50)
 	ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
 	defer cancel()
-	if err := c.replicas[1].CatchUp(ctx, event.Tip{}, isNeverUrgent, c.replicas[1].installBatches); !errors.Is(err, context.DeadlineExceeded) {
+	if err := lagging.CatchUp(ctx, event.Tip{}, c.getTip, isNeverUrgent, lagging.installBatches); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("CatchUp returned %v with no source", err)
 	}
 }

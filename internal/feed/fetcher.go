@@ -1,17 +1,14 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -25,12 +22,9 @@ var (
 
 // fetcher requests history from other members.
 type fetcher struct {
-	pool        connectionPool
-	gate        *gate
-	getTopology func() feedplan.Topology
-	// checkTip compares a source's checksum with those in this member's memory.
-	checkTip func(event.Tip) error
-	logger   *slog.Logger
+	log  *Log
+	pool connectionPool
+	gate *gate
 
 	// mutex guards selector.
 	mutex    sync.Mutex
@@ -47,7 +41,7 @@ type exchange struct {
 }
 
 func (f *fetcher) rankSources() []feedplan.Source {
-	topology := f.getTopology()
+	topology := f.log.getTopology()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.selector.RankSources(clock.Now(), topology)
@@ -81,7 +75,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 		}
 	}
 	startTime := time.Now()
-	result, err := f.askSources(ctx, request)
+	result, err := f.askSources(ctx, f.rankSources(), request)
 	if err != nil {
 		return exchange{}, fmt.Errorf("fetch %s from other members: %w", request.Start, err)
 	}
@@ -95,12 +89,11 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 
 // askSources asks one source after another until one returns batches. A silent source's request
 // stays open beside the next, so a short delay is safe even when every source is slow.
-func (f *fetcher) askSources(ctx context.Context, request historyRequest) (exchange, error) {
+func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, request historyRequest) (exchange, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sources := f.rankSources()
 	results := make(chan exchange, len(sources))
 	var activityTime atomic.Int64
 	recordActivity := func() { activityTime.Store(int64(clock.Now())) }
@@ -148,25 +141,29 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 	if result.err == nil && len(result.batches) == 0 {
 		result.err = errNotAtSource
 	} else if result.err == nil {
-		result.err = cmp.Or(checkSelection(request.Query, result.batches), f.checkTip(result.tip), f.checkTip(feedplan.GetLastTip(result.batches)))
+		result.err = checkSelection(request.Query, result.batches)
 	}
+	f.log.recordSourceResult(source.Endpoint, result.err)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if result.err == nil {
 		f.selector.ObserveSuccess(source.Name)
 	} else if ctx.Err() == nil || time.Since(frameTime) >= feedplan.HedgeDelay/2 {
 		f.selector.ObserveFailure(clock.Now(), source.Name)
-		logSourceError(f.logger, source.Endpoint, result.err)
 	}
 	return result
 }
 
-// askSource performs one exchange, and calls onFrame for each frame that arrives.
+// askSource performs one exchange, verifies it against request.anchor, and calls onFrame for each frame that arrives.
 func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
-	useConn := func(conn *transport.Conn) exchange {
+	useConn := func(conn *sourceConn) exchange {
 		stopCancellation := context.AfterFunc(ctx, conn.Abort)
 		result := exchange{source: source}
-		if result.err = result.runRequest(conn, request, onFrame); stopCancellation() && result.err == nil {
+		result.err = result.runRequest(conn.Conn, request, onFrame)
+		if result.err == nil && (len(result.batches) > 0 || request.MaxBytes == 0) {
+			result.err = f.proveReply(ctx, conn, request, &result, onFrame)
+		}
+		if stopCancellation() && result.err == nil {
 			f.pool.putIdle(source.Address, conn)
 		} else {
 			conn.Abort()
@@ -183,7 +180,7 @@ func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request
 	if err != nil {
 		return exchange{source: source, err: err}
 	}
-	return useConn(conn)
+	return useConn(&sourceConn{Conn: conn})
 }
 
 func (e *exchange) runRequest(conn *transport.Conn, request historyRequest, onFrame func()) (err error) {

@@ -36,7 +36,7 @@ type Config struct {
 	Committed event.Tip
 	// TailBytes bounds the newest batches that are kept in memory.
 	TailBytes int64
-	// Dialer's Identity names this member. Batches are copied only from members with its cluster ID.
+	// Dialer's Identity names this member. Sources must have its cluster ID.
 	Dialer    transport.Dialer
 	Confirmer service.CommitConfirmer
 	// GetLeadership and ListEndpoints are called with no lock of the Log held.
@@ -67,9 +67,10 @@ type Log struct {
 	confirmSignal, selectSignal notify.Signal
 
 	// mutex guards the fields below. It is never held during I/O.
-	mutex   sync.Mutex
-	view    *feedplan.View
-	monitor feedplan.CommitMonitor
+	mutex          sync.Mutex
+	view           *feedplan.View
+	monitor        feedplan.CommitMonitor
+	foreignSources feedplan.ForeignSources
 	// changed, unless nil, is closed when the view next changes.
 	changed chan struct{}
 	// isSubscribed is true while followParents runs.
@@ -95,10 +96,7 @@ func New(config Config) *Log {
 		selectSignal:    notify.NewSignal(),
 		view:            feedplan.NewView(config.Committed, config.TailBytes),
 	}
-	l.fetcher = &fetcher{
-		pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes),
-		getTopology: l.getTopology, checkTip: l.checkTip, logger: config.Logger,
-	}
+	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes)}
 	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
 	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
 	l.SetStoredIndex(config.Committed.Index)
@@ -130,13 +128,24 @@ func (l *Log) IsReady() bool {
 	return l.view.IsReady()
 }
 
+// CheckProgress returns an error while no source supplies the batches that the leader has confirmed.
+func (l *Log) CheckProgress() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.view.IsStalled(clock.Now()) {
+		return nil
+	}
+	return fmt.Errorf("the feed has been stalled for over %s at offset %d, and the leader's log ends at %d; check that this member can resolve and reach the addresses that `quorlog members` lists",
+		feedplan.StallTimeout, l.view.Tip().EndOffset, l.view.GetConfirmedTip().EndOffset)
+}
+
 // CheckDivergence returns an error once the member's batches have contradicted the leader's
 // checksum. The Log then serves nothing.
 func (l *Log) CheckDivergence() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.view.CheckDivergence(); err != nil {
-		return problem.Errorf(problem.Lagging, "this member's log differs from the leader's (%v); use another member, and restart this one with an empty data directory", err)
+		return problem.Errorf(problem.Lagging, "this member's log differs from the leader's (%v); use another member, and restart this one, a voter with its original or an empty data directory", err)
 	}
 	return nil
 }
@@ -231,12 +240,18 @@ func (l *Log) isCommitSlow(priority feedplan.Priority) bool {
 	return l.monitor.IsCommitSlow(clock.Now(), priority)
 }
 
+// getTopology omits the members that hold another history.
 func (l *Log) getTopology() feedplan.Topology {
-	return feedplan.Topology{
+	topology := feedplan.Topology{
 		Name:      l.config.Dialer.Identity.Name,
 		Role:      l.config.Role,
 		Leader:    l.config.GetLeadership().Leader,
 		Voters:    l.config.ListEndpoints(service.RoleVoter),
 		Followers: l.config.ListEndpoints(service.RoleFollower),
 	}
+	now := clock.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	topology.Voters, topology.Followers = l.foreignSources.RemoveExcluded(now, topology.Voters), l.foreignSources.RemoveExcluded(now, topology.Followers)
+	return topology
 }

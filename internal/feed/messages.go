@@ -91,6 +91,11 @@ type historyRequest struct {
 	priority feedplan.Priority
 	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
 	readerOffset event.Offset
+
+	// The fields below are not sent. anchor is a committed tip, to which the reply must be shown to lead.
+	anchor event.Tip
+	// isForProof marks a request that is part of another source's proof, and must not start a third.
+	isForProof bool
 }
 
 func (r historyRequest) encode() []byte {

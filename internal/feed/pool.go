@@ -58,12 +58,12 @@ type connectionPool struct {
 }
 
 type idleConn struct {
-	conn        *transport.Conn
+	conn        *sourceConn
 	expiryTimer *time.Timer
 }
 
 // takeIdle returns nil if there is no idle connection to address.
-func (p *connectionPool) takeIdle(address string) *transport.Conn {
+func (p *connectionPool) takeIdle(address string) *sourceConn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if count := len(p.idleByAddress[address]); count > 0 {
@@ -72,7 +72,7 @@ func (p *connectionPool) takeIdle(address string) *transport.Conn {
 	return nil
 }
 
-func (p *connectionPool) putIdle(address string, conn *transport.Conn) {
+func (p *connectionPool) putIdle(address string, conn *sourceConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idleByAddress[address]) >= maxIdleConnsPerAddress {
@@ -105,7 +105,7 @@ func (p *connectionPool) closeIdle() {
 	}
 }
 
-func (p *connectionPool) removeIdleLocked(address string, index int) *transport.Conn {
+func (p *connectionPool) removeIdleLocked(address string, index int) *sourceConn {
 	idle := p.idleByAddress[address]
 	removed := idle[index]
 	removed.expiryTimer.Stop()

@@ -11,11 +11,11 @@ import (
 
 func TestIdleConnectionIsClosedWhileAnotherIsInUse(t *testing.T) {
 	address := startCluster(t, 1, 1<<20).listEndpoints(service.RoleVoter)[0].Address
-	dialVoter := func() *transport.Conn {
+	dialVoter := func() *sourceConn {
 		conn, err := transport.Dialer{Identity: &transport.Identity{}}.Dial(t.Context(), address, transport.ChannelHistory)
 		requireNoError(t, err)
 		t.Cleanup(conn.Close)
-		return conn
+		return &sourceConn{Conn: conn}
 	}
 	unused, reused := dialVoter(), dialVoter()
 	synctest.Test(t, func(t *testing.T) {

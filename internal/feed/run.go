@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -57,9 +58,14 @@ func (l *Log) followLog(ctx context.Context) {
 func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Tip, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	previous := l.Tip()
 	tip, err := l.config.Confirmer.ConfirmCommit(ctx)
 	if err != nil {
 		return event.Tip{}, err
+	}
+	// The checksum of such a tip may have left the memory, and nothing else would contradict it.
+	if tip.Index < previous.Index {
+		return event.Tip{}, fmt.Errorf("this member has committed batch %d, but the leader's log ends at %d, so they hold different histories", previous.Index, tip.Index)
 	}
 	l.updateView(func(now clock.Instant) {
 		l.view.RecordConfirmedTip(now, tip)

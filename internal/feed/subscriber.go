@@ -2,15 +2,12 @@ package feed
 
 import (
 	"context"
-	"fmt"
 	"sync"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -68,7 +65,7 @@ func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.
 	for err == nil {
 		err = s.receiveFeed(ctx, subscription)
 	}
-	logSourceError(s.log.config.Logger, subscription.Source, err)
+	s.log.recordSourceResult(subscription.Source, err)
 	s.mutex.Lock()
 	s.selector.ObserveFailure(subscription.ID)
 	s.mutex.Unlock()
@@ -88,7 +85,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 	if err := conn.Send(kindSubscribe, encodeTip(l.Tip())); err != nil {
 		return err
 	}
-	for {
+	for isVerified := false; ; isVerified = true {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err
@@ -96,6 +93,11 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		tip, batches, err := decodeFeedFrame(frame)
 		if err != nil {
 			return err
+		}
+		if !isVerified {
+			if err := l.verifyParent(ctx, subscription.Source, tip); err != nil {
+				return err
+			}
 		}
 		switch frame.Kind {
 		case kindBatches:
@@ -115,6 +117,9 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		s.mutex.Lock()
 		mustSelect := s.selector.ObserveFrame(clock.Now(), subscription.ID, tip.Index, batches != nil)
 		s.mutex.Unlock()
+		if mustSelect && !isVerified {
+			l.recordSourceResult(subscription.Source, nil)
+		}
 		if mustSelect {
 			l.selectSignal.Notify()
 		}
@@ -127,12 +132,8 @@ func (l *Log) skipEvicted(ctx context.Context, evictedIndex event.Index) error {
 	if l.Tip().Index >= evictedIndex {
 		return nil
 	}
-	confirmed, err := l.confirmCommitBy(ctx, time.Now().Add(service.DefaultTimeout))
-	if err != nil {
+	if _, err := l.confirmAtLeast(ctx, evictedIndex); err != nil {
 		return err
-	}
-	if confirmed.Index < evictedIndex {
-		return fmt.Errorf("%w: the source has batch %d, but the leader's log ends at %d", feedplan.ErrChainMismatch, evictedIndex, confirmed.Index)
 	}
 	l.updateView(l.view.SkipToConfirmed)
 	return nil

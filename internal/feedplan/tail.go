@@ -42,12 +42,18 @@ func (t *tail) ReadMemory(query Query) []event.Batch {
 	return slices.Clone(query.TrimBatches(t.batches[first:]))
 }
 
+// FindTip returns the tip at index, if that is in memory.
+func (t *tail) FindTip(index event.Index) (tip event.Tip, isKnown bool) {
+	if batch := t.findBatch(index); batch != nil {
+		return batch.Tip(), true
+	}
+	return t.base, t.base.Index == index
+}
+
 // CheckTip returns ErrChainMismatch if what is in memory contradicts tip.
 func (t *tail) CheckTip(tip event.Tip) error {
-	if batch := t.findBatch(tip.Index); batch != nil {
-		return CheckTips(batch.Tip(), tip)
-	}
-	return CheckTips(t.base, tip)
+	known, _ := t.FindTip(tip.Index)
+	return CheckTips(known, tip)
 }
 
 // MeasureCommitLatency returns the age that the oldest uncommitted batch had when the leader

@@ -13,6 +13,8 @@ const (
 	ConfirmInterval = time.Second
 	// IsolationTimeout is how long a waiting reader tolerates a member that is partitioned.
 	IsolationTimeout = 5 * time.Second
+	// StallTimeout is how long a member may be behind without receiving a batch. It allows for trying every parent.
+	StallTimeout = 3 * time.Second
 )
 
 // View is a member's knowledge of the committed log: the chain-checked batches in memory, and
@@ -82,6 +84,12 @@ func (v *View) ReleaseMemory() { v.resetTo(v.Tip()) }
 // after its start, it could show less than its previous process did.
 func (v *View) IsReady() bool {
 	return v.hasConfirmed && v.Tip().Index >= v.readyIndex && v.divergence == nil
+}
+
+// IsStalled reports whether the leader has confirmed batches that the member lacks, and the member
+// has neither received a batch nor been current for StallTimeout.
+func (v *View) IsStalled(now clock.Instant) bool {
+	return v.confirmed.Index > v.Tip().Index && now.Sub(v.contactTime) >= StallTimeout
 }
 
 // CheckDivergence returns ErrChainMismatch once the member's chain has contradicted a confirmed tip.

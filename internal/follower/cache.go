@@ -55,14 +55,27 @@ func (s *cacheStore) maintainCache(ctx context.Context, log *feed.Log, identity 
 	if err := log.WaitForIndex(ctx, 1); err != nil {
 		return err
 	}
-	if err := s.openCache(ctx, identity.ClusterID()); err != nil {
+	if err := s.openVerifiedCache(ctx, log, identity.ClusterID()); err != nil {
 		return err
 	}
 	defer s.Close()
-	if err := checkCacheTip(ctx, log, s.Tip()); err != nil {
-		return fmt.Errorf("the cache in %s is not part of the cluster's log; check --join, or delete the cache: %w", s.directory, err)
-	}
 	return s.copyBatches(ctx, log)
+}
+
+// openVerifiedCache discards a cache from another cluster, or from a copy of this one.
+func (s *cacheStore) openVerifiedCache(ctx context.Context, log *feed.Log, clusterID event.ClusterID) error {
+	err := s.openCache(ctx, clusterID)
+	if err == nil {
+		err = checkCacheTip(ctx, log, s.Tip())
+	}
+	if ctx.Err() != nil || !errors.Is(err, segment.ErrForeignCache) && !errors.Is(err, feedplan.ErrChainMismatch) {
+		return err
+	}
+	s.logger.Warn("discarding a cache that is not part of the cluster's log", "directory", s.directory, "error", err)
+	if err := segment.RemoveCache(s.fileSystem, s.directory); err != nil {
+		return fmt.Errorf("discard the cache in %s: %w", s.directory, err)
+	}
+	return s.openCache(ctx, clusterID)
 }
 
 // openCache waits for free space if it needs any. The follower serves without a cache meanwhile.

@@ -19,7 +19,7 @@ import (
 )
 
 // Run serves until ctx ends. It fails if the data directory is in use, or if the cache in it
-// cannot be opened or holds another history.
+// cannot be opened.
 func Run(ctx context.Context, config member.Config) error {
 	host, err := member.Open(config)
 	if err != nil {
@@ -58,6 +58,9 @@ func getStatus(host *member.Host, log *feed.Log) service.Status {
 	status.EndOffset = log.Tip().EndOffset
 	if !log.IsReady() {
 		status.State, status.IsReady = service.StateRecovering, false
+	}
+	if err := log.CheckProgress(); err != nil {
+		status.IsReady, status.Warnings = false, append(status.Warnings, err.Error())
 	}
 	if err := log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, err.Error())

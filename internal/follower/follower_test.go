@@ -17,7 +17,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
-	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -113,22 +112,35 @@ func TestCacheOpensOnceAFullDiskHasSpace(t *testing.T) {
 	})
 }
 
-func TestCacheOfOtherHistoryIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMemory()
-		runOnce := func(clusterID event.ClusterID, term event.Term) error {
-			_, stop := startCache(t, disk, clusterID, term)
-			return stop()
-		}
-		requireNoError(t, runOnce(event.ClusterID{1}, 1))
-		if err := runOnce(event.ClusterID{2}, 1); err == nil || !strings.Contains(err.Error(), "--join") {
-			t.Errorf("another cluster's cache gave %v", err)
-		}
-		if err := runOnce(event.ClusterID{1}, 2); !errors.Is(err, feedplan.ErrChainMismatch) {
-			t.Errorf("another history's cache gave %v", err)
-		}
-		requireNoError(t, runOnce(event.ClusterID{1}, 1))
-	})
+func TestCacheOfOtherHistoryIsDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterID       event.ClusterID
+		term            event.Term
+		extraBatchCount int
+	}{
+		"other cluster": {event.ClusterID{2}, 2, 0},
+		"fork":          {event.ClusterID{1}, 2, 0},
+		"longer fork":   {event.ClusterID{1}, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := vfs.NewMemory()
+				other, stop := startCache(t, disk, test.clusterID, test.term)
+				publishBatches(t, other, test.term, test.extraBatchCount)
+				time.Sleep(time.Second)
+				requireNoError(t, stop())
+
+				log, stop := startCache(t, disk, event.ClusterID{1}, 1)
+				expected := log.Tip()
+				publishBatches(t, log, 1, 30) // They displace the first batches from the memory.
+				batches, err := log.ReadBatches(t.Context(), expected.Index, 1)
+				if requireNoError(t, err); batches[0].Tip() != expected {
+					t.Errorf("the cache has %+v, expected %+v", batches[0].Tip(), expected)
+				}
+				requireNoError(t, stop())
+			})
+		})
+	}
 }
 
 // testLeader confirms its log's tip. Followers send it no other operation.

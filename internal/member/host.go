@@ -14,7 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/uplink"
 )
 
-// Host is the part of a member that does not depend on its role. Its fields are immutable.
+// Host is the part of a member that does not depend on its role. Its exported fields are immutable.
 type Host struct {
 	// Config always has an AdvertiseAddress, with the bound port if ListenAddress has port 0.
 	Config     Config
@@ -29,6 +29,8 @@ type Host struct {
 
 	sockets *sockets
 	gossip  gossipSwitch
+	// log is nil before NewFeed.
+	log *feed.Log
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.
@@ -105,10 +107,11 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 // NewFeed returns this member's view of the committed log, which the role must Run.
 // store is nil on gateways.
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
-	return feed.New(feed.Config{
+	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.TailBytes, Dialer: h.Dialer,
 		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.ListEndpoints, Logger: h.Config.Logger,
 	})
+	return h.log
 }
 
 // GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
@@ -124,6 +127,9 @@ func (h *Host) GetBaseStatus() service.Status {
 	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
 	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
 		status.ClusterID = clusterID.String()
+	}
+	if h.log != nil {
+		status.Warnings = h.log.ListSourceWarnings()
 	}
 	if leadership.HasQuorum {
 		return status

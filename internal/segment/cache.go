@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,6 +22,9 @@ const (
 	// kernel writes gigabytes at once, which stalls the fsyncs of voters on the same disk.
 	writebackStepBytes = 256 << 10
 )
+
+// ErrForeignCache is the error of OpenCache for a cache with another cluster ID.
+var ErrForeignCache = errors.New("the cache belongs to another cluster")
 
 // Cache holds committed batches for a follower, within a size limit. It may have holes, never
 // syncs, and treats damage as a hole: its reads return ErrNotStored and never ErrDamaged.
@@ -60,6 +64,22 @@ func OpenCache(fileSystem vfs.FS, path string, clusterID event.ClusterID, maxByt
 		return nil, fmt.Errorf("open the cache in %s: %w", path, err)
 	}
 	return cache, nil
+}
+
+// RemoveCache durably removes the segments of a cache that is not open for writing. The last one
+// is removed last, so the remainder of an interrupted call is still recognized by its tip.
+func RemoveCache(fileSystem vfs.FS, path string) error {
+	cacheDirectory := directory{fileSystem: fileSystem, path: path, suffix: cacheSuffix}
+	segments, err := cacheDirectory.prepareDirectory()
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if err := cacheDirectory.removeSegment(segment); err != nil {
+			return err
+		}
+	}
+	return errors.Join(fileSystem.SyncDirectory(filepath.Join(path, indexDirectoryName)), fileSystem.SyncDirectory(path))
 }
 
 func (c *Cache) loadSegments() (err error) {
@@ -112,8 +132,7 @@ func (c *Cache) loadLastSegment() error {
 	case err != nil:
 		return err
 	case loaded.header.isIntact && loaded.header.clusterID != c.cacheClusterID:
-		return fmt.Errorf("it belongs to cluster %v, not to cluster %v; check --join, or use an empty --data-dir",
-			loaded.header.clusterID, c.cacheClusterID)
+		return fmt.Errorf("%w: it has the ID %v, expected %v", ErrForeignCache, loaded.header.clusterID, c.cacheClusterID)
 	case loaded.index.isEmpty():
 		c.segments = c.segments[:len(c.segments)-1]
 		return c.removeSegment(segment)

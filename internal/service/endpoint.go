@@ -12,3 +12,9 @@ type Endpoint struct {
 func (e Endpoint) GetHost() string {
 	return e.Address[:max(0, strings.LastIndexByte(e.Address, ':'))]
 }
+
+// DescribeForeignMember returns the status warning about a member whose log is outside this member's checksum chain.
+func DescribeForeignMember(member Endpoint) string {
+	return member.Name + " at " + member.Address + " holds another history than this member, and is not used; " +
+		"check whether the data directory of one of them is from another cluster, or from a copy of this one"
+}

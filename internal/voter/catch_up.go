@@ -55,7 +55,7 @@ func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
 	}()
 	isUrgent := func() bool { return c.getSummary().CatchUp == raft.CatchUpUrgent }
 	retention := retentionWaiter{isRemovalOverdue: c.history.isRemovalOverdue, getBase: c.history.Base}
-	return c.log.CatchUp(ctx, after, isUrgent, func(batches []event.Batch) error {
+	return c.log.CatchUp(ctx, after, c.getCatchUpTarget, isUrgent, func(batches []event.Batch) error {
 		retention.waitForRemoval(ctx)
 		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.BacklogBytes < catchUpBacklogBytes }); err != nil {
 			return err

@@ -110,7 +110,7 @@ func (c *consensus) listPeerRanges(ctx context.Context) []peerRange {
 	peers := make([]peerRange, len(c.names))
 	var requests sync.WaitGroup
 	for id := range raft.VoterID(len(c.names)) {
-		if peers[id].id = raft.NoVoter; id == c.self {
+		if peers[id].id = raft.NoVoter; id == c.self || c.log.IsForeign(c.getPeerEndpoint(id)) {
 			continue
 		}
 		requests.Go(func() {
@@ -130,7 +130,7 @@ func (c *consensus) listPeerRanges(ctx context.Context) []peerRange {
 func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use func(*transport.Conn) error) error {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := c.links.host.Dialer.Dial(dialCtx, c.links.listAddresses(id)[0], transport.ChannelCheckpoint)
+	conn, err := c.links.host.Dialer.Dial(dialCtx, c.getPeerEndpoint(id).Address, transport.ChannelCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -145,6 +145,10 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 	c := s.consensus
 	defer c.history.checkpointProgress.Store(nil)
 	err := c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
+		// The connection is open already, so the proof is that of the process that sends the files.
+		if err := c.verifyPeer(ctx, source); err != nil {
+			return err
+		}
 		download := checkpointDownload{
 			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
 			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex,

@@ -23,7 +23,10 @@ func (s *storage) freeFullDisk(ctx context.Context) error {
 		}
 		var limit event.Index
 		for _, peer := range c.listPeerRanges(ctx) {
-			limit = max(limit, min(peer.baseIndex, storedIndex))
+			// The base of a peer with another history says nothing about this cluster's archive.
+			if removable := min(peer.baseIndex, storedIndex); removable > max(limit, c.history.Base().Index) && c.verifyPeer(ctx, peer.id) == nil {
+				limit = removable
+			}
 		}
 		if limit <= c.history.Base().Index {
 			continue

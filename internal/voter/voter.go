@@ -93,10 +93,10 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 			transport.ChannelWitness: witness.ServeConn,
 			transport.ChannelUplink:  c.announcer.ServeConn,
 			transport.ChannelTokens:  serveTokens,
-			transport.ChannelFeed:    c.log.ServeFeed,
-			transport.ChannelHistory: c.log.ServeHistory,
+			transport.ChannelFeed:    c.requireFence(c.log.ServeFeed),
+			transport.ChannelHistory: c.requireFence(c.log.ServeHistory),
 
-			transport.ChannelCheckpoint: c.history.serveCheckpoints,
+			transport.ChannelCheckpoint: c.requireFence(c.history.serveCheckpoints),
 		},
 	})
 	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {

@@ -1,0 +1,53 @@
+package voter
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// sourceProofTimeout allows for a read of the archive.
+const sourceProofTimeout = 5 * time.Second
+
+// requireFence makes handler serve only once the other voters have accepted this voter's log.
+// Until then the data directory may be another cluster's, or that of a copy of this one.
+func (c *consensus) requireFence(handler transport.Handler) transport.Handler {
+	return func(conn *transport.Conn) {
+		if phase := c.getSummary().Phase; phase == raft.PhaseRestoring || phase == raft.PhaseVerified {
+			handler(conn)
+		}
+	}
+}
+
+func (c *consensus) getCatchUpTarget() event.Tip {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replica.GetCatchUpTarget()
+}
+
+// getPeerEndpoint returns where the voter id serves checkpoints.
+func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
+	return service.Endpoint{Name: c.names[id], Address: c.links.listAddresses(id)[0]}
+}
+
+// verifyPeer returns nil if all that the voter id has committed is this cluster's. Its index, its
+// replicated state and the start of its log are derived from that.
+func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
+	ctx, cancel := context.WithTimeout(ctx, sourceProofTimeout)
+	defer cancel()
+	return c.log.VerifySource(ctx, c.getPeerEndpoint(id), func(ctx context.Context, minIndex event.Index) (event.Tip, error) {
+		// The peer may have heard of a commit first.
+		ctx, cancel := context.WithTimeout(ctx, raft.PauseAllowance)
+		defer cancel()
+		for {
+			if target := c.getCatchUpTarget(); target.Index >= minIndex || !notify.Sleep(ctx, raft.HeartbeatInterval) {
+				return target, nil
+			}
+		}
+	})
+}
