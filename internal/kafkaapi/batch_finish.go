@@ -36,7 +36,7 @@ func (s *server) finishBatch(ctx context.Context, pending *pendingBatch) (event.
 	// successorError may come from a later batch, which the receiver rejected before this one failed.
 	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, pending.err))
 	if errors.Is(err, errSequenceReused) {
-		pending.run.successorError.Store(&errPredecessorRejected)
+		pending.run.recordSequenceReuse(pending.endSequence)
 	}
 	return offset, err
 }

@@ -20,6 +20,8 @@ import (
 type pendingBatch struct {
 	run     *producerRun
 	request event.Append
+	// endSequence is the first sequence of the next batch.
+	endSequence int32
 	// isFirstOfRun means that this connection has not seen the predecessor.
 	isFirstOfRun bool
 	// done is nil if the batch was refused without an append. Otherwise receipt and err may be
@@ -39,13 +41,14 @@ func (c *connection) startBatch(ctx context.Context, received *request, encoded 
 		return &pendingBatch{err: err}
 	}
 	if !c.producer.isContinuedBy(header) {
-		c.producer = newProducerRun(header)
+		c.producer = newProducerRun(header, c.producer)
 	}
 	// The deadline starts before the epoch is checked, so that a pause after the check expires the append.
 	run := c.producer
 	pending := &pendingBatch{run: run}
 	pending.request, pending.err = c.prepareAppend(ctx, run, &batch, received.arrivalTime)
 	run.nextSequence += kafkastate.Sequence(max(header.NumRecords, 0))
+	pending.endSequence = run.nextSequence.Wrap()
 	// The payload replaces the frame, and is larger if the batch was compressed.
 	extraBytes := max(len(pending.request.Payload)-received.reservedBytes, 0)
 	if pending.err == nil {

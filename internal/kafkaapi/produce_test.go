@@ -35,6 +35,19 @@ func TestFreshGatewayDeduplicatesAndContinuesAProducer(t *testing.T) {
 	requireValues(t, log, "a", "b", "c", "d")
 }
 
+func TestResentSuccessorOfAReusedSequenceIsNotStored(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	conn.sendBatch(testBatch{}, "abandoned").expectOffset(0)
+	conn.sendBatch(testBatch{}, "a").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	for range 3 {
+		conn.sendBatch(testBatch{sequence: 1}, "b").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	}
+	conn.sendBatch(testBatch{epoch: 1}, "a").expectOffset(1)
+	conn.sendBatch(testBatch{epoch: 1, sequence: 1}, "b").expectOffset(2)
+	requireValues(t, log, "abandoned", "a", "b")
+}
+
 func TestSequenceWrapsAroundOnAnyGateway(t *testing.T) {
 	log := servicetest.NewLog()
 	config := newConfig(log)

@@ -56,16 +56,30 @@ type producerRun struct {
 	// chainError belongs to the responder. It is set once an append is refused, and answers the later
 	// batches that are already started, none of which can be stored.
 	chainError error
+	// reusedEnd, unless nil, is the sequence after a batch whose request ID is stored with other records.
+	reusedEnd atomic.Pointer[int32]
 }
 
-func newProducerRun(header *kmsg.RecordBatch) *producerRun {
+// newProducerRun takes the connection's previous run, or nil.
+func newProducerRun(header *kmsg.RecordBatch, previous *producerRun) *producerRun {
 	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, link: chain.Link{ChainID: chain.NewID()}}
 	if run.isIdempotent() {
 		run.idPrefix, run.nextSequence = fmt.Sprintf("%s%d/%d/", requestIDPrefix, run.producerID, run.epoch), kafkastate.Sequence(header.FirstSequence)
 	} else {
 		run.idPrefix = requestIDPrefix + rand.Text() + "/"
 	}
+	if previous != nil && previous.producerID == run.producerID && previous.epoch == run.epoch {
+		// The successor of the rejected batch is sent again, and would find the other records' request ID.
+		if reusedEnd := previous.reusedEnd.Load(); reusedEnd != nil && *reusedEnd == header.FirstSequence {
+			run.recordSequenceReuse(*reusedEnd)
+		}
+	}
 	return run
+}
+
+func (r *producerRun) recordSequenceReuse(endSequence int32) {
+	r.reusedEnd.Store(&endSequence)
+	r.successorError.Store(&errPredecessorRejected)
 }
 
 func (r *producerRun) isIdempotent() bool { return r.producerID >= 0 }
