@@ -43,7 +43,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		submission.Wait()
 		pipelineBytes = pipeline.getHeldBytes()
 		for _, line := range group {
-			pipelineBytes += line.request.Size() + lineOverheadBytes
+			pipelineBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes
 		}
 		submission.Go(func() { h.submitLines(pipeline, group) })
 	}
@@ -69,16 +69,20 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 }
 
 func (h *handler) submitLines(pipeline *linePipeline, lines []decodedLine) {
-	for _, line := range lines {
+	for i, line := range lines {
+		pipeline.hasDependentLine = pipeline.hasDependentLine || line.request.After != ""
 		switch {
-		case pipeline.results.isFull():
+		case pipeline.isFull():
 			pipeline.addRefusal(errTooManyResults)
 		case h.serving.Err() != nil:
 			pipeline.addRefusal(errUploadInterrupted)
 		case line.err != nil:
-			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest))
+			pipeline.addRefusal(problem.Convert(line.err, problem.InvalidRequest), line.statedIDs...)
+		case i+1 < len(lines):
+			pipeline.addAppend(line.request, lines[i+1].request.After == line.request.RequestID)
 		default:
-			pipeline.addAppend(line.request)
+			// The next line has not arrived. A wrong guess costs a commit or a resend.
+			pipeline.addAppend(line.request, pipeline.hasDependentLine)
 		}
 	}
 	// Only the first group can have been received before the authorization.

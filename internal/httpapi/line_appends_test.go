@@ -80,6 +80,30 @@ func TestInvalidLineAffectsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestLineAfterAFailedLineIsRefusedAlthoughItsRequestIDIsStored(t *testing.T) {
+	formatEvents := func(dataLength int) string { return `"events":[{"data":"` + strings.Repeat("A", dataLength) + `"}]` }
+	for name, test := range map[string]struct{ line, code string }{
+		"conflict":             {`{"request_id":"used",` + formatEvents(4) + `}`, "request_id_conflict"},
+		"invalid base64":       {`{"request_id":"used",` + formatEvents(1) + `}`, "invalid_request"},
+		"escaped request ID":   {`{"request_id" : "\u0075sed"}`, "invalid_request"},
+		"earlier syntax error": {`{"events":[,],"name":"request_id","request_id":"used"}`, "invalid_request"},
+		"missing newline":      {`{"request_id":"other"}{"request_id":"used"}`, "invalid_request"},
+		"large event":          {`{"request_id":"used",` + formatEvents(2*event.MaxEventBytes) + `}`, "too_large"},
+		"long line, ID first":  {`{"request_id":"used",` + formatEvents(maxLineBytes+1<<20) + `}`, "too_large"},
+		"long line, ID last":   {`{` + formatEvents(maxLineBytes+1<<20) + `,"request_id":"used"}`, "too_large"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := servicetest.NewLog()
+			server := startServer(t, log.NewBackend())
+			expectLines(t, server.sendRequest("POST", "/v1/appends", formatLine("used")+formatLine("old")), `"offset":0`, `"offset":1`)
+			body := test.line + "\n" + formatLine(`a","after":"used`) + formatLine(`b","after":"old`) + formatLine(`c","after":"used`) +
+				formatLine("used") + formatLine(`d","after":"used`)
+			expectLines(t, server.sendRequest("POST", "/v1/appends", body), test.code, "predecessor_missing", `"offset":2`, "predecessor_missing", `"offset":0`, `"offset":3`)
+			expectRequestIDs(t, log, "used", "old", "b", "d")
+		})
+	}
+}
+
 func TestTruncatedUploadStoresOnlyTerminatedLines(t *testing.T) {
 	log := servicetest.NewLog()
 	conn := startServer(t, log.NewBackend()).sendRaw(linesHeader + "Content-Length: 1000\r\n\r\n" + formatLine("a") + strings.TrimSpace(formatLine("b")))

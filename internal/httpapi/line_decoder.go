@@ -35,18 +35,12 @@ type lineReader struct {
 }
 
 // readLine returns the next line that is not blank, valid until the next call, or nil once the
-// body has ended. A line above maxLineBytes is truncated, but stays above that length. A line
-// that an error interrupts is dropped, even if what arrived of it is valid.
+// body has ended. A line above maxLineBytes loses a part before its last fields, but stays above
+// that length. A line that an error interrupts is dropped, even if what arrived of it is valid.
 func (r *lineReader) readLine() []byte {
 	for r.line = r.line[:0]; r.err == nil; {
 		fragment, err := r.reader.ReadSlice('\n')
-		if len(r.line) <= maxLineBytes {
-			if length := len(r.line) + len(fragment); length > cap(r.line) {
-				// append grows a large slice by a quarter, which leaves four times its size as garbage.
-				r.line = append(make([]byte, 0, max(length, min(2*length, maxLineBytes))), r.line...)
-			}
-			r.line = append(r.line, fragment...)
-		}
+		r.appendFragment(fragment)
 		if errors.Is(err, bufio.ErrBufferFull) {
 			continue
 		}
@@ -64,17 +58,35 @@ func (r *lineReader) readLine() []byte {
 	return nil
 }
 
+func (r *lineReader) appendFragment(fragment []byte) {
+	// The request_id precedes or follows the events, so findStatedIDs needs only the line's start and end.
+	const retainedEndBytes = 2 * maxIDFieldBytes
+	if len(r.line) > maxLineBytes+retainedEndBytes {
+		r.line = append(r.line[:maxLineBytes], r.line[len(r.line)-retainedEndBytes:]...)
+	}
+	if length := len(r.line) + len(fragment); length > cap(r.line) {
+		// append grows a large slice by a quarter, which leaves four times its size as garbage.
+		r.line = append(make([]byte, 0, min(2*length, maxLineBytes+retainedEndBytes+r.reader.Size())), r.line...)
+	}
+	r.line = append(r.line, fragment...)
+}
+
 type decodedLine struct {
 	request event.Append
 	err     error
+	// statedIDs is set with err.
+	statedIDs []string
 }
 
 // decodeGroup waits for one line, and adds those that have arrived with it. It returns none once the body has ended.
 func (r *lineReader) decodeGroup() (group []decodedLine) {
 	const maxGroupLines = 512
 	for line := r.readLine(); line != nil; line = r.readLine() {
-		request, err := decodeLine(line)
-		if group = append(group, decodedLine{request, err}); len(group) == maxGroupLines || !r.hasBufferedLine() {
+		var decoded decodedLine
+		if decoded.request, decoded.err = decodeLine(line); decoded.err != nil {
+			decoded.statedIDs = findStatedIDs(line)
+		}
+		if group = append(group, decoded); len(group) == maxGroupLines || !r.hasBufferedLine() {
 			break
 		}
 	}

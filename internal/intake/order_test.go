@@ -48,11 +48,15 @@ func openListener(t *testing.T) net.Listener {
 
 // startAPIs serves both APIs from a leader that has request ID "old" at offset 0.
 func startAPIs(t *testing.T) (cluster *client.Client, httpAddress string) {
+	return startAPIsWithPath(t, func(leader *fakeVoter) service.Appender { return unreliablePath{leader.Pipeline} })
+}
+
+func startAPIsWithPath(t *testing.T, newPath func(leader *fakeVoter) service.Appender) (cluster *client.Client, httpAddress string) {
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	pipeline, logger := newLeader(t, vfs.NewMemory()).Pipeline, slog.New(slog.DiscardHandler)
+	leader, logger := newLeader(t, vfs.NewMemory()), slog.New(slog.DiscardHandler)
 	backend := servicetest.NewLog().NewBackend()
-	backend.Appender, backend.RequestFinder = unreliablePath{pipeline}, pipeline
+	backend.Appender, backend.RequestFinder = newPath(leader), leader.Pipeline
 	nativeListener, httpListener, identity := openListener(t), openListener(t), new(transport.Identity)
 	requireNoError(t, identity.AdoptClusterID(event.ClusterID{1}))
 	servers.Go(func() { _ = httpapi.Serve(t.Context(), httpListener, backend, nil, logger) })
@@ -80,23 +84,11 @@ func TestProducerKeepsOrderAroundDuplicate(t *testing.T) {
 	}
 }
 
-func TestUploadKeepsOrderAndDoesNotWaitForRefusedLines(t *testing.T) {
-	_, address := startAPIs(t)
-	lines := []struct{ requestID, after, data, expected string }{
-		{"a", "", "", `"offset":1,`},
-		{"old", "", "", `"offset":0,`},
-		{"c", "", "", `"offset":2,`},
-		{"refused", "", "", "overloaded"},
-		{"d", "refused", "", "predecessor_missing"},
-		{"e", "d", "", "predecessor_missing"},
-		{"old", "", "eA==", "request_id_conflict"},
-		{"f", "old", "", `"offset":3,`},
-		{"invalid", "", "!", "invalid_request"},
-		{"g", "invalid", "", "predecessor_missing"},
-		{"g", "", "", `"offset":4,`},
-		{"h", "", "", `"offset":5,`},
-		{"i", "g", "", `"offset":6,`},
-	}
+// uploadLine is a line of POST /v1/appends, with a substring of its expected result.
+type uploadLine struct{ requestID, after, data, expected string }
+
+func expectUploadResults(t *testing.T, address string, lines []uploadLine) {
+	t.Helper()
 	var body strings.Builder
 	for _, line := range lines {
 		fmt.Fprintf(&body, `{"request_id":%q,"after":%q,"events":[{"data":%q}]}`+"\n", line.requestID, line.after, line.data)
@@ -110,4 +102,24 @@ func TestUploadKeepsOrderAndDoesNotWaitForRefusedLines(t *testing.T) {
 			t.Errorf("%s got %s, expected %s", line.requestID, results.Text(), line.expected)
 		}
 	}
+}
+
+func TestUploadKeepsOrderAndDoesNotWaitForRefusedLines(t *testing.T) {
+	_, address := startAPIs(t)
+	expectUploadResults(t, address, []uploadLine{
+		{"a", "", "", `"offset":1,`},
+		{"old", "", "", `"offset":0,`},
+		{"c", "", "", `"offset":2,`},
+		{"refused", "", "", "overloaded"},
+		{"d", "refused", "", "predecessor_missing"},
+		{"e", "d", "", "predecessor_missing"},
+		{"old", "", "eA==", "request_id_conflict"},
+		{"dependent", "old", "", "predecessor_missing"},
+		{"f", "c", "", `"offset":3,`},
+		{"invalid", "", "!", "invalid_request"},
+		{"g", "invalid", "", "predecessor_missing"},
+		{"g", "", "", `"offset":4,`},
+		{"h", "", "", `"offset":5,`},
+		{"i", "g", "", `"offset":6,`},
+	})
 }
