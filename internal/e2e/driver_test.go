@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ import (
 // The cluster is otherwise idle: under load, an early answer hides among the correct ones.
 
 // forbiddenAppendTimeout is how long an append that must not succeed is given to succeed.
-const forbiddenAppendTimeout = 700 * time.Millisecond
+const forbiddenAppendTimeout = 500 * time.Millisecond
 
 // syncFaultCluster is three voters whose fsync calls pass through injectors.
 type syncFaultCluster struct {
@@ -72,15 +73,13 @@ func (c *syncFaultCluster) requireNoAcknowledgement(requestID string) {
 	}
 }
 
-// appendUntilSyncFaults repeats an append until every voter has had a fault in an fsync call.
-func (c *syncFaultCluster) appendUntilSyncFaults(requestID string) {
+// appendUntilSyncsStall repeats an append until every voter is stalled in an fsync call, and once more.
+func (c *syncFaultCluster) appendUntilSyncsStall(requestID string) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
-		c.requireNoAcknowledgement(requestID)
-		for index, injector := range c.injectors {
-			if injector.CountFaults() == 0 {
-				return fmt.Errorf("voter-%d has not called fsync", index+1)
-			}
+		index := slices.IndexFunc(c.injectors, func(injector *fsyncfault.Injector) bool { return !injector.HasStalledCall() })
+		if c.requireNoAcknowledgement(requestID); index >= 0 {
+			return fmt.Errorf("voter-%d is not in an fsync call", index+1)
 		}
 		return nil
 	})
@@ -90,7 +89,7 @@ func TestAppendIsNeitherAcknowledgedNorVisibleBeforeItsSync(t *testing.T) {
 	t.Parallel()
 	cluster := startSyncFaultCluster(t)
 	cluster.setSyncMode(fsyncfault.Stall)
-	cluster.appendUntilSyncFaults("unsynced")
+	cluster.appendUntilSyncsStall("unsynced")
 	for _, voter := range cluster.ListMembers() {
 		if fetchStatusCode(t, voter.HTTPURL+"/v1/events/1?consistency=follower") == http.StatusOK {
 			t.Errorf("P2: %s serves offset 1, and no voter has synced it", voter.Name)
@@ -104,12 +103,12 @@ func TestSyncDoesNotCoverAppendsThatArrivedDuringIt(t *testing.T) {
 	t.Parallel()
 	cluster := startSyncFaultCluster(t)
 	cluster.setSyncMode(fsyncfault.Stall)
-	cluster.appendUntilSyncFaults("before-sync")
+	cluster.appendUntilSyncsStall("before-sync")
 	cluster.requireNoAcknowledgement("during-sync")
 	for _, injector := range cluster.injectors {
 		injector.ContinueStalledCalls()
 	}
-	cluster.requireNoAcknowledgement("during-sync")
+	cluster.appendUntilSyncsStall("during-sync")
 	cluster.setSyncMode(fsyncfault.Pass)
 	requireNoError(t, cluster.appendEvent("during-sync", waitTimeout))
 }

@@ -17,10 +17,12 @@ const (
 var plantedDriverBugs = []plantedDriverBug{
 	{plantedBug{"sync-is-reported-before-apply", "voter/storage.go",
 		"err := s.store.Apply(group)",
-		"c.applyInput(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) }); err := s.store.Apply(group)"}, overlappingSyncTest},
+		"c.applyInput(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) }); " +
+			"if s.store.Apply(group) == nil { continue }; err := s.store.Apply(group)"}, overlappingSyncTest},
+	// The replica panics on the second report of a write, which would end the test without a violation.
 	{plantedBug{"sync-is-reported-for-queued-writes", "voter/storage.go",
 		"c.replica.ReportSynced(now, group[len(group)-1].Sequence)",
-		"c.replica.ReportSynced(now, group[len(group)-1].Sequence+raft.WriteSequence(len(c.writes)))"}, overlappingSyncTest},
+		"defer func() { _ = recover() }(); c.replica.ReportSynced(now, group[len(group)-1].Sequence+raft.WriteSequence(len(c.writes)))"}, overlappingSyncTest},
 	{plantedBug{"failed-sync-is-reported", "voter/storage.go",
 		"err := s.store.Apply(group)", "err := s.store.Apply(group); err = nil"}, failedSyncTest},
 	{plantedBug{"fdatasync-is-omitted", "vfs/os.go",

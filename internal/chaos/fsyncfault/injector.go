@@ -102,6 +102,13 @@ func (i *Injector) handleStalledCalls(mode Mode) {
 	}
 }
 
+// HasStalledCall reports whether a call is stalled now.
+func (i *Injector) HasStalledCall() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return len(i.stalledIDs) > 0
+}
+
 // CountFaults returns how many calls were stalled or failed.
 func (i *Injector) CountFaults() int {
 	i.mutex.Lock()
