@@ -18,6 +18,13 @@ const (
 	figureGap = "max_ack_gap_ms"
 	// figureFailed covers the whole run.
 	figureFailed = "failed_count"
+
+	// These cover the appends of the Go clients with default settings.
+	figureWorstWait     = "worst_wait_ms"
+	figureSlowAppends   = "slow_append_count"
+	figureClientAppends = "client_append_count"
+	// controlPrefix names the same three figures for run.controlWindow.
+	controlPrefix = "control_"
 )
 
 // Figure is a measured value. It is NaN or infinite, and null in JSON, if it has no finite value.

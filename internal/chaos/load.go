@@ -11,10 +11,15 @@ import (
 // lostLogTimeout replaces the load's timeout when every later append is expected to fail.
 const lostLogTimeout = 6 * time.Second
 
+// publicClientDivisor makes one in so many appends come from Go clients with default settings.
+const publicClientDivisor = 10
+
 func (r *run) planLoad() loadgen.Config {
+	publicClientRate := max(1, r.config.Rate/publicClientDivisor)
 	config := loadgen.Config{
 		Credentials: r.cluster.GetClientSource(),
-		Servers:     r.listVoterAddresses(), Rate: r.config.Rate, Payload: r.config.Payload, Seed: r.config.Seed,
+		Servers:     r.listVoterAddresses(), Payload: r.config.Payload, Seed: r.config.Seed,
+		Rate: max(1, r.config.Rate-publicClientRate), PublicClientRate: publicClientRate,
 		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
 	}
 	if r.scenario.losesLog {
@@ -93,4 +98,10 @@ func (r *run) addLoadFigures(measured window, runDuration time.Duration) {
 	gap := timeline.FindLongestGap(measured.start-loadStart, measured.end-loadStart)
 	result.Figures[figureGap] = max(result.Figures[figureGap], convertToMilliseconds(gap.Length))
 	result.Figures[figureFailed] += Figure(result.Load.FailedCount)
+	for prefix, current := range map[string]window{"": measured, controlPrefix: r.controlWindow} {
+		waits := timeline.MeasureWaits(current.start-loadStart, current.end-loadStart)
+		result.Figures[prefix+figureWorstWait] = max(result.Figures[prefix+figureWorstWait], Figure(waits.Worst))
+		result.Figures[prefix+figureSlowAppends] += Figure(waits.SlowCount)
+		result.Figures[prefix+figureClientAppends] += Figure(waits.AppendCount)
+	}
 }

@@ -72,6 +72,8 @@ type run struct {
 	disks     map[string]*disk
 	// startTime is when the first load started.
 	startTime clock.Instant
+	// controlWindow is the time without a fault before the first step.
+	controlWindow window
 	// voterNames starts with the voter that led when the first step ran.
 	voterNames []string
 
@@ -129,7 +131,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 
 // executeScenario checks the record also after a failed step, but not after an interruption.
 func (r *run) executeScenario(interruption context.Context) {
-	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), sleepFor(baselineDuration), assignVoterLetters)(r)
+	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), recordControlWindow, assignVoterLetters)(r)
 	stepsStart := time.Now()
 	if err == nil {
 		err = chainSteps(r.scenario.steps...)(r)
@@ -156,6 +158,13 @@ func (r *run) executeScenario(interruption context.Context) {
 	if len(r.result.Failures) == 0 {
 		r.addFailure(r.verifyVoterDisks())
 	}
+}
+
+// recordControlWindow omits the last appends before the steps, which the first fault could still delay.
+func recordControlWindow(r *run) error {
+	start := r.getElapsed(clock.Now())
+	r.controlWindow = window{start, start + baselineDuration}
+	return sleepFor(baselineDuration + loadgen.SlowAppendLatency)(r)
 }
 
 func assignVoterLetters(r *run) error {

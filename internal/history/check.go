@@ -26,6 +26,7 @@ const (
 	RuleSingleLeader    Rule = "P4: a term has one leader, and an offset one append"
 	RuleLeaderRead      Rule = "P5: a leader read includes every earlier acknowledgement"
 	RuleTimestamps      Rule = "order: timestamps never decrease"
+	RuleRealTimestamps  Rule = "order: a timestamp is near the real time of its append"
 	RulePredecessor     Rule = "order: an append follows the one that it names in after"
 	RuleRealTime        Rule = "order: an append follows those acknowledged before it was sent"
 )

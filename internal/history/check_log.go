@@ -1,6 +1,15 @@
 package history
 
-import "github.com/quorlog/quorlog/internal/event"
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// maxTimestampError is how far a timestamp may lie outside the time from an append's first
+// transmission to its acknowledgement. It exceeds the length of any injected clock step.
+const maxTimestampError = 20 * time.Second
 
 // checkLog checks the final log by itself, and notes in the summaries where each append is.
 func (c *checker) checkLog() {
@@ -20,6 +29,7 @@ func (c *checker) checkLog() {
 			if !isContinuation {
 				isFirstCopy = summary.storedCount == 0
 				c.checkAppendStartsAt(stored.Append, offset)
+				c.checkTimestamp(stored, offset)
 			}
 			if isFirstCopy {
 				summary.storedCount++
@@ -45,6 +55,18 @@ func (c *checker) checkAppendStartsAt(number AppendNumber, offset event.Offset) 
 		c.reportf(RuleRefusalIsFinal, "append %d is at offset %d, but all its attempts were refused", number, offset)
 	} else if acknowledged := c.frontier.GetEndOffsetBefore(summary.firstStart); offset < acknowledged {
 		c.reportf(RuleRealTime, "append %d is at offset %d, but was first sent after offset %d was acknowledged", number, offset, acknowledged-1)
+	}
+}
+
+func (c *checker) checkTimestamp(stored *StoredEvent, offset event.Offset) {
+	if c.record.ClockOrigin == 0 {
+		return
+	}
+	summary, instant := c.getSummary(stored.Append), clock.Instant(stored.Timestamp-c.record.ClockOrigin)
+	if summary.mayBeStored && instant.Add(maxTimestampError) < summary.firstStart {
+		c.reportf(RuleRealTimestamps, "offset %d has a timestamp %v before its append was sent", offset, summary.firstStart.Sub(instant))
+	} else if instant.Add(-maxTimestampError) > summary.firstAcknowledgement {
+		c.reportf(RuleRealTimestamps, "offset %d has a timestamp %v after its append was acknowledged", offset, instant.Sub(summary.firstAcknowledgement))
 	}
 }
 

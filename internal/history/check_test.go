@@ -25,6 +25,7 @@ const second = clock.Instant(time.Second)
 func newFixture() *fixture {
 	return &fixture{
 		Record: Record{
+			ClockOrigin:  1,
 			Predecessors: map[AppendNumber]AppendNumber{2: 1, 5: 4},
 			Leaderships:  []Leadership{{Term: 1, Leader: "a"}, {Term: 1, Leader: "a"}, {Term: 2, Leader: "b"}},
 			Outages:      []Outage{{Start: 10 * second, End: 30 * second, RequiresRefusals: true}},
@@ -47,7 +48,7 @@ func newFixture() *fixture {
 			{Append: 2, Digest: 4, Timestamp: 6, IsIntact: true},
 			{Append: 2, Digest: 8, Timestamp: 6, IsIntact: true, IsLast: true},
 			{Append: 3, Digest: 16, Timestamp: 7, IsIntact: true, IsLast: true},
-			{Append: 6, Digest: 32, Timestamp: 8, IsIntact: true, IsLast: true},
+			{Append: 6, Digest: 32, Timestamp: event.Timestamp(30 * second), IsIntact: true, IsLast: true},
 		},
 		tailReads: []Read{{From: 100, NextOffset: 103, Digest: 7}, {From: 103, NextOffset: 105, Digest: 24}},
 		leaderReads: []Read{
@@ -116,6 +117,8 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 		{"stale leader read", RuleLeaderRead, func(f *fixture) { f.leaderReads[2].EndOffset = 103 }},
 		{"stale empty follower page", RuleLeaderRead, func(f *fixture) { f.tailReads[1] = Read{Start: 31, From: 103, NextOffset: 103} }},
 		{"decreasing timestamp", RuleTimestamps, func(f *fixture) { f.events[1].Timestamp = 4 }},
+		{"timestamp in the future", RuleRealTimestamps, func(f *fixture) { f.events[5].Timestamp = event.Timestamp(time.Minute) }},
+		{"timestamp in the past", RuleRealTimestamps, func(f *fixture) { f.events[5].Timestamp = 8 }},
 		{"predecessor is later", RulePredecessor, func(f *fixture) { f.Predecessors[2] = 3 }},
 		{"predecessor is absent", RulePredecessor, func(f *fixture) { f.Predecessors[6] = 5 }},
 		{"append before an earlier acknowledgement", RuleRealTime, func(f *fixture) { f.attempts[9].End = 34 }},

@@ -121,6 +121,8 @@ type Record struct {
 	Views        []*View
 	Leaderships  []Leadership
 	Outages      []Outage
+	// ClockOrigin is the real time at clock.Instant 0. If it is 0, Check omits RuleRealTimestamps.
+	ClockOrigin event.Timestamp
 	// Log is nil if it was not read back. Check then omits the rules that need it.
 	Log *Log
 }

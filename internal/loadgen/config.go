@@ -57,6 +57,9 @@ type Config struct {
 	Credentials credentials.ClientSource
 	// Rate is the mean number of new appends a second. Resent duplicates are additional.
 	Rate int
+	// PublicClientRate is the mean number of further appends a second that Go clients with default
+	// settings send. They are verified, and Timeline.MeasureWaits has their only figures.
+	PublicClientRate int
 	// Duration is the length of the load. With 0 it lasts until the context ends.
 	Duration time.Duration
 	// Producers is the connection count. The default is proportional to Rate, up to PeakProducers.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 )
 
@@ -68,6 +70,10 @@ func closeShards(shards []*shard) {
 
 func (g *Generator) collectRecord() *history.Record {
 	record := &history.Record{Leaderships: g.leaderships, Predecessors: map[history.AppendNumber]history.AppendNumber{}}
+	if g.config.IsMixed {
+		record.ClockOrigin = event.Timestamp(time.Now().Add(-clock.Now().Sub(0)).UnixNano())
+	}
+	record.Attempts.AddList(&g.public.attempts, 0)
 	for _, current := range g.streams {
 		record.Attempts.AddList(&current.attempts, 0)
 		maps.Copy(record.Predecessors, current.predecessors)

@@ -44,6 +44,7 @@ type Generator struct {
 	fallbackServerCount int
 	shards              []*shard
 	streams             []*stream
+	public              publicClients
 	dialSlots           chan struct{}
 	firstOffset         event.Offset
 	startTime           clock.Instant
@@ -186,6 +187,9 @@ func (g *Generator) startLoad() {
 	if g.config.IsMixed {
 		g.startPolls()
 		g.startStreams()
+	}
+	if g.config.PublicClientRate > 0 {
+		g.startPublicClients()
 	}
 	var printer sync.WaitGroup
 	ctx, cancel := context.WithCancel(g.ctx)

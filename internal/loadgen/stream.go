@@ -42,10 +42,7 @@ func (g *Generator) startStreams() {
 func (s *stream) runProducer() {
 	g := s.generator
 	servers := []string{g.servers[rand.IntN(len(g.servers))].Address}
-	connection, err := client.New(client.Config{Servers: servers, Timeout: g.config.Timeout, Credentials: g.config.Credentials})
-	if err != nil {
-		panic(err) // The address is a member's, and Start has checked the rest.
-	}
+	connection := g.newClient(client.Config{Servers: servers, Timeout: g.config.Timeout})
 	defer connection.Close()
 	producer := connection.NewProducer(client.ProducerConfig{})
 	// Close flushes, and the callbacks record whatever fails.
@@ -58,10 +55,7 @@ func (s *stream) runProducer() {
 		}
 		number, start := g.allocateNumber(), clock.Now()
 		callback := func(receipt client.Receipt, err error) {
-			s.attempts.Add(history.Attempt{
-				Start: start, End: clock.Now(), Append: number, Outcome: classifyClientOutcome(err),
-				Offset: receipt.Offset, EventCount: uint16(receipt.Count), IsDuplicate: receipt.Duplicate,
-			})
+			s.attempts.Add(describeClientAttempt(number, start, receipt, err))
 		}
 		if producer.Append(g.ctx, g.workload.formatRequestID(number), callback, g.workload.generateEvents(number, &buffer)...) != nil {
 			return
@@ -70,6 +64,24 @@ func (s *stream) runProducer() {
 			s.predecessors[number] = previous
 		}
 		previous = number
+	}
+}
+
+// newClient adds the credentials to config, whose servers must be members.
+func (g *Generator) newClient(config client.Config) *client.Client {
+	config.Credentials = g.config.Credentials
+	connection, err := client.New(config)
+	if err != nil {
+		panic(err) // Start has checked the credentials.
+	}
+	return connection
+}
+
+// describeClientAttempt describes a call of the Go client that has just returned.
+func describeClientAttempt(number history.AppendNumber, start clock.Instant, receipt client.Receipt, err error) history.Attempt {
+	return history.Attempt{
+		Start: start, End: clock.Now(), Append: number, Outcome: classifyClientOutcome(err),
+		Offset: receipt.Offset, EventCount: uint16(receipt.Count), IsDuplicate: receipt.Duplicate,
 	}
 }
 

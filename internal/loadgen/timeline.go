@@ -25,10 +25,11 @@ type Timeline struct {
 	// Duration is the length of the load.
 	Duration time.Duration
 
-	startTime   clock.Instant
-	samples     history.List[sample]
-	servers     []service.Member
-	leaderships []history.Leadership
+	startTime     clock.Instant
+	samples       history.List[sample]
+	publicSamples history.List[sample]
+	servers       []service.Member
+	leaderships   []history.Leadership
 	// acknowledgementTimes is sorted, and has one element for each acknowledged append.
 	acknowledgementTimes []time.Duration
 }
@@ -51,7 +52,7 @@ type Gap struct {
 }
 
 func (g *Generator) buildTimeline() *Timeline {
-	t := &Timeline{Duration: g.getEndTime().Sub(g.startTime), startTime: g.startTime, servers: g.servers, leaderships: g.leaderships}
+	t := &Timeline{Duration: g.getEndTime().Sub(g.startTime), startTime: g.startTime, servers: g.servers, leaderships: g.leaderships, publicSamples: g.public.samples}
 	for _, s := range g.shards {
 		t.samples.AddList(&s.samples, 0)
 	}
