@@ -24,24 +24,51 @@ type Page struct {
 	// is the end as one member knew it, which may be lower than in an earlier page.
 	EndOffset    Offset
 	IsLeaderRead bool
+	// RepeatSince is true if the log has no event at or after the request's Since yet. Earlier
+	// events may still commit at NextOffset, so repeat the request instead of continuing there.
+	RepeatSince bool
 }
 
 // Read returns up to request.Limit events. A page is also bounded in bytes, so only an empty
 // page, or NextOffset reaching the EndOffset of a leader read, marks the end of the log.
 // With request.Filter, an empty page marks the end only if its NextOffset has not advanced.
-// request.Wait is shortened to fit the deadline of ctx.
+// request.Wait is shortened to fit the deadline of ctx. It must not end before request.Since;
+// [Client.WaitForOffset] waits for a later time.
 func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	request.Limit = cmp.Or(request.Limit, DefaultReadLimit)
 	request, err := request.Normalize()
-	if err != nil {
+	if err = cmp.Or(err, request.CheckSince(time.Now())); err != nil {
 		return Page{}, err
 	}
+	return c.readPage(ctx, request)
+}
+
+// WaitForOffset returns the offset of the first event whose timestamp is not before since, for
+// [Client.Tail]. It waits until that event has committed, also if since is in the future.
+func (c *Client) WaitForOffset(ctx context.Context, since time.Time) (Offset, error) {
+	// A zero Since selects offset 0, which is also the first event that is not before it.
+	request, err := ReadRequest{Since: since, Limit: 1, Wait: service.DefaultTimeout, Consistency: ConsistencyFollower}.Normalize()
+	for err == nil {
+		retryTime := time.Now().Add(maxReplyMargin)
+		var page Page
+		if page, err = c.readPage(ctx, request); len(page.Records) > 0 {
+			return page.Records[0].Offset, nil
+		} else if err == nil {
+			c.sleepUntil(ctx, retryTime) // Near the deadline of ctx, a read does not wait.
+			err = c.getStopReason(ctx)
+		}
+	}
+	return 0, err
+}
+
+// readPage requires a normalized request.
+func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	var received service.Page
-	err = c.runQuery(ctx, func(current *session) error {
+	err := c.runQuery(ctx, func(current *session) error {
 		if request.Since.IsZero() {
 			if err := c.checkPosition(ctx, current, request.From); err != nil {
 				return err
@@ -60,7 +87,9 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	return decodePage(received)
+	page, err := decodePage(received)
+	page.RepeatSince = request.MustRepeatSince(received)
+	return page, err
 }
 
 // runQuery retries query on sessions whose history is verified.

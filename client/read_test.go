@@ -30,6 +30,20 @@ func TestReadSelectsEvents(t *testing.T) {
 	expectError(t, err, client.ErrInvalidRequest)
 }
 
+func TestReadDoesNotWaitForATimeBeyondItsWait(t *testing.T) {
+	cluster := newClient(t, client.Config{}, startServer(t, servicetest.FillLog(t, 3, 3, 10).NewBackend()).address)
+	since := time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+	_, err := cluster.Read(t.Context(), client.ReadRequest{Since: since, Wait: time.Minute})
+	expectError(t, err, client.ErrInvalidRequest)
+	if offset, err := cluster.WaitForOffset(t.Context(), servicetest.StartTime.Add(time.Second)); offset != 3 || err != nil {
+		t.Errorf("WaitForOffset returned %d and %v, expected 3", offset, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = cluster.WaitForOffset(ctx, since)
+	expectError(t, err, context.DeadlineExceeded)
+}
+
 func TestViewDoesNotMoveBackward(t *testing.T) {
 	for name, extendView := range map[string]func(*client.Client) error{
 		"read": func(cluster *client.Client) error {

@@ -42,19 +42,10 @@ func (h *handler) serveCursor(response http.ResponseWriter, request *http.Reques
 }
 
 // serveCursorWrite serves PUT and DELETE.
-func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.Request, query url.Values) (err error) {
-	write := service.CursorWrite{Name: strings.TrimPrefix(request.URL.Path, cursorPathPrefix), IsDeletion: request.Method == http.MethodDelete}
-	if query.Has("if_version") {
-		version, err := parseOffset("if_version", query.Get("if_version"))
-		if err != nil {
-			return err
-		}
-		write.ExpectedVersion = new(event.Index(version))
-	}
-	if !write.IsDeletion {
-		if write.NextOffset, err = readCursorBody(request.Body); err != nil {
-			return err
-		}
+func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.Request, query url.Values) error {
+	write, err := parseCursorWrite(request, query)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
@@ -72,24 +63,65 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 	return writeDocument(response, cursor)
 }
 
-func readCursorBody(body io.Reader) (event.Offset, error) {
+// parseCursorWrite applies or rejects everything that states a condition, because a write that
+// ignored one would overwrite another client's position.
+func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWrite, error) {
+	write := service.CursorWrite{Name: strings.TrimPrefix(request.URL.Path, cursorPathPrefix), IsDeletion: request.Method == http.MethodDelete}
+	for _, name := range [...]string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
+		if request.Header[name] != nil {
+			return write, problem.Errorf(problem.InvalidRequest, "the %s header is not supported; use if_version=N, with 0 for a cursor that must not exist", name)
+		}
+	}
+	body, err := readCursorBody(request.Body, write.IsDeletion)
+	if err != nil {
+		return write, err
+	}
+	if body.Name != "" && body.Name != write.Name {
+		return write, problem.Errorf(problem.InvalidRequest, "name is %.255q in the body and %.255q in the path; remove it from the body", body.Name, write.Name)
+	}
+	if write.ExpectedVersion = body.Version; !write.IsDeletion {
+		write.NextOffset = *body.NextOffset
+	}
+	if query.Has("if_version") {
+		version, err := parseOffset("if_version", query.Get("if_version"))
+		if err != nil {
+			return write, err
+		}
+		if body.Version != nil && *body.Version != event.Index(version) {
+			return write, problem.Errorf(problem.InvalidRequest, "version is %d in the body and if_version is %d; give one of them", *body.Version, version)
+		}
+		write.ExpectedVersion = new(event.Index(version))
+	}
+	return write, nil
+}
+
+// cursorBody has the fields of a GET's response, so that one can be edited and sent back.
+type cursorBody struct {
+	Name       string        `json:"name"`
+	NextOffset *event.Offset `json:"next_offset"`
+	Version    *event.Index  `json:"version"`
+}
+
+// readCursorBody requires a body with NextOffset, unless isDeletion is true.
+func readCursorBody(body io.Reader, isDeletion bool) (decoded cursorBody, err error) {
 	text, err := io.ReadAll(io.LimitReader(body, maxCursorBodyBytes+1))
 	if err != nil {
-		return 0, newBodyError(err)
+		return decoded, newBodyError(err)
 	}
-	var decoded struct {
-		NextOffset *event.Offset `json:"next_offset"`
-		// These are ignored, so that the body of a GET can be edited and sent back.
-		Name    string `json:"name"`
-		Version uint64 `json:"version"`
+	if isDeletion && len(text) == 0 {
+		return decoded, nil
 	}
-	switch err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &decoded, json.RejectUnknownMembers(true)); {
+	switch err = json.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), &decoded, json.RejectUnknownMembers(true)); {
 	case len(text) > maxCursorBodyBytes:
 		err = fmt.Errorf("it exceeds %d bytes", maxCursorBodyBytes)
-	case err == nil && decoded.NextOffset == nil:
+	case err == nil && decoded.NextOffset == nil && !isDeletion:
 		err = errors.New("next_offset is missing")
 	case err == nil:
-		return *decoded.NextOffset, nil
+		return decoded, nil
 	}
-	return 0, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid (%.200v); send {"next_offset": N} with an integer N of at least 0`, text, err)
+	remedy := `send {"next_offset": N} with an integer N of at least 0`
+	if isDeletion {
+		remedy = `send no body, or {"version": N}`
+	}
+	return decoded, problem.Errorf(problem.InvalidRequest, "the body %.100q is invalid (%.200v); %s", text, err, remedy)
 }

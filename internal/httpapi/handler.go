@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/problem"
@@ -69,6 +70,9 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 	query, err := parseQuery(request.URL.RawQuery, selected.parameters)
 	if err != nil {
 		return err
+	}
+	if request.Method == http.MethodGet && request.ContentLength > 0 && len(selected.parameters) > 0 {
+		return problem.Errorf(problem.InvalidRequest, "this request takes no body; put %s in the query string", strings.Join(selected.parameters, ", "))
 	}
 	return selected.serve(h, response, request, query)
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
@@ -34,6 +35,9 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, qu
 	}
 	defer context.AfterFunc(interruption, cancel)()
 	page, err := readfilter.Read(ctx, h.backend.Reader, request)
+	if err == nil && needsEndConfirmation(query, request, page) {
+		page, err = h.confirmPageEnd(ctx, request, page)
+	}
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted
 	}
@@ -42,7 +46,7 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, qu
 
 func (h *handler) servePage(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseReadRequest(query)
-	if err != nil {
+	if err = cmp.Or(err, read.CheckSince(time.Now())); err != nil {
 		return err
 	}
 	page, err := h.readPage(request.Context(), response, query, read)
@@ -69,6 +73,9 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
 		if page.IsLeaderRead {
 			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)
+		}
+		if read.MustRepeatSince(page) {
+			writer.buffer = append(writer.buffer, `,"repeat_since":true`...)
 		}
 		writer.buffer = append(writer.buffer, "}\n"...)
 		return err

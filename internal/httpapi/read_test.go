@@ -10,6 +10,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -133,4 +134,79 @@ func BenchmarkReplay(b *testing.B) {
 			}
 		}
 	}
+}
+
+// staleReader is a follower whose log lags until a leader read confirms the current one.
+type staleReader struct {
+	service.Reader
+	stale         service.Reader
+	isPartitioned bool
+}
+
+func (r staleReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Consistency != service.ConsistencyLeader {
+		request.Consistency = service.ConsistencyFollower
+		if page, err := r.stale.Read(ctx, request); err == nil {
+			return page, nil
+		}
+	}
+	if r.isPartitioned {
+		return service.Page{}, problem.Errorf(problem.NoQuorum, "no leader")
+	}
+	return r.Reader.Read(ctx, request)
+}
+
+func TestPlainPageThatReachesTheEndOfAFollowerIsConfirmed(t *testing.T) {
+	reader := staleReader{Reader: servicetest.FillLog(t, 20, 1, 1), stale: servicetest.FillLog(t, 10, 1, 1)}
+	connected := startServer(t, service.Backend{Reader: reader})
+	reader.isPartitioned = true
+	partitioned := startServer(t, service.Backend{Reader: reader})
+	for query, expected := range map[string]int{
+		"from=0": 20, "from=5&wait=1s": 20, "limit=15": 15, "since=2027-01-01T00:00:02Z": 20, "key_prefix=none&limit=10": 20,
+		"limit=10": 10, "limit=4": 4, "consistency=follower": 10, "min_end_offset=0": 10,
+	} {
+		suffix, target := fmt.Sprintf(`"next_offset":%d}`+"\n", expected), "/v1/events?"+query
+		if body := connected.getTarget(target).readBody(200); !strings.HasSuffix(body, suffix) {
+			t.Errorf("%s: the page is %s, expected the suffix %s", query, body, suffix)
+		}
+		if expected > 10 {
+			partitioned.getTarget(target).expectProblem(503, problem.Lagging, "consistency=follower")
+		} else {
+			partitioned.getTarget(target).readBody(200)
+		}
+	}
+}
+
+func TestPageBeforeSinceIsMarkedOrRefused(t *testing.T) {
+	server := startServer(t, servicetest.FillLog(t, 3, 1, 1).NewBackend())
+	server.getTarget("/v1/events?since=9999-01-01T00:00:00Z").expectBody(200, `{"events":[],"next_offset":3,"end_offset":3,"repeat_since":true}`)
+	server.getTarget("/v1/events?since=2027-01-01T00:00:00Z&key_prefix=none").expectBody(200, `{"events":[],"next_offset":3,"end_offset":3}`)
+	server.getTarget("/v1/events?wait=5m&since="+time.Now().UTC().Add(time.Hour).Format(time.RFC3339)).expectProblem(400, problem.InvalidRequest, "/v1/tail?since=")
+}
+
+func TestTailSinceOmitsEarlierEventsThatCommitLater(t *testing.T) {
+	server := startServer(t, servicetest.FillLog(t, 1, 1, 1).NewBackend())
+	readFirstID := func(headers ...string) string {
+		response := server.getTarget("/v1/tail?since=2027-01-01T00:00:02Z", headers...)
+		defer response.Body.Close()
+		if buffering := response.Header.Get("X-Accel-Buffering"); buffering != "no" {
+			t.Errorf("X-Accel-Buffering is %q, expected no", buffering)
+		}
+		for scanner, appendCount := bufio.NewScanner(response.Body), 0; scanner.Scan(); {
+			if id, isID := strings.CutPrefix(scanner.Text(), "id: "); isID {
+				return id
+			} else if scanner.Text() == ": keep-alive" {
+				appendCount++
+				server.postEvent(fmt.Sprint(appendCount), "").Body.Close()
+			}
+		}
+		return ""
+	}
+	if first, resumed := readFirstID(), readFirstID("Last-Event-ID", "0"); first != "2" || resumed != "1" {
+		t.Errorf("the tail starts at offset %q and resumes at %q, expected 2 and 1", first, resumed)
+	}
+}
+
+func TestParametersInTheBodyOfAReadAreRefused(t *testing.T) {
+	startServer(t, servicetest.NewLog().NewBackend()).sendRequest("GET", "/v1/events", `{"from": 7}`).expectProblem(400, problem.InvalidRequest, "query string")
 }

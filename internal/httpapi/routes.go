@@ -38,7 +38,7 @@ var routes = map[string]*route{
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
-	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "key_prefix", "header", "cluster_id"}}},
+	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "key_prefix", "header", "cluster_id"}}},
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},

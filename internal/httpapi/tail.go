@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
@@ -14,6 +15,9 @@ import (
 	"github.com/quorlog/quorlog/internal/readfilter"
 	"github.com/quorlog/quorlog/internal/service"
 )
+
+// keepAliveInterval is the period of the comments of a tail that waits for its start time.
+const keepAliveInterval = time.Second
 
 // serveTail answers 200 before it knows whether this member lags, because a browser reconnects
 // after a closed stream but not after another status.
@@ -23,7 +27,9 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 		return err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
-	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Cache-Control", "no-store, no-transform")
+	// By default nginx forwards a response only once its buffer is full.
+	response.Header().Set("X-Accel-Buffering", "no")
 	if request.Method == http.MethodHead || http.NewResponseController(response).Flush() != nil {
 		return nil
 	}
@@ -32,7 +38,7 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	defer context.AfterFunc(h.serving, cancel)()
 	memory := newMemoryReservation(ctx)
 	recheckHistory := sync.OnceValue(func() error { return h.checkHistory(response, query, read.From) })
-	err = readfilter.Tail(ctx, h.backend.Reader, read.From, read.Filter, func(page service.Page) error {
+	err = h.runTail(ctx, read, func(page service.Page) error {
 		if err := recheckHistory(); err != nil {
 			return err
 		}
@@ -53,6 +59,24 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	return nil
 }
 
+// runTail delivers only empty pages until an event at or after request.Since has committed.
+func (h *handler) runTail(ctx context.Context, request service.ReadRequest, deliver func(service.Page) error) error {
+	for !request.Since.IsZero() {
+		page, err := h.backend.Read(ctx, service.ReadRequest{Since: request.Since, Limit: 1, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
+		if err != nil {
+			return err
+		}
+		if !request.MustRepeatSince(page) {
+			request.From = page.From
+			break
+		}
+		if err := deliver(page); err != nil {
+			return err
+		}
+	}
+	return readfilter.Tail(ctx, h.backend.Reader, request.From, request.Filter, deliver)
+}
+
 func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest, error) {
 	read, err := parseReadRequest(query)
 	// Repeated headers are joined, and so fail to parse.
@@ -61,7 +85,7 @@ func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest
 		return read, err
 	}
 	lastOffset, err := parseOffset("Last-Event-ID", lastEventID)
-	read.From = lastOffset + 1
+	read.From, read.Since = lastOffset+1, time.Time{}
 	return read, err
 }
 

@@ -58,3 +58,22 @@ func (r ReadRequest) Normalize() (ReadRequest, error) {
 	}
 	return r, r.Filter.Validate()
 }
+
+// sinceClockTolerance is how far the clock that a Since was read from may be ahead.
+const sinceClockTolerance = time.Second
+
+// CheckSince refuses a read whose wait ends before Since. A reader that waits is following the log,
+// and would continue from the NextOffset of the empty page, which selects events before Since.
+func (r ReadRequest) CheckSince(now time.Time) error {
+	if r.Wait > 0 && r.Since.After(now.Add(r.Wait+sinceClockTolerance)) {
+		return problem.Errorf(problem.InvalidRequest, "since is %s, after the end of the wait of %s; use /v1/tail?since=, or WaitForOffset in the Go client",
+			r.Since.UTC().Format(time.RFC3339), r.Wait)
+	}
+	return nil
+}
+
+// MustRepeatSince reports whether page, the answer to r, found no event at or after Since. Events
+// before Since may then still commit at page.NextOffset.
+func (r ReadRequest) MustRepeatSince(page Page) bool {
+	return !r.Since.IsZero() && page.NextOffset == page.From
+}
