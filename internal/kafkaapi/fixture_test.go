@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -125,7 +126,7 @@ type testBatch struct {
 func (b testBatch) buildRequest(values ...string) *kmsg.ProduceRequest {
 	encoder := kafkarecord.Encoder{MaxBytes: maxDiscardedBytes}
 	for _, value := range values {
-		encoder.Add(&event.RecordView{Record: event.Record{Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}}})
+		encoder.Add(&event.RecordView{Record: event.Record{Timestamp: math.MaxInt64, Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}}})
 	}
 	var batch kmsg.RecordBatch
 	_ = batch.ReadFrom(encoder.Finish()[0].Bytes)

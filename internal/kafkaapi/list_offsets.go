@@ -3,12 +3,10 @@ package kafkaapi
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -40,7 +38,6 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 	return response
 }
 
-// findOffset searches by the log's timestamps, because producers' times have no order and no index.
 func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, timestamp int64, err error) {
 	switch {
 	case unixMilli == earliestTimestamp:
@@ -51,11 +48,7 @@ func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, times
 	case unixMilli < 0:
 		return -1, -1, kerr.UnsupportedVersion
 	}
-	page, err := s.readFromLeader(ctx, service.ReadRequest{Since: time.UnixMilli(unixMilli), Limit: 1})
-	for record, err := range page.Records() {
-		return int64(record.Offset), kafkarecord.GetTimestamp(&record), err
-	}
-	return -1, -1, err
+	return s.searchByTime(ctx, unixMilli)
 }
 
 // fetchEndOffset covers every append that was acknowledged before the call.

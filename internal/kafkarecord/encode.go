@@ -31,13 +31,18 @@ type Encoder struct {
 	start  int
 }
 
+// MaxTimestampLead is how far the time that consumers see may be ahead of the log's timestamp.
+// Without that bound, any record of the log could be the answer to a search by time.
+const MaxTimestampLead = time.Second
+
 // GetTimestamp returns what consumers see as the time of record, in milliseconds: the producer's
-// time, or else the log's.
+// time within MaxTimestampLead, or else the log's.
 func GetTimestamp(record *event.Record) int64 {
+	logTime := int64(record.Timestamp) / int64(time.Millisecond)
 	if record.ProducerTime.IsZero() {
-		return int64(record.Timestamp) / int64(time.Millisecond)
+		return logTime
 	}
-	return record.ProducerTime.UnixMilli()
+	return min(record.ProducerTime.UnixMilli(), logTime+MaxTimestampLead.Milliseconds())
 }
 
 // Add copies record, whose offset follows that of the previous one.

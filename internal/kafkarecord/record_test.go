@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/snappy/xerial"
 	"github.com/klauspost/compress/zstd"
@@ -25,7 +26,7 @@ var sampleEvents = []event.Event{
 func encodeEvents(maxBytes int, events []event.Event) []EncodedBatch {
 	encoder := Encoder{MaxBytes: maxBytes}
 	for i, current := range events {
-		encoder.Add(&event.RecordView{Record: event.Record{Event: current, Offset: event.Offset(i)}})
+		encoder.Add(&event.RecordView{Record: event.Record{Event: current, Offset: event.Offset(i), Timestamp: event.Timestamp(time.Hour)}})
 	}
 	return encoder.Finish()
 }
