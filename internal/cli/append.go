@@ -77,11 +77,14 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	defer input.Close()
-	readInput := readLines
-	if o.isWhole || o.isDataNull || len(arguments) > 0 {
+	if closer, isCloser := input.(io.Closer); isCloser && input != command.InOrStdin() {
+		defer closer.Close()
+	}
+	readInput, isWhole := readLines, o.isWhole || o.isDataNull || len(arguments) > 0
+	if isWhole {
 		readInput = readWhole
 	}
+	input = guardPipeInput(command.Context(), guardFileInput(input, isWhole), isWhole)
 	cluster, err := o.connection.newClient(service.RoleGateway)
 	if err != nil {
 		return err
@@ -122,13 +125,13 @@ func (o *appendOptions) buildTemplate(hasKey bool) (template client.Event, err e
 	return template, nil
 }
 
-func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (io.ReadCloser, error) {
+func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (io.Reader, error) {
 	hasFile := command.Flags().Changed("file")
 	switch {
 	case o.isDataNull && (len(arguments) > 0 || hasFile):
 		return nil, errors.New("--null-data takes neither DATA nor --file; remove them")
 	case o.isDataNull:
-		return io.NopCloser(strings.NewReader("")), nil
+		return strings.NewReader(""), nil
 	case len(arguments) > 0 && hasFile:
 		return nil, errors.New("both DATA and --file are set; use one of them")
 	case len(arguments) > 0 && arguments[0] == "-":
@@ -137,11 +140,11 @@ func (o *appendOptions) openInput(command *cobra.Command, arguments []string) (i
 		if info, err := os.Stat(arguments[0]); err == nil && info.Mode().IsRegular() {
 			printWarnings(command.ErrOrStderr(), fmt.Sprintf("appending the text %q; pass --file to append that file's content", arguments[0]))
 		}
-		return io.NopCloser(strings.NewReader(arguments[0])), nil
+		return strings.NewReader(arguments[0]), nil
 	case hasFile && o.file != "-":
 		return os.Open(o.file)
 	}
-	return io.NopCloser(command.InOrStdin()), nil
+	return command.InOrStdin(), nil
 }
 
 // reportResult prints summary, and adds to a failure what is stored and how to continue.
@@ -158,7 +161,7 @@ func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, f
 	switch {
 	case errors.Is(failure, client.ErrRequestIDConflict):
 		return fmt.Errorf("%w\n%s.\nAn earlier run used this --request-id with other data, key or headers; "+
-			"repeat that input, or use a new ID for the events that are not stored", failure, summary)
+			"repeat that input, which resumes it. Only an input that is not a retry may have its own --request-id", failure, summary)
 	case errors.Is(failure, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\n%s; the events in flight may be stored too.\n%s", failure, summary, resume)
 	case summary.Count > 0:

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,11 @@ import (
 	"github.com/quorlog/quorlog/client"
 )
 
-const utf8BOM = "\xef\xbb\xbf"
+const (
+	utf8BOM = "\xef\xbb\xbf"
+	// writerBufferBytes divides the length of what a writer with the C library's buffer has flushed when it is killed.
+	writerBufferBytes = 4096
+)
 
 // emitFunc receives the data of one event, which is valid only during the call. lineNumber
 // counts from 1, and is 0 if the input is not split into lines.
@@ -33,21 +38,28 @@ func readWhole(input io.Reader, emit emitFunc) error {
 func readLines(input io.Reader, emit emitFunc) error {
 	// bufio.Scanner would emit the partial line before a read error, and it would be stored.
 	reader := bufio.NewReaderSize(input, len(utf8BOM)+client.MaxEventBytes+len("\r\n"))
-	for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
+	for lineNumber, totalBytes, isLast := 1, 0, false; !isLast; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
 		isLast = errors.Is(err, io.EOF)
 		isTooLong := errors.Is(err, bufio.ErrBufferFull)
 		if err != nil && !isLast && !isTooLong {
 			return err
 		}
+		totalBytes += len(line)
 		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte(utf8BOM)), "\r\n")
 		if err := checkLine(line, isTooLong); err != nil {
 			return addLineNumber(lineNumber, err)
 		}
-		if len(bytes.TrimSpace(line)) > 0 {
-			if err := emit(lineNumber, line); err != nil {
-				return err
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		if isLast {
+			if err := checkUnterminatedLine(line, lineNumber, totalBytes); err != nil {
+				return addLineNumber(lineNumber, err)
 			}
+		}
+		if err := emit(lineNumber, line); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -65,6 +77,21 @@ func checkLine(line []byte, isTooLong bool) error {
 		return errors.New("found a CR without an LF; convert the line endings with `tr '\\r' '\\n'`, " + wholeRemedy)
 	case isTooLong:
 		return fmt.Errorf("the line exceeds the limit of %d bytes for one event; split it", client.MaxEventBytes)
+	}
+	return nil
+}
+
+// checkUnterminatedLine rejects a last line without a newline if its writer seems to have died in it.
+func checkUnterminatedLine(line []byte, lineNumber, totalBytes int) error {
+	const remedy = "so its writer may have failed; repeat the input completely, or end the line with a newline to store it as it is"
+	isJSONContainer := line[0] == '{' || line[0] == '['
+	switch err := json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)); {
+	case isJSONContainer && errors.Is(err, io.ErrUnexpectedEOF):
+		return errors.New("the input ends inside a JSON value, " + remedy)
+	case isJSONContainer && json.Valid(line):
+		return nil
+	case lineNumber > 1 && totalBytes%writerBufferBytes == 0:
+		return fmt.Errorf("the input ends without a newline at a multiple of %d bytes, %s", writerBufferBytes, remedy)
 	}
 	return nil
 }

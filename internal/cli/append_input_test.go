@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -76,4 +77,33 @@ func TestReadWholeKeepsEveryByteUpToTheLimit(t *testing.T) {
 	}
 	_, err := collectEvents(readWhole, strings.NewReader(strings.Repeat("x", client.MaxEventBytes+1)))
 	requireErrorContains(t, err, "exceeds the limit")
+}
+
+func TestReadLinesRefusesALastLineThatItsWriterDidNotFinish(t *testing.T) {
+	for expected, lastLine := range map[string]string{
+		"line 2: the input ends inside a JSON value":             `{"total": 25`,
+		"line 2: the input ends without a newline at a multiple": strings.Repeat("x", writerBufferBytes-len("whole\n")),
+	} {
+		events, err := collectEvents(readLines, strings.NewReader("whole\n"+lastLine))
+		if requireErrorContains(t, err, expected); !slices.Equal(events, []string{"whole"}) {
+			t.Errorf("got %.20q, expected only the whole line", events)
+		}
+		if events, err := collectEvents(readLines, strings.NewReader("whole\n"+lastLine+"\n")); err != nil || len(events) != 2 {
+			t.Errorf("with a newline: got %d events and error %v, expected 2", len(events), err)
+		}
+	}
+	for _, lastLine := range []string{`{"total": 25}`, "[info] done", `"quoted`, `["` + strings.Repeat("x", writerBufferBytes-10) + `"]`} {
+		if events, err := collectEvents(readLines, strings.NewReader("whole\n"+lastLine)); err != nil || len(events) != 2 {
+			t.Errorf("%.20q: got %d events and error %v, expected 2", lastLine, len(events), err)
+		}
+	}
+}
+
+func TestSignalThatEndsTheWriterOfAPipeDropsItsPartialLine(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	events, err := collectEvents(readLines, &pipeReader{input: strings.NewReader("whole\npart"), interrupted: ctx.Done()})
+	if !errors.Is(err, context.Canceled) || !slices.Equal(events, []string{"whole"}) {
+		t.Fatalf("got %q, %v; expected only the whole line, and the cancellation", events, err)
+	}
 }

@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,20 +51,9 @@ func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs
 }
 
 func setCursor(command *cobra.Command, cluster *client.Client, arguments []string) error {
-	name, position := arguments[0], arguments[1]
-	parsed, err := strconv.ParseUint(position, 10, 64)
-	nextOffset := client.Offset(parsed)
+	name := arguments[0]
+	nextOffset, err := resolvePosition(command, cluster, arguments[1])
 	if err != nil {
-		since, err := parseStartTime(position)
-		if position == "end" {
-			since = time.Time{}
-		} else if err != nil {
-			return fmt.Errorf("the position is %q; use an offset, an RFC 3339 time such as 2027-01-31T08:00:00Z, or end", position)
-		}
-		if nextOffset, err = findTailStart(command.Context(), cluster, since); err != nil {
-			return err
-		}
-	} else if err := checkOffsetArgument(command, cluster, nextOffset); err != nil {
 		return err
 	}
 	if _, err := cluster.SaveCursor(command.Context(), name, nextOffset); err != nil {

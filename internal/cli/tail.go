@@ -23,10 +23,13 @@ func newTailCommand() *cobra.Command {
 			if command.Flags().Changed("cursor") {
 				return printFromCursor(ctx, cluster, *cursorName, start, printer)
 			}
-			if !command.Flags().Changed("from") {
-				if start.From, err = findTailStart(ctx, cluster, start.Since); err != nil {
-					return err
-				}
+			if !start.Since.IsZero() {
+				start.From, err = cluster.WaitForOffset(ctx, start.Since)
+			} else if !command.Flags().Changed("from") {
+				start.From, err = findEndOffset(ctx, cluster)
+			}
+			if err != nil {
+				return ignoreAfterSignal(ctx, err)
 			}
 			return printTail(ctx, cluster, start, printer)
 		})
@@ -34,13 +37,17 @@ func newTailCommand() *cobra.Command {
 	return command
 }
 
-// findTailStart returns the first offset at or after since, or the end of the log if since is zero.
-func findTailStart(ctx context.Context, cluster *client.Client, since time.Time) (client.Offset, error) {
-	if since.IsZero() {
-		since = time.Unix(0, math.MaxInt64)
+func findEndOffset(ctx context.Context, cluster *client.Client) (client.Offset, error) {
+	page, err := cluster.Read(ctx, client.ReadRequest{Since: time.Unix(0, math.MaxInt64), Limit: 1, Consistency: client.ConsistencyLeader})
+	return page.NextOffset, err
+}
+
+// ignoreAfterSignal returns nil once ctx has ended, because a signal is the usual way to end a tail.
+func ignoreAfterSignal(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
 	}
-	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Limit: 1, Consistency: client.ConsistencyLeader})
-	return page.NextOffset - client.Offset(len(page.Records)), err
+	return err
 }
 
 func printTail(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
@@ -50,11 +57,8 @@ func printTail(ctx context.Context, cluster *client.Client, start client.ReadReq
 
 func followTail(ctx context.Context, cluster *client.Client, from client.Offset, filter client.Filter, printPage func(client.Page) (isDone bool, err error)) error {
 	for page, err := range cluster.TailFiltered(ctx, from, filter) {
-		if ctx.Err() != nil {
-			break // A signal is the usual way to end a tail.
-		}
-		if err != nil {
-			return err
+		if err != nil || ctx.Err() != nil {
+			return ignoreAfterSignal(ctx, err)
 		}
 		if isDone, err := printPage(page); err != nil || isDone {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os/signal"
 	"syscall"
 	"time"
@@ -17,6 +18,8 @@ const (
 	cursorSaveInterval = time.Second
 	// outputGracePeriod is how long after a signal a write to the output may take to finish.
 	outputGracePeriod = 500 * time.Millisecond
+	// consumerExitDelay is how long the consumer may take to exit for the same signal.
+	consumerExitDelay = 100 * time.Millisecond
 )
 
 // printFromCursor is printTail from the named cursor, which it creates at start if necessary, and
@@ -24,7 +27,7 @@ const (
 func printFromCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, printer *recordPrinter) error {
 	cursor, err := openCursor(ctx, cluster, name, start)
 	if err != nil {
-		return err
+		return ignoreAfterSignal(ctx, err)
 	}
 	// A closed pipe must fail the write, and not end the process before the last save.
 	signal.Ignore(syscall.SIGPIPE)
@@ -46,7 +49,11 @@ func openCursor(ctx context.Context, cluster *client.Client, name string, start 
 		return cursor, err
 	}
 	if !start.Since.IsZero() {
-		if start.From, err = findTailStart(ctx, cluster, start.Since); err != nil {
+		// Unless it is in the future, the start is stored at once, so that a restart skips nothing.
+		if start.From, err = findCursorPosition(ctx, cluster, start.Since); errors.Is(err, errTimeInFuture) {
+			start.From, err = cluster.WaitForOffset(ctx, start.Since)
+		}
+		if err != nil {
 			return cursor, err
 		}
 	}
@@ -64,8 +71,11 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 			notify.WaitWithTimeout(context.Background(), tailResult, outputGracePeriod)
 			isFinal = true
 		}
-		nextOffset, isPipeClosed := output.getDeliveredOffset(isFinal)
-		if isPipeClosed {
+		if ctx.Err() != nil && output.queue != nil {
+			output.queue.waitForClose(consumerExitDelay)
+		}
+		nextOffset, isConsumerClosed := output.getDeliveredOffset()
+		if isConsumerClosed {
 			if isFinal = true; errors.Is(tailErr, syscall.EPIPE) {
 				tailErr = nil
 			}
@@ -73,10 +83,21 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 		if nextOffset == cursor.NextOffset {
 			continue
 		}
-		var err error
-		if cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, nextOffset); err != nil {
+		err := syncOutputFile(output.printer.output)
+		if err == nil {
+			cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, nextOffset)
+		}
+		if err != nil {
 			return fmt.Errorf("%w\nThe events before offset %d were printed, and the cursor may not show that", cmp.Or(tailErr, err), nextOffset)
 		}
 	}
 	return tailErr
+}
+
+// syncOutputFile keeps a power loss from removing events that the cursor covers.
+func syncOutputFile(output io.Writer) error {
+	if file, mode := inspectFile(output); mode.IsRegular() {
+		return file.Sync()
+	}
+	return nil
 }

@@ -1,112 +1,109 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"os"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/client"
 )
 
-// atomicWriteBytes is PIPE_BUF. A write of at most this size is all or nothing, so a signal that
-// arrives while the pipe is full leaves no event in it that the cursor does not cover.
-const atomicWriteBytes = 4096
-
-// outputMark states that the first byteCount bytes of output hold the events before nextOffset.
-type outputMark struct {
-	byteCount  int64
-	nextOffset client.Offset
-}
+const (
+	// maxQueuedBytes keeps a write within the capacity of an empty pipe, so that a signal leaves no
+	// partial event in it.
+	maxQueuedBytes = 32 << 10
+	// recordOverheadBytes approximates what jsonl adds to an event.
+	recordOverheadBytes = 128
+	// writeGrowthDivisor bounds a write to this fraction of the events before it, so that the
+	// cursor of a consumer that exits after a few events still advances.
+	writeGrowthDivisor = 16
+)
 
 // trackedOutput prints pages on one goroutine, and tells another how far they have been delivered.
+//
+// A consumer may read a whole pipe into its buffer and exit after the first event, so having read
+// a write proves nothing. Reading the next write proves that it has processed the previous one.
+// Each write therefore waits until the one before it is read, and the last of a page is one event.
 type trackedOutput struct {
-	destination io.Writer
-	// printer formats events into pending.
-	printer     recordPrinter
-	pending     bytes.Buffer
-	queuedBytes int64
+	printer recordPrinter
+	// queue is nil for a file or a terminal, where an event is delivered once it is written.
+	queue        *outputQueue
+	writtenCount int
 
-	mutex           sync.Mutex
-	writtenBytes    int64
-	marks           []outputMark
-	deliveredOffset client.Offset
+	mutex sync.Mutex
+	// Invariant: processedOffset <= readOffset.
+	processedOffset, readOffset client.Offset
+	// isIdle is true while no write is pending, and at most one event lies between those offsets.
+	isIdle bool
 }
 
 func newTrackedOutput(printer recordPrinter, from client.Offset) *trackedOutput {
-	output := &trackedOutput{destination: printer.output, printer: printer, deliveredOffset: from}
-	output.printer.output = &output.pending
-	return output
+	return &trackedOutput{printer: printer, queue: findOutputQueue(printer.output), processedOffset: from, readOffset: from}
 }
 
-// printPage is recordPrinter.printPage that stops between two writes when ctx ends.
+// printPage is recordPrinter.printPage that stops after a write of one event when ctx ends.
 func (o *trackedOutput) printPage(ctx context.Context, page client.Page) (isDone bool, err error) {
-	o.getDeliveredOffset(false) // Discards the marks that are no longer needed.
-	for i := 0; i < len(page.Records) && o.printer.remainingCount > 0; i++ {
-		previousLength := o.pending.Len()
-		if err := o.printer.printRecords(page.Records[i : i+1]); err != nil {
-			return false, err
+	records := page.Records[:min(uint64(len(page.Records)), o.printer.remainingCount)]
+	for len(records) > 0 {
+		count := o.selectWriteCount(records, ctx.Err() != nil)
+		if err := o.writeRecords(records[:count]); err != nil {
+			return true, err
 		}
-		o.addMark(o.pending.Len()-previousLength, page.Records[i].Offset+1)
-		if o.pending.Len() > atomicWriteBytes {
-			if err := o.writePending(previousLength); err != nil || ctx.Err() != nil {
-				return true, err
-			}
+		if records = records[count:]; count == 1 && ctx.Err() != nil {
+			break
 		}
 	}
-	if o.printer.remainingCount > 0 {
-		o.addMark(0, page.NextOffset)
-	}
-	return o.printer.remainingCount == 0, o.writePending(o.pending.Len())
-}
-
-func (o *trackedOutput) addMark(addedBytes int, nextOffset client.Offset) {
-	o.queuedBytes += int64(addedBytes)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if addedBytes == 0 && len(o.marks) > 0 {
-		o.marks = o.marks[:len(o.marks)-1]
+	isDone, o.isIdle = len(records) > 0 || o.printer.remainingCount == 0, true
+	if !isDone {
+		o.readOffset = page.NextOffset
 	}
-	o.marks = append(o.marks, outputMark{byteCount: o.queuedBytes, nextOffset: nextOffset})
+	if o.queue == nil || o.printer.remainingCount == 0 {
+		o.processedOffset = o.readOffset
+	}
+	return isDone, nil
 }
 
-func (o *trackedOutput) writePending(byteCount int) error {
-	writtenCount, err := o.destination.Write(o.pending.Next(byteCount))
+func (o *trackedOutput) selectWriteCount(records []client.Record, isStopping bool) (count int) {
+	if o.queue == nil {
+		return len(records)
+	} else if isStopping {
+		return 1
+	}
+	for byteCount := 0; count < min(len(records)-1, o.writtenCount/writeGrowthDivisor); count++ {
+		if byteCount += records[count].Size() + len(records[count].RequestID) + recordOverheadBytes; byteCount > maxQueuedBytes {
+			break
+		}
+	}
+	return max(count, 1)
+}
+
+// writeRecords returns once the consumer has read records.
+func (o *trackedOutput) writeRecords(records []client.Record) error {
+	o.mutex.Lock()
+	o.isIdle = false
+	o.mutex.Unlock()
+	err := o.printer.printRecords(records)
+	if err == nil && o.queue != nil {
+		err = o.queue.waitUntilEmpty()
+	}
+	if err != nil {
+		return err
+	}
+	o.writtenCount += len(records)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.writtenBytes += int64(writtenCount)
-	return err
+	o.processedOffset, o.readOffset = o.readOffset, o.printer.nextOffset
+	return nil
 }
 
-// getDeliveredOffset returns the offset after the last event that is completely written. Bytes
-// that are still in a pipe count only if isFinal is true and a process can still read them.
-func (o *trackedOutput) getDeliveredOffset(isFinal bool) (nextOffset client.Offset, isPipeClosed bool) {
+// getDeliveredOffset returns the offset to save. Nothing proves that the newest event is processed,
+// so it counts once a consumer that is still running has read it.
+func (o *trackedOutput) getDeliveredOffset() (nextOffset client.Offset, isConsumerClosed bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	unreadBytes, isPipeClosed := inspectPipe(o.destination)
-	if isFinal && !isPipeClosed {
-		unreadBytes = 0
+	if isConsumerClosed = o.queue != nil && o.queue.waitForClose(0); o.isIdle && !isConsumerClosed {
+		o.processedOffset = o.readOffset
 	}
-	for len(o.marks) > 0 && o.marks[0].byteCount <= o.writtenBytes-int64(unreadBytes) {
-		o.deliveredOffset, o.marks = o.marks[0].nextOffset, o.marks[1:]
-	}
-	return o.deliveredOffset, isPipeClosed
-}
-
-// inspectPipe returns zero values unless output is a pipe, on which neither system call can fail.
-func inspectPipe(output io.Writer) (unreadBytes int, isClosed bool) {
-	file, isFile := output.(*os.File)
-	if !isFile {
-		return 0, false
-	}
-	if info, err := file.Stat(); err != nil || info.Mode().Type() != os.ModeNamedPipe {
-		return 0, false
-	}
-	descriptors := []unix.PollFd{{Fd: int32(file.Fd())}}
-	_, _ = unix.Poll(descriptors, 0)
-	unreadBytes, _ = unix.IoctlGetInt(int(file.Fd()), unix.TIOCINQ)
-	return unreadBytes, descriptors[0].Revents&unix.POLLERR != 0
+	return o.processedOffset, isConsumerClosed
 }

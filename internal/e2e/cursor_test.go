@@ -35,7 +35,9 @@ func TestCursorsAndFiltersOverHTTP(t *testing.T) {
 		{"PUT", "/v1/cursors/a%0Ab", `{"next_offset": 1}`, 400, "control character"},
 		{"POST", path, "", 405, "PUT, DELETE"},
 		{"GET", path, "", 200, `{"name":"eu/billing é","next_offset":4,`},
-		{"PUT", path, `{"name":"eu/billing é","next_offset":1,"version":1}`, 200, `"next_offset":1`},
+		{"PUT", path, `{"name":"eu/billing é","next_offset":2,"version":1}`, 412, "version_conflict"},
+		{"DELETE", path, `{"version":1}`, 412, "version_conflict"},
+		{"PUT", path, `{"name":"eu/billing é","next_offset":1}`, 200, `"next_offset":1`},
 		{"GET", "/v1/cursors?prefix=eu/", "", 200, `"lag":3`},
 		{"DELETE", path, "", 204, ""},
 		{"GET", path, "", 404, "not_found"},
@@ -61,7 +63,7 @@ func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
 	}
 	_, err := connected.Append(t.Context(), "lines", events...)
 	requireNoError(t, err)
-	for _, name := range []string{"closed-pipe", "interrupt"} {
+	for _, name := range []string{"closed-pipe", "interrupt", "interrupt-while-reading"} {
 		reader, writer, err := os.Pipe()
 		requireNoError(t, err)
 		defer reader.Close()
@@ -69,17 +71,22 @@ func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
 		tail.Stdout, tail.Stderr = writer, t.Output()
 		requireNoError(t, tail.Start())
 		writer.Close()
-		byteCount, err := io.CopyN(io.Discard, reader, 3*lineBytes+lineBytes/2)
+		_, err = io.CopyN(io.Discard, reader, 3*lineBytes+lineBytes/2)
 		requireNoError(t, err)
-		if name == "interrupt" {
-			requireNoError(t, tail.Process.Signal(syscall.SIGINT))
-		} else {
+		// The third line may still be in process, because the fourth is not read to its end.
+		expected := client.Offset(2)
+		if name == "closed-pipe" {
 			reader.Close()
+		} else {
+			requireNoError(t, tail.Process.Signal(syscall.SIGINT))
+		}
+		if name == "interrupt-while-reading" {
+			remainingBytes, err := io.Copy(io.Discard, reader)
+			requireNoError(t, err)
+			expected = client.Offset((3*lineBytes + lineBytes/2 + remainingBytes) / lineBytes)
 		}
 		requireNoError(t, tail.Wait())
-		remainingBytes, _ := io.Copy(io.Discard, reader) // A closed reader has none.
-		cursor, err := connected.GetCursor(t.Context(), name)
-		if expected := client.Offset((byteCount + remainingBytes) / lineBytes); err != nil || cursor.NextOffset != expected {
+		if cursor, err := connected.GetCursor(t.Context(), name); err != nil || cursor.NextOffset != expected {
 			t.Errorf("the cursor is %+v (%v), expected next offset %d", cursor, err, expected)
 		}
 	}

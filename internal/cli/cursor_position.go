@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+var errTimeInFuture = errors.New("the time is in the future, so it has no offset yet; use an earlier time, or end")
+
+// resolvePosition converts an argument that is an offset, a time or "end".
+func resolvePosition(command *cobra.Command, cluster *client.Client, position string) (client.Offset, error) {
+	if position == "end" {
+		return findEndOffset(command.Context(), cluster)
+	}
+	if offset, err := strconv.ParseUint(position, 10, 64); err == nil {
+		return client.Offset(offset), checkOffsetArgument(command, cluster, client.Offset(offset))
+	}
+	since, err := parseStartTime(position)
+	if err != nil {
+		return 0, fmt.Errorf("the position is %q; use an offset, an RFC 3339 time such as 2027-01-31T08:00:00Z, or end", position)
+	}
+	return findCursorPosition(command.Context(), cluster, since)
+}
+
+// findCursorPosition returns the first offset at or after since, or else the end of the log, unless since is in the future.
+func findCursorPosition(ctx context.Context, cluster *client.Client, since time.Time) (client.Offset, error) {
+	isInFuture := since.After(time.Now())
+	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Limit: 1, Consistency: client.ConsistencyLeader})
+	if err == nil && page.RepeatSince && isInFuture {
+		err = errTimeInFuture
+	}
+	return page.NextOffset - client.Offset(len(page.Records)), err
+}
