@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
@@ -58,6 +59,8 @@ type Config struct {
 	// AllowsUnpinnedReads is as in service.HistoryGuard.
 	AllowsUnpinnedReads bool
 
+	// ReadWallClock is a voter's source of timestamps. Nil selects time.Now.
+	ReadWallClock func() time.Time
 	// Logger never blocks its caller.
 	Logger *slog.Logger
 }

@@ -137,7 +137,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		return nil, err
 	}
 	c.log = host.NewFeed(c.history, image.Committed)
-	c.wallClocks = newWallClocks(names, c.self, time.Now)
+	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
 	c.pipeline, err = intake.New(intake.Config{
 		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,

@@ -31,6 +31,9 @@ type wallClocks struct {
 }
 
 func newWallClocks(names []string, self raft.VoterID, readWallClock func() time.Time) *wallClocks {
+	if readWallClock == nil {
+		readWallClock = time.Now
+	}
 	return &wallClocks{names: names, readWallClock: readWallClock, clock: logclock.New(int(self), len(names), clock.Now())}
 }
 
