@@ -69,6 +69,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [tls-latency](tls-latency.md): The p99 with TLS at peak load
 - [tls-storm](tls-storm.md): The reconnect storm with TLS
 - [gossip-authentication](gossip-authentication.md): Forged and replayed gossip
+- [token-leases](token-leases.md): Revocation on members that are cut off, paused or restored
 - [tokens](tokens.md): Clients' tokens and their revocation
 
 ## Operations

@@ -22,7 +22,7 @@ restarts, and a gateway must not be able to create a token.
 | Gossip carries the count, and a member that is behind fetches from any voter | Chosen: 4 bytes a packet. The last of 630 members had the list 1.8 s after `token revoke` started (`scripts/measure-revocation`, one run on 14 busy cores). |
 
 The set only grows, so lists merge by union, and a false count costs one fetch a second. Each voter answers from its own copy after a
-commit confirmation, so the leader sends no lists.
+commit confirmation, so the leader sends no lists. Gossip alone later proved insufficient; see `token-leases.md`.
 
 ## What went wrong
 

@@ -21,7 +21,7 @@ func newUnconfirmedAuthenticator() *Authenticator {
 
 func newConfirmedAuthenticator() *Authenticator {
 	authenticator := newUnconfirmedAuthenticator()
-	authenticator.AddRevocations(nil, true)
+	authenticator.RenewLease(Lease{StartTime: time.Now(), Duration: time.Hour})
 	return authenticator
 }
 
@@ -69,7 +69,10 @@ func TestInvalidTokensAreRejectedAndNotQuoted(t *testing.T) {
 
 func TestGrantEndsWithItsToken(t *testing.T) {
 	for name, invalidate := range map[string]func(*Authenticator){
-		"revoked":     func(a *Authenticator) { a.AddRevocations([]TokenID{{1}}, false); a.AddRevocations(nil, true) },
+		"revoked": func(a *Authenticator) {
+			a.AddRevocations([]TokenID{{1}})
+			a.RenewLease(Lease{StartTime: time.Now(), Duration: time.Hour})
+		},
 		"current key": func(a *Authenticator) { a.SetKeys([]ed25519.PublicKey{otherKey.Public().(ed25519.PublicKey)}) },
 		"expired":     func(*Authenticator) { time.Sleep(time.Hour) },
 	} {
@@ -97,7 +100,7 @@ func TestEventsNeedConfirmedRevocations(t *testing.T) {
 				t.Errorf("scope %s before any voter's list: %v, expected no_quorum", scope, err)
 			}
 		}
-		authenticator.AddRevocations(nil, false)
+		authenticator.AddRevocations(nil)
 		for scope, expected := range map[Scope]error{ScopeAppend: problem.NoQuorum, ScopeRead: problem.NoQuorum, ScopeAny: nil, ScopeAdmin: nil} {
 			if err := grant.Authorize(scope); !errors.Is(err, expected) {
 				t.Errorf("scope %s: %v, expected %v", scope, err, expected)
@@ -109,9 +112,9 @@ func TestEventsNeedConfirmedRevocations(t *testing.T) {
 func TestHeldRequestSeesTheFirstConfirmedList(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authenticator := newUnconfirmedAuthenticator()
-		authenticator.AddRevocations(nil, false)
+		authenticator.AddRevocations(nil)
 		grant := requireGrant(t, authenticator, Claims{ID: TokenID{1}, Scopes: []Scope{ScopeAppend}})
-		time.AfterFunc(time.Second, func() { authenticator.AddRevocations([]TokenID{{1}}, true) })
+		time.AfterFunc(time.Second, func() { authenticator.AddRevocations([]TokenID{{1}}) })
 		if err := grant.Authorize(ScopeAppend); !errors.Is(err, problem.Unauthenticated) {
 			t.Errorf("error is %v, expected unauthenticated", err)
 		}

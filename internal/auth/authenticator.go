@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
 	a := &Authenticator{revocations: revocationState{
 		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(),
 		outdated: notify.NewSignal(), startupEnded: newLatch(),
+		listedIDs: map[TokenID]struct{}{}, lease: leaseState{demand: notify.NewSignal()},
 	}}
 	time.AfterFunc(StartupTimeout, a.EndStartup)
 	a.SetKeys(keys)
@@ -47,15 +49,17 @@ func (a *Authenticator) SetKeys(keys []ed25519.PublicKey) {
 }
 
 // Authenticate returns the Grant of token, or problem.Unauthenticated. A nil Authenticator
-// belongs to a member without credentials, and returns the nil Grant. Authenticate can block
-// only during the first StartupTimeout of the process.
+// belongs to a member without credentials, and returns the nil Grant. For a new token,
+// it can block as Grant.Authorize does.
 func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	if a == nil {
 		return nil, nil
 	}
 	digest := sha256.Sum256([]byte(token))
-	if cached, exists := a.grants.Load(digest); exists && cached.(*Grant).ctx.Err() == nil {
-		return cached.(*Grant), nil
+	if cached, exists := a.grants.Load(digest); exists {
+		if grant := cached.(*Grant); grant.ctx.Err() == nil && !grant.needsListingCheck() {
+			return grant, nil
+		}
 	}
 	decoded, err := decodeToken(token)
 	if err != nil {
@@ -65,7 +69,15 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 		return nil, errInvalidSignature
 	}
 	a.revocations.received.waitUntil(a.revocations.startupEnded)
-	return a.addGrant(digest, decoded.Claims)
+	grant, err := a.addGrant(digest, decoded.Claims)
+	if err != nil {
+		return nil, err
+	}
+	// Authorize reports the other errors, for each request.
+	if err := grant.checkListing(); errors.Is(err, problem.Unauthenticated) {
+		return nil, err
+	}
+	return grant, nil
 }
 
 // HasKey reports whether the key with id is trusted.
@@ -87,7 +99,7 @@ func (a *Authenticator) addGrant(digest [sha256.Size]byte, claims Claims) (*Gran
 	if cached, exists := a.grants.Load(digest); exists {
 		return cached.(*Grant), nil
 	}
-	grant := &Grant{claims: claims, revocations: &a.revocations}
+	grant := &Grant{claims: claims, authenticator: a}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	grant.ctx, grant.cancel = ctx, func(cause error) {
 		cancel(cause)

@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/notify"
@@ -58,32 +60,52 @@ func (l latch) waitUntil(timeout latch) bool {
 // therefore served only once a quorum has confirmed a list. Other requests must work without a
 // quorum, and use the list of any voter.
 type revocationState struct {
-	// ids is guarded by Authenticator.mutex.
-	ids                 map[TokenID]struct{}
+	// ids and listedIDs are guarded by Authenticator.mutex.
+	ids, listedIDs map[TokenID]struct{}
+	// hasListing is true if listedIDs was complete at the start of the lease.
+	hasListing          atomic.Bool
 	received, confirmed latch
 	startupEnded        latch
 	outdated            notify.Signal
+	lease               leaseState
 }
 
 // waitForList returns an error unless the list is current enough for a request that needs required.
 func (r *revocationState) waitForList(required Scope) error {
+	if r.lease.current.Load() == nil {
+		if isConfirmed, err := r.waitForFirstList(required); !isConfirmed {
+			return err
+		}
+	}
+	err := r.lease.waitForLease(time.Time{})
+	// Reads and `quorlog recover` must work without a quorum. Grant.AuthorizeEvents and
+	// Grant.RequireLease limit what they can then do.
+	if err != nil && (required == ScopeAny || required != ScopeAppend && errors.Is(err, errLeaseWithoutQuorum)) {
+		return nil
+	}
+	return err
+}
+
+// waitForFirstList returns neither isConfirmed nor an error if an unconfirmed list suffices.
+func (r *revocationState) waitForFirstList(required Scope) (isConfirmed bool, err error) {
 	switch {
 	case !r.received.waitUntil(r.startupEnded):
-		return errNoList
-	case required == ScopeAny || r.confirmed.waitUntil(r.startupEnded):
-		return nil
+		return false, errNoList
+	case required == ScopeAny:
+		return false, nil
+	case r.confirmed.waitUntil(r.startupEnded):
+		return true, nil
 	case required == ScopeAppend || required == ScopeRead:
-		return errUnconfirmed
+		return false, errUnconfirmed
 	}
-	return nil
+	return false, nil
 }
 
 // EndStartup releases the held requests early, so that they do not delay a shutdown.
 func (a *Authenticator) EndStartup() { a.revocations.startupEnded.set() }
 
-// AddRevocations ends the grants of ids. isConfirmed states that ids includes every revocation
-// that committed before this process started.
-func (a *Authenticator) AddRevocations(ids []TokenID, isConfirmed bool) {
+// AddRevocations ends the grants of ids.
+func (a *Authenticator) AddRevocations(ids []TokenID) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	previousCount := len(a.revocations.ids)
@@ -94,9 +116,6 @@ func (a *Authenticator) AddRevocations(ids []TokenID, isConfirmed bool) {
 		a.cancelInvalidGrantsLocked()
 	}
 	a.revocations.received.set()
-	if isConfirmed {
-		a.revocations.confirmed.set()
-	}
 }
 
 // ListRevocations returns the revoked IDs in any order.
@@ -126,5 +145,5 @@ func (a *Authenticator) OutdatedSignal() notify.Signal { return a.revocations.ou
 // HasRevocationList reports whether AddRevocations has been called.
 func (a *Authenticator) HasRevocationList() bool { return a.revocations.received.isSet() }
 
-// HasConfirmedRevocations reports whether appends and reads can be authorized.
+// HasConfirmedRevocations reports whether RenewLease has been called.
 func (a *Authenticator) HasConfirmedRevocations() bool { return a.revocations.confirmed.isSet() }

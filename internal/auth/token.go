@@ -45,6 +45,13 @@ func (id TokenID) String() string { return hex.EncodeToString(id[:]) }
 // MarshalText returns 16 hexadecimal digits.
 func (id TokenID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
+// ParseTokenID reads what String returned.
+func ParseTokenID(text string) (id TokenID, isValid bool) {
+	decoded, err := hex.DecodeString(text)
+	copy(id[:], decoded)
+	return id, err == nil && len(decoded) == len(id)
+}
+
 // ComputeKeyID returns a short public name for a key or a certificate.
 func ComputeKeyID(key []byte) string {
 	digest := sha256.Sum256(key)

@@ -60,7 +60,7 @@ func (a *Authority) exportAdmin(caPEM []byte) error {
 	// A missing or malformed token has no key ID, and is replaced too.
 	token, _ := credentials.NewDirectorySource(directory).ReadToken()
 	if claims, _ := auth.ReadClaims(token); claims.KeyID != auth.ComputeKeyID(key.Public().(ed25519.PublicKey)) {
-		claims = auth.Claims{ID: auth.NewTokenID(), Name: "admin", Scopes: []auth.Scope{auth.ScopeAdmin}, Cluster: a.state.Cluster}
+		claims = auth.Claims{ID: auth.NewTokenID(), Name: auth.InitialTokenName, Scopes: []auth.Scope{auth.ScopeAdmin}, Cluster: a.state.Cluster}
 		contents[credentials.TokenFileName] = []byte(auth.SignToken(claims, key) + "\n")
 	}
 	return writeDirectory(directory, contents)

@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/internal/authority"
 	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/tokenstore"
 )
 
@@ -122,26 +123,35 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke ID|NAME",
 		Short: "Revoke a token permanently, on every member",
-		Long:  "Revoke a token permanently. Within seconds every member rejects it and closes its connections.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Revoke a token permanently. The command takes about 5 s. Once it has returned, the token can
+change nothing and read no newer event, also on a member that is cut off or paused.`,
+		Args: cobra.ExactArgs(1),
 	}
 	connection := addConnectionFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return runTokenSession(command.Context(), connection, func(ctx context.Context, session tokenSession) error {
-			record, err := session.findRecord(ctx, arguments[0])
-			if err != nil {
+		var record tokenstore.Record
+		err := runTokenSession(command.Context(), connection, func(ctx context.Context, session tokenSession) (err error) {
+			if record, err = session.findRecord(ctx, arguments[0]); err != nil {
 				return err
 			}
 			if record.ID == session.ownClaims.ID {
 				return errors.New("this command itself uses that token; create another admin token, and revoke this one with --token-file")
 			}
 			record.IsRevoked = true
-			if err := session.PutRecord(ctx, record); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Revoked the token %s with ID %s.\n", escapeText(record.Name), record.ID)
-			return nil
+			return session.PutRecord(ctx, record)
 		})
+		if err != nil {
+			return err
+		}
+		if !notify.Sleep(command.Context(), auth.RevocationDelay) {
+			return fmt.Errorf("interrupted; the revocation has committed, and takes effect on every member within %.1f s", auth.RevocationDelay.Seconds())
+		}
+		if record.Name == "" {
+			fmt.Fprintf(command.OutOrStdout(), "Revoked the ID %s. The cluster listed no token with it, so check it for typing errors.\n", record.ID)
+		} else {
+			fmt.Fprintf(command.OutOrStdout(), "Revoked the token %s with ID %s.\n", escapeText(record.Name), record.ID)
+		}
+		return nil
 	}
 	return command
 }

@@ -84,10 +84,19 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 // findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
 func (s tokenSession) findRecord(ctx context.Context, idOrName string) (tokenstore.Record, error) {
 	records, err := s.ListRecords(ctx)
-	records = slices.DeleteFunc(records, func(record tokenstore.Record) bool { return record.ID.String() != idOrName && record.Name != idOrName })
+	if err != nil {
+		return tokenstore.Record{}, err
+	}
+	records = slices.DeleteFunc(records, func(record tokenstore.Record) bool {
+		return record.ID.String() != idOrName && (record.Name != idOrName || idOrName == "")
+	})
 	unrevoked := slices.DeleteFunc(slices.Clone(records), func(record tokenstore.Record) bool { return record.IsRevoked })
-	if len(records) == 0 || len(unrevoked) > 1 {
-		return tokenstore.Record{}, cmp.Or(err, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records)))
+	switch id, isID := auth.ParseTokenID(idOrName); {
+	case len(records) == 0 && isID:
+		// Members accept an unlisted admin token from `quorlog init`, so its ID must be revocable.
+		return tokenstore.Record{Claims: auth.Claims{ID: id}}, nil
+	case len(records) == 0 || len(unrevoked) > 1:
+		return tokenstore.Record{}, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
 	}
 	return append(unrevoked, records...)[0], nil
 }

@@ -133,7 +133,7 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errClosed
 	case a.isForPeer && !f.route.isDirect():
 		return errNoDirectRoute
-	case !f.route.exists() && now >= f.refusalStart:
+	case f.IsRefusing(now):
 		return errNoQuorum
 	case f.exceedsWindow(now, a) && f.isCommitStalled():
 		return errNoQuorum // The stall has filled the window.

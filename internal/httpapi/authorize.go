@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strings"
 
@@ -34,12 +35,16 @@ var scopesByRoute = map[*route]routeScopes{
 	routes[dashboard.AssetPathPrefix]: {get: auth.ScopePublic},
 }
 
+func getRequiredScope(request *http.Request, matched *route) auth.Scope {
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		return scopesByRoute[matched].get
+	}
+	return scopesByRoute[matched].other
+}
+
 // authorizeRequest returns a nil Grant if the request needs no token.
 func (h *handler) authorizeRequest(request *http.Request, matched *route) (*auth.Grant, error) {
-	required := scopesByRoute[matched].other
-	if request.Method == http.MethodGet || request.Method == http.MethodHead {
-		required = scopesByRoute[matched].get
-	}
+	required := getRequiredScope(request, matched)
 	if required == auth.ScopePublic {
 		return nil, nil
 	}
@@ -61,4 +66,29 @@ func (h *handler) authorizeHeader(authorization string, required auth.Scope) (*a
 // closeWithGrant ends a tail or an upload when its token ends, unless stop is called first.
 func closeWithGrant(request *http.Request, grant *auth.Grant) (stop func() bool) {
 	return context.AfterFunc(grant.Context(), func() { closeRequestConn(request.Context()) })
+}
+
+// attachGrant returns a request whose reads and body are authorized again as they proceed. After a
+// pause of the process, closeWithGrant alone would race with the data that waits in the socket.
+func attachGrant(request *http.Request, matched *route, grant *auth.Grant) *http.Request {
+	request = request.WithContext(auth.WithGrant(request.Context(), grant))
+	request.Body = authorizedBody{ReadCloser: request.Body, grant: grant, required: getRequiredScope(request, matched)}
+	return request
+}
+
+// authorizedBody discards what it reads while grant does not permit the request.
+type authorizedBody struct {
+	io.ReadCloser
+	grant    *auth.Grant
+	required auth.Scope
+}
+
+func (b authorizedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if byteCount > 0 {
+		if refusal := b.grant.Authorize(b.required); refusal != nil {
+			return 0, refusal
+		}
+	}
+	return byteCount, err
 }

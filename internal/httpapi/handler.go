@@ -64,6 +64,7 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 	}
 	if grant != nil {
 		defer closeWithGrant(request, grant)()
+		request = attachGrant(request, matched, grant)
 		// Authorization takes up to auth.StartupTimeout in a new process.
 		request = deductFromTimeout(request, time.Since(arrivalTime))
 	}

@@ -68,7 +68,7 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 			backend.Appender, backend.Reader, backend.RequestFinder, backend.CursorStore = recorder, recorder, recorder, recorder
 			backend.Authenticator = auth.NewAuthenticator([]ed25519.PublicKey{key.Public().(ed25519.PublicKey)})
 			server, token := startServer(t, backend), auth.SignToken(auth.Claims{Scopes: []auth.Scope{auth.ScopeAdmin}}, key)
-			time.AfterFunc(confirmationDelay, func() { backend.Authenticator.AddRevocations(nil, true) })
+			time.AfterFunc(confirmationDelay, func() { backend.Authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour}) })
 			response := server.sendRequest(request.method, request.target, request.body, "Authorization", "Bearer "+token, "Idempotency-Key", "a")
 			defer response.Body.Close()
 			if len(recorder.timeouts) == 0 {

@@ -87,13 +87,14 @@ func respondWith(response kmsg.Response) respondFunc {
 // serveInOrder decodes and serves a request on the responder, after all earlier ones are answered.
 func serveInOrder[Body kmsg.Request](serve func(*connection, context.Context, *request, Body) kmsg.Response) startFunc {
 	return func(c *connection, _ context.Context, received *request) (respondFunc, error) {
+		grant := c.login.grant
 		return func(ctx context.Context) (kmsg.Response, error) {
 			body := received.key.Request()
 			body.SetVersion(received.version)
 			if err := body.ReadFrom(received.body); err != nil {
 				return nil, fmt.Errorf("decode %s: %w", received.key.Name(), err)
 			}
-			return serve(c, ctx, received, body.(Body)), nil
+			return serve(c, auth.WithGrant(ctx, grant), received, body.(Body)), nil
 		}, nil
 	}
 }

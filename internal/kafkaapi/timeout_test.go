@@ -26,7 +26,7 @@ func (r deadlineRecorder) Append(_ event.Append, deadline time.Time, callback se
 func TestProduceTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 	key, deadlines := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make(deadlineRecorder, 1)
 	authenticator := auth.NewAuthenticator([]ed25519.PublicKey{key.Public().(ed25519.PublicKey)})
-	authenticator.AddRevocations(nil, false)
+	authenticator.AddRevocations(nil)
 	config := newConfig(servicetest.NewLog())
 	config.Backend.Appender, config.Backend.Authenticator = deadlines, authenticator
 	conn, token := dialNewServer(t, config), auth.SignToken(auth.Claims{Scopes: []auth.Scope{auth.ScopeAppend}}, key)
@@ -36,7 +36,7 @@ func TestProduceTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 	conn.sendBatch(testBatch{}, "a")
 	time.Sleep(time.Second)
 	confirmationTime := time.Now()
-	authenticator.AddRevocations(nil, true)
+	authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour})
 	conn.expectProduceError(kerr.RequestTimedOut)
 	if timeout := (<-deadlines).Sub(confirmationTime); timeout >= service.DefaultTimeout {
 		t.Fatalf("the timeout after the confirmation is %s, expected less than %s", timeout, service.DefaultTimeout)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -61,7 +62,11 @@ func (c *Client) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
 func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (event.Index, error) {
 	request := wire.Encoder{Buffer: []byte{operationWrite}}
 	record.Encode(&request)
-	reply, err := c.uplink.CallState(ctx, request.Buffer)
+	var reply []byte
+	err := auth.GetGrant(ctx).RequireLease()
+	if err == nil {
+		reply, err = c.uplink.CallState(ctx, request.Buffer)
+	}
 	decoder := wire.NewDecoder(reply)
 	version := event.Index(decoder.ReadUvarint())
 	if err == nil {

@@ -27,7 +27,9 @@ type Machine struct {
 	// deletionIndexes holds the index of the latest deletion in each hash bucket of keys. Unlike
 	// tombstones it is bounded, and a collision only costs a writer one retry.
 	deletionIndexes [256]event.Index
-	results         resultWindow
+	// writeIndexes holds, for each namespace, an index that no entry's version exceeds. Snapshots omit it.
+	writeIndexes [len(namespaces)]event.Index
+	results      resultWindow
 	// featureLevel is the highest among the batches through tip.
 	featureLevel wire.FeatureLevel
 }
@@ -120,6 +122,7 @@ func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
 	if entry.Value != nil {
 		entry.Value = bytes.Clone(entry.Value)
 		m.entries[entry.Key] = entry
+		m.writeIndexes[namespace] = max(m.writeIndexes[namespace], entry.Version)
 	} else {
 		delete(m.entries, entry.Key)
 		m.deletionIndexes[hashKey(entry.Key)] = entry.Version

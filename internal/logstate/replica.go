@@ -49,6 +49,8 @@ type Config struct {
 type Replica struct {
 	config  Config
 	changed notify.Broadcast
+	// recentCommit belongs to Server.
+	recentCommit recentCommit
 
 	mutex   sync.Mutex
 	machine *Machine

@@ -16,11 +16,14 @@ import (
 //	operationGet u8 | key bytes             entries (0 or 1)
 //	operationList u8 | prefix bytes         entries
 //	operationSnapshot u8 | empty bytes      snapshot
+//	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
+//	                                        index uvarint | entries (wire version 2)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
 	operationList
 	operationSnapshot
+	operationListChanges
 )
 
 // Caller executes encoded calls on the leader.
@@ -39,6 +42,13 @@ type Server struct {
 
 // CallState implements Caller.
 func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
+	if decoder := wire.NewDecoder(request); decoder.ReadUint8() == operationListChanges {
+		query := decodeChangeQuery(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, problem.Convert(err, problem.InvalidRequest)
+		}
+		return s.serveChanges(ctx, query)
+	}
 	operation, record, err := decodeCall(request)
 	switch {
 	case err != nil:
@@ -92,11 +102,16 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 	if err != nil {
 		return nil, err
 	}
+	return s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte { return encodeReadReply(machine, operation, key) })
+}
+
+// encodeAtCommit calls encode once the replica covers commit.
+func (s Server) encodeAtCommit(ctx context.Context, commit event.Tip, encode func(*Machine) []byte) ([]byte, error) {
 	var reply []byte
-	err = s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
+	err := s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
 		// A checkpoint beyond the end of the log has not been compared with the checksum chain yet.
 		if tip := machine.Tip(); tip == commit || tip.Index > commit.Index && tip.Index <= s.Replica.config.Log.Tip().Index {
-			reply = encodeReadReply(machine, operation, key)
+			reply = encode(machine)
 		}
 		return reply != nil
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/tokenstore"
@@ -39,15 +40,16 @@ func (h *Host) wrapListener(listener net.Listener) net.Listener {
 }
 
 // maintainCredentials follows revocations and reload requests until ctx ends.
-func (h *Host) maintainCredentials(ctx context.Context) {
+func (h *Host) maintainCredentials(ctx context.Context, role Role) {
 	if h.Identity.Member == nil {
 		return
 	}
-	var fetcher sync.WaitGroup
-	defer fetcher.Wait()
-	fetcher.Go(func() {
-		tokenstore.FetchRevocations(ctx, h.Dialer, func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) }, h.Config.Logger)
-	})
+	tokens := &tokenstore.Subscriber{
+		Dialer: h.Dialer, ListVoters: func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		ListChanges: h.State.ListChanges, IsWithoutQuorum: h.Uplink.IsRefusing, Logger: h.Config.Logger,
+		GetEndOffset: func() event.Offset { return max(role.GetStatus().EndOffset, h.Uplink.GetEndOffset()) },
+	}
+	defer StartComponent(tokens.Run)()
 	for notify.Wait(ctx, h.Config.ReloadSignals) {
 		h.reloadCredentials(ctx)
 	}

@@ -35,6 +35,9 @@ type Role struct {
 // Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener
 // fails. It then answers the requests in flight, and only afterwards stops the rest.
 func (h *Host) Serve(ctx context.Context, role Role) error {
+	if h.Identity.Authenticator != nil {
+		role.Reader = service.AuthorizedReader{Reader: role.Reader}
+	}
 	backend := h.newBackend(role)
 	h.Metrics.RegisterStatus(backend)
 	if h.Config.DataDirectory != "" {
@@ -49,7 +52,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer StartComponent(h.Uplink.Run)()
 	defer StartComponent(h.runGossip)()
-	defer StartComponent(h.maintainCredentials)()
+	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
 	apis, serving := errgroup.WithContext(ctx)

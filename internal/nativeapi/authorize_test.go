@@ -47,10 +47,10 @@ func TestTimeoutIncludesTheWaitForRevocations(t *testing.T) {
 		recorder, backend := timeoutRecorder{timeouts: make(chan time.Duration, 1)}, servicetest.NewLog().NewBackend()
 		backend.Appender, backend.Reader = recorder, recorder
 		authenticator := auth.NewAuthenticator(member.ListTokenKeys())
-		authenticator.AddRevocations(nil, false)
+		authenticator.AddRevocations(nil)
 		_, address := startServerAs(t, backend, &transport.Identity{Name: "gateway-1", Security: transport.Security{Member: member, Authenticator: authenticator}})
 		conn := dialServerAs(t, address, &transport.Identity{Security: transport.Security{Client: admin}})
-		time.AfterFunc(confirmationDelay, func() { authenticator.AddRevocations(nil, true) })
+		time.AfterFunc(confirmationDelay, func() { authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour}) })
 		conn.sendRequest(request)
 		conn.expectReply(1, nil)
 		if timeout, limit := <-recorder.timeouts, service.DefaultTimeout-confirmationDelay/2; timeout <= 0 || timeout > limit {

@@ -3,14 +3,11 @@ package tokenstore
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
 )
 
 const (
@@ -23,69 +20,89 @@ const (
 	maxRetryDelay   = 250 * time.Millisecond
 	// minFetchInterval bounds the load that a false count in gossip can cause.
 	minFetchInterval = time.Second
-	// maxFetchInterval bounds the delay of a revocation on a member that receives no gossip.
-	maxFetchInterval = 5 * time.Minute
+	// maxFetchInterval is how often a member without a quorum asks a voter, which may know more revocations.
+	maxFetchInterval = 30 * time.Second
 	warningInterval  = time.Minute
 )
 
 var errNoVoter = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
 
-// FetchRevocations keeps the Authenticator of dialer current until ctx ends. It asks a voter at
-// the start, and whenever gossip shows that another member knows more revocations.
-func FetchRevocations(ctx context.Context, dialer transport.Dialer, listVoters func() []service.Endpoint, logger *slog.Logger) {
-	authenticator, retryDelay, loggedCount := dialer.Identity.Authenticator, minRetryDelay, 0
-	defer authenticator.EndStartup()
-	replyTimeout, warningTime := minReplyTimeout, time.Now().Add(auth.StartupTimeout)
-	for attempt := rand.IntN(1 << 16); ctx.Err() == nil; attempt++ {
-		err := errNoVoter
-		if voters := listVoters(); len(voters) > 0 {
-			err = fetchFromVoter(ctx, dialer, voters[attempt%len(voters)].Address, replyTimeout)
-		}
-		if err != nil {
-			// A member without a list shows nobody its status, so only its log can name the cause.
-			if now := time.Now(); now.After(warningTime) && !authenticator.HasConfirmedRevocations() && ctx.Err() == nil {
-				warningTime = now.Add(warningInterval)
-				logger.Warn("cannot fetch the list of revoked tokens; retrying", "error", err)
-			}
-			notify.Sleep(ctx, retryDelay)
-			retryDelay, replyTimeout = min(2*retryDelay, maxRetryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
-			continue
-		}
-		retryDelay, replyTimeout = minRetryDelay, minReplyTimeout
-		if count := authenticator.CountRevocations(); count > loggedCount {
-			loggedCount = count
-			logger.Info("learned of revoked tokens", "count", count)
-		}
-		outdated := authenticator.OutdatedSignal()
+// fetchLists asks a voter at the start, when a renewal has failed, and when gossip shows that
+// another member knows more revocations, which then take effect before the next renewal.
+func (s *Subscriber) fetchLists(ctx context.Context) {
+	outdated := s.Dialer.Identity.Authenticator.OutdatedSignal()
+	for voterIndex := rand.IntN(1 << 16); ctx.Err() == nil; {
+		voterIndex = s.fetchFromAnyVoter(ctx, voterIndex)
 		select {
 		case <-outdated: // This hint preceded the fetch. The next heartbeat repeats one that still holds.
 		default:
 		}
 		notify.Sleep(ctx, minFetchInterval)
-		notify.WaitWithTimeout(ctx, outdated, maxFetchInterval-rand.N(maxFetchInterval/2))
+		for isDue := false; !isDue; {
+			select {
+			case <-time.After(maxFetchInterval - rand.N(maxFetchInterval/2)):
+				isDue = s.IsWithoutQuorum()
+			case <-outdated:
+				isDue = true
+			case <-s.fetchRequest:
+				isDue = true
+			case <-ctx.Done():
+				return
+			}
+		}
 	}
 }
 
+// fetchFromAnyVoter returns the voterIndex of the next call. A member that has had a lease
+// makes only one attempt without a quorum, so that all members do not keep dialing the remaining voters.
+func (s *Subscriber) fetchFromAnyVoter(ctx context.Context, voterIndex int) int {
+	authenticator := s.Dialer.Identity.Authenticator
+	retryDelay, replyTimeout, warningTime := minRetryDelay, minReplyTimeout, time.Now().Add(auth.StartupTimeout)
+	for ; ctx.Err() == nil; voterIndex++ {
+		err := errNoVoter
+		if voters := s.ListVoters(); len(voters) > 0 {
+			err = s.fetchFromVoter(ctx, voters[voterIndex%len(voters)].Address, replyTimeout)
+		}
+		if err == nil {
+			break
+		}
+		if authenticator.HasConfirmedRevocations() && s.IsWithoutQuorum() {
+			return voterIndex + 1
+		}
+		// A member without a list shows nobody its status, so only its log can name the cause.
+		if now := time.Now(); now.After(warningTime) && ctx.Err() == nil {
+			warningTime = now.Add(warningInterval)
+			s.Logger.Warn("cannot fetch the list of revoked tokens; retrying", "error", err)
+		}
+		notify.Sleep(ctx, retryDelay)
+		retryDelay, replyTimeout = min(2*retryDelay, maxRetryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
+	}
+	return voterIndex
+}
+
 // fetchFromVoter succeeds once it has a confirmed list.
-func fetchFromVoter(ctx context.Context, dialer transport.Dialer, address string, replyTimeout time.Duration) error {
+func (s *Subscriber) fetchFromVoter(ctx context.Context, address string, replyTimeout time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := sendRequest(ctx, dialer, address, kindFetch, nil)
+	startTime := time.Now()
+	conn, err := sendRequest(ctx, s.Dialer, address, kindFetch, nil)
 	if err != nil {
 		return err
 	}
 	conn.SetReceiveDeadline(time.Now().Add(replyTimeout))
-	for isConfirmed := false; !isConfirmed; {
+	for {
 		reply, err := receiveReply(conn)
 		if err != nil {
 			return err
 		}
-		ids, err := decodeIDs(reply.Payload)
+		update, err := decodeList(reply)
 		if err != nil {
 			return err
 		}
-		isConfirmed = reply.Kind == kindConfirmedIDs
-		dialer.Identity.Authenticator.AddRevocations(ids, isConfirmed)
+		if reply.Kind != kindUnconfirmedIDs {
+			s.applyUpdate(startTime, update)
+			return nil
+		}
+		s.Dialer.Identity.Authenticator.AddRevocations(update.revokedIDs)
 	}
-	return nil
 }

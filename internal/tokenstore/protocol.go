@@ -3,11 +3,13 @@
 package tokenstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -16,7 +18,9 @@ import (
 // transport.ChannelTokens carries one request to a voter. Its handshake has the version.
 //
 //	request               replies
-//	kindFetch             at most one kindUnconfirmedIDs, then kindConfirmedIDs: token ID 8 bytes...
+//	kindFetch             at most one kindUnconfirmedIDs, then kindConfirmedIDs: revoked token ID 8 bytes...
+//	                      From wire version 2, kindConfirmedList replaces kindConfirmedIDs:
+//	                      batch index uvarint | revoked token IDs bytes | other listed token IDs bytes
 //	kindPut record        kindRecords, empty
 //	kindList              kindRecords record...
 //
@@ -29,6 +33,7 @@ const (
 	kindConfirmedIDs
 	kindRecords
 	kindProblem
+	kindConfirmedList
 )
 
 const recordVersion = 1
@@ -82,6 +87,28 @@ func decodeIDs(payload []byte) (ids []auth.TokenID, err error) {
 		ids = append(ids, auth.TokenID(encoded))
 	}
 	return ids, nil
+}
+
+func (u listUpdate) encode() []byte {
+	var encoder wire.Encoder
+	encoder.PutUvarint(uint64(u.index))
+	encoder.PutBytes(encodeIDs(u.revokedIDs))
+	encoder.PutBytes(encodeIDs(u.listedIDs))
+	return encoder.Buffer
+}
+
+// decodeList reads any reply to kindFetch.
+func decodeList(reply transport.Frame) (update listUpdate, err error) {
+	if reply.Kind != kindConfirmedList {
+		update.revokedIDs, err = decodeIDs(reply.Payload)
+		return update, err
+	}
+	decoder := wire.NewDecoder(reply.Payload)
+	update.index = event.Index(decoder.ReadUvarint())
+	var revokedError, listedError error
+	update.revokedIDs, revokedError = decodeIDs(decoder.ReadBytes())
+	update.listedIDs, listedError = decodeIDs(decoder.ReadBytes())
+	return update, cmp.Or(decoder.Finish(), revokedError, listedError)
 }
 
 // sendRequest returns a connection that is open until ctx ends.

@@ -38,17 +38,18 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 		return nil
 	}
 	if err == nil && record.IsRevoked {
-		s.Authenticator.AddRevocations([]auth.TokenID{record.ID}, false)
+		s.Authenticator.AddRevocations([]auth.TokenID{record.ID})
 	}
 	return err
 }
 
-// deleteObsoleteRecord removes the record of one token that no member accepts anyway.
+// deleteObsoleteRecord removes the record of one token that no member accepts anyway. The
+// revocation of an unlisted ID has no KeyID, and stays.
 func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	entries, _ := s.Replica.List(keyPrefix)
 	for _, entry := range entries {
 		record, err := decodeRecord(entry.Value)
-		if err == nil && (record.HasExpired(time.Now().Add(-expiredRetention)) || !s.Authenticator.HasKey(record.KeyID)) {
+		if err == nil && (record.HasExpired(time.Now().Add(-expiredRetention)) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
 			return s.State.PutState(ctx, entry.Key, nil)
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Server) LoadRevocations() {
 	saved, err := readRevocationFile(path)
 	if err == nil {
 		s.savedCount = len(saved)
-		s.Authenticator.AddRevocations(saved, false)
+		s.Authenticator.AddRevocations(saved)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.Logger.Warn("rebuilding the list of revoked tokens from the log", "path", path, "error", err)
 	}
@@ -76,13 +76,10 @@ func readRevocationFile(path string) ([]auth.TokenID, error) {
 	return decodeIDs(payload)
 }
 
-func (s *Server) applyReplica() {
-	var ids []auth.TokenID
-	entries, _ := s.Replica.List(keyPrefix)
-	for _, entry := range entries {
-		if record, err := decodeRecord(entry.Value); err == nil && record.IsRevoked {
-			ids = append(ids, record.ID)
-		}
-	}
-	s.Authenticator.AddRevocations(ids, false)
+// applyReplica returns the list in this voter's copy of the state.
+func (s *Server) applyReplica() listUpdate {
+	entries, tip := s.Replica.List(keyPrefix)
+	list := newListUpdate(entries, tip.Index)
+	s.Authenticator.AddRevocations(list.revokedIDs)
+	return list
 }

@@ -79,13 +79,10 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 }
 
 func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) error {
-	sendIDs := func(kind transport.Kind) error {
-		s.applyReplica()
-		return conn.Send(kind, encodeIDs(s.Authenticator.ListRevocations()))
-	}
 	defer time.AfterFunc(confirmationDelay, func() {
 		if !s.isWaitingForPeerList() {
-			_ = sendIDs(kindUnconfirmedIDs)
+			s.applyReplica()
+			_ = conn.Send(kindUnconfirmedIDs, encodeIDs(s.Authenticator.ListRevocations()))
 		}
 	}).Stop()
 	for s.waitForCurrentReplica(ctx) != nil {
@@ -93,7 +90,12 @@ func (s *Server) sendRevocations(ctx context.Context, conn *transport.Conn) erro
 			return ctx.Err()
 		}
 	}
-	return sendIDs(kindConfirmedIDs)
+	list := s.applyReplica()
+	list.revokedIDs = s.Authenticator.ListRevocations()
+	if conn.Version() < wire.Version2 {
+		return conn.Send(kindConfirmedIDs, encodeIDs(list.revokedIDs))
+	}
+	return conn.Send(kindConfirmedList, list.encode())
 }
 
 // waitForCurrentReplica lets each voter answer from its own copy, so that a revocation does not

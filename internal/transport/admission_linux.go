@@ -54,6 +54,7 @@ func (a *admission) admitPeer(conn *Conn) error {
 		return nil
 	}
 	conn.grant, err = security.Authenticator.Authenticate(token)
+	conn.ctx = auth.WithGrant(conn.ctx, conn.grant)
 	return err
 }
 

@@ -197,7 +197,7 @@ func TestRevocationClosesTheConnection(t *testing.T) {
 	defer conn.Close()
 	_, token := client.Client.PrepareDial()
 	claims, _ := auth.ReadClaims(token)
-	server.Authenticator.AddRevocations([]auth.TokenID{claims.ID}, true)
+	server.Authenticator.AddRevocations([]auth.TokenID{claims.ID})
 	_, err := conn.Receive()
 	requireError(t, err, syscall.ECONNRESET)
 	requireError(t, checkDial(client, address, ChannelClient), problem.Unauthenticated)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -98,4 +99,11 @@ func (c *Client) CallState(ctx context.Context, request []byte) ([]byte, error) 
 	c.submitOperation(forward.Operation{Kind: forward.KindState, Append: event.Append{Payload: request}}, deadline, call)
 	outcome, err := call.waitForOutcome(ctx)
 	return []byte(outcome.Document), err
+}
+
+// IsRefusing reports whether every new request is refused at once, for lack of a quorum or after Close.
+func (c *Client) IsRefusing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.forwarder.IsRefusing(clock.Now())
 }

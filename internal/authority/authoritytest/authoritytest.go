@@ -3,6 +3,7 @@ package authoritytest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/authority"
@@ -39,7 +40,7 @@ func (c *Cluster) IssueMember(role service.Role, name string) (*credentials.Memb
 	member, err := credentials.LoadMember(authority.GetMemberDirectory(c.Directory, name), role, name)
 	c.requireNoError(err)
 	authenticator := auth.NewAuthenticator(member.ListTokenKeys())
-	authenticator.AddRevocations(nil, true)
+	authenticator.RenewLease(auth.Lease{StartTime: time.Now(), Duration: time.Hour})
 	return member, authenticator
 }
 
