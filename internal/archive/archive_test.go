@@ -80,6 +80,17 @@ func buildArchive(t testing.TB, log []event.Batch, batchCount int) (store *memor
 	return store, catalog, objects
 }
 
+func getDamage(object ScannedObject) error { return object.Damage }
+
+func findHistories(t *testing.T, store *memoryStore) Histories {
+	reader := NewReader(store, time.Minute)
+	listings, err := reader.ListClusters(t.Context(), testClusterID)
+	segmenttest.RequireNoError(t, err)
+	histories, err := reader.FindHistories(t.Context(), listings[testClusterID])
+	segmenttest.RequireNoError(t, err)
+	return histories
+}
+
 func readIndex(t *testing.T, reader *Reader, catalog Catalog, index int) error {
 	_, err := reader.ReadBatches(t.Context(), catalog, feedplan.NewQuery(feedplan.AtIndex(event.Index(index)), 1))
 	return err
@@ -101,14 +112,11 @@ func TestReadsEqualAScanOfTheLog(t *testing.T) {
 			}
 		}
 		reader := NewReader(store, time.Minute)
-		newest, err := reader.ListNewestObjects(t.Context())
-		segmenttest.RequireNoError(t, err)
-		listed, err := reader.LoadCatalog(t.Context(), newest[testClusterID])
-		segmenttest.RequireNoError(t, err)
+		listed := findHistories(t, store).Catalogs[0]
 		var scanned []event.Batch
-		segmenttest.RequireNoError(t, reader.ScanBatches(t.Context(), listed, func(batches []event.Batch) error {
-			scanned = append(scanned, batches...)
-			return nil
+		segmenttest.RequireNoError(t, reader.ScanObjects(t.Context(), listed, func(object ScannedObject) error {
+			scanned = append(scanned, object.Batches...)
+			return object.Damage
 		}))
 		if !reflect.DeepEqual(listed, catalog) || !segmenttest.AreEqual(scanned, log) {
 			t.Fatalf("the listed catalog ends with %+v and has %d batches", listed.GetLast(), len(scanned))

@@ -51,7 +51,9 @@ type Config struct {
 	// Name is one of VoterNames, which is sorted.
 	Name       string
 	VoterNames []string
-	Logger     *slog.Logger
+	// VoterAddresses has the address in --voters of each name.
+	VoterAddresses map[string]string
+	Logger         *slog.Logger
 }
 
 // Archiver is one voter's part in archiving. All voters verify the archive and remove their own
@@ -60,10 +62,12 @@ type Archiver struct {
 	config Config
 	voter  Voter
 	reader *Reader
-	// listedCatalog serves reads while the replicated state is rebuilt from the archive.
+	// listedCatalog serves reads while the record in the replicated state ends before the first stored batch.
 	listedCatalog atomic.Pointer[Catalog]
+	isRegistered  atomic.Bool
 
 	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
+	lastConfirmation                                       atomic.Pointer[confirmation]
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the tip of the first batch with events that were not archived at the last measurement, or zero.
@@ -105,7 +109,7 @@ func (a *Archiver) ReadArchive(ctx context.Context, query feedplan.Query) ([]eve
 
 func (a *Archiver) getReadCatalog() Catalog {
 	recorded := a.getRecord().Catalog
-	if listed := a.listedCatalog.Load(); listed != nil && listed.GetLast().End.Index > recorded.GetLast().End.Index {
+	if listed := a.listedCatalog.Load(); listed != nil && recorded.GetLast().End.Index < min(a.voter.GetBase().Index, listed.GetLast().End.Index) {
 		return *listed
 	}
 	return recorded

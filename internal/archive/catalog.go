@@ -4,7 +4,7 @@
 // the objects before it. The replicated state holds only the newest Catalog.
 //
 //	CLUSTER_ID/objects/GROUP/NUMBER-END_INDEX-HASH   an object; GROUP is NUMBER / 1000
-//	CLUSTER_ID/voters/NAME                           shows that this voter uses this store
+//	CLUSTER_ID/voters/NAME                           shows that this voter uses this store, and has its address
 package archive
 
 import (

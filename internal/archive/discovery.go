@@ -1,43 +1,60 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// ListNewestObjects lists the whole store, and returns each cluster's object with the highest
-// end. A key omits parts of a Reference, which LoadCatalog supplies.
-//
-// That object may never have been recorded. It is valid all the same, because only committed
-// batches are uploaded.
-func (r *Reader) ListNewestObjects(ctx context.Context) (map[event.ClusterID]Reference, error) {
-	newest := map[event.ClusterID]Reference{}
-	if err := r.store.ListKeys(ctx, "", func(key string) {
-		if object, isObject := parseKey(key); isObject && object.End.Index > newest[object.ClusterID].End.Index {
-			newest[object.ClusterID] = object
+// Listing is what the keys of a store say about one cluster.
+type Listing struct {
+	// objects omit the parts of a Reference that are not in its key. LoadCatalog supplies them.
+	objects []Reference
+	// voterNames have registered.
+	voterNames []string
+}
+
+// HasObjects reports whether the cluster has uploaded any batch.
+func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
+
+// ListClusters lists the keys of cluster clusterID, or all keys if it is zero.
+func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (map[event.ClusterID]Listing, error) {
+	listings, directory := map[event.ClusterID]Listing{}, ""
+	if !clusterID.IsZero() {
+		directory = clusterID.String()
+	}
+	if err := r.store.ListKeys(ctx, directory, func(key string) {
+		cluster, rest, _ := strings.Cut(key, "/")
+		id, err := event.ParseClusterID(cluster)
+		if err != nil {
+			return
 		}
+		listing, object := listings[id], Reference{ClusterID: id}
+		_, err = fmt.Sscanf(rest, "objects/%d/%d-%d-%x", new(uint64), &object.Number, &object.End.Index, &object.IndexHash)
+		if name := path.Base(key); key == getRegistrationKey(id, name) {
+			listing.voterNames = append(listing.voterNames, name)
+		} else if err == nil && object.GetKey() == key {
+			listing.objects = append(listing.objects, object)
+		} else {
+			return
+		}
+		listings[id] = listing
 	}); err != nil {
 		return nil, newOutageError(r.store, err)
 	}
-	return newest, nil
+	return listings, nil
 }
 
-func parseKey(key string) (object Reference, isObject bool) {
-	cluster, rest, _ := strings.Cut(key, "/")
-	var group uint64
-	_, err := fmt.Sscanf(rest, "objects/%d/%d-%d-%x", &group, &object.Number, &object.End.Index, &object.IndexHash)
-	if err == nil {
-		object.ClusterID, err = event.ParseClusterID(cluster)
-	}
-	return object, err == nil && object.GetKey() == key
-}
-
-// LoadCatalog returns the Catalog that ends with an object from ListNewestObjects.
+// LoadCatalog returns the Catalog that ends with object, of which it needs only the key.
 func (r *Reader) LoadCatalog(ctx context.Context, object Reference) (Catalog, error) {
 	lengthField, err := r.readRange(ctx, object.GetKey(), 0, 4)
 	if err != nil {
@@ -49,4 +66,63 @@ func (r *Reader) LoadCatalog(ctx context.Context, object Reference) (Catalog, er
 		return Catalog{}, err
 	}
 	return index.extendCatalog(object.ClusterID), nil
+}
+
+// Histories is the logs that the objects of one cluster hold. There are several if a copy of the
+// cluster's data directories has run with the same archive.
+type Histories struct {
+	// Catalogs has the longest of each log, longest first. Its last object may never have been
+	// recorded. It is valid all the same, because only committed batches are uploaded.
+	Catalogs []Catalog
+	// Damage, unless nil, concerns an unreadable object that ends at EndIndex, beyond all Catalogs.
+	Damage error
+	// EndIndex is the last batch according to the keys.
+	EndIndex event.Index
+}
+
+// FindHistories separates forks from the unused objects that competing or stopping uploaders leave.
+// Both have the number of another object, but an unused one ends on the longest history's chain.
+func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Histories, _ error) {
+	objects := slices.SortedFunc(slices.Values(listing.objects), func(a, b Reference) int {
+		return cmp.Or(cmp.Compare(b.End.Index, a.End.Index), cmp.Compare(b.Number, a.Number), cmp.Compare(b.IndexHash, a.IndexHash))
+	})
+	objectCounts, lastNumber := map[uint64]int{}, uint64(0)
+	for _, object := range objects {
+		objectCounts[object.Number]++
+		found.EndIndex, lastNumber = max(found.EndIndex, object.End.Index), max(lastNumber, object.Number)
+	}
+	for _, object := range objects {
+		if len(found.Catalogs) > 0 && objectCounts[object.Number] == 1 && object.Number < lastNumber {
+			continue
+		}
+		catalog, err := r.LoadCatalog(ctx, object)
+		isKnown := false
+		for _, known := range found.Catalogs {
+			if err == nil && !isKnown {
+				isKnown, err = r.containsTip(ctx, known, catalog.GetLast().End)
+			}
+		}
+		switch {
+		case err != nil && !errors.Is(err, ErrDamaged):
+			return Histories{}, err
+		case err != nil && len(found.Catalogs) == 0:
+			found.Damage = cmp.Or(found.Damage, err)
+		case err == nil && !isKnown:
+			found.Catalogs = append(found.Catalogs, catalog)
+		}
+	}
+	return found, nil
+}
+
+// containsTip reports whether the log that ends at tip is a prefix of catalog's.
+func (r *Reader) containsTip(ctx context.Context, catalog Catalog, tip event.Tip) (bool, error) {
+	if tip.Index > catalog.GetLast().End.Index {
+		return false, nil
+	}
+	found, err := r.findObject(ctx, catalog, feedplan.AtIndex(tip.Index))
+	if err != nil || found.last.End.Index == tip.Index {
+		return found.last.End == tip, err
+	}
+	batches, err := r.ReadBatches(ctx, catalog, feedplan.NewQuery(feedplan.AtIndex(tip.Index), 1))
+	return err == nil && batches[0].Tip() == tip, err
 }

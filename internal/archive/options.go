@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/segment"
 )
@@ -27,6 +29,8 @@ type Options struct {
 	WindowBytes int64
 	// Interval is the longest that a committed event waits for its upload, or 0 for the default.
 	Interval time.Duration
+	// AbandonedClusters is the IDs, joined by commas, of the archived clusters that a new one may replace.
+	AbandonedClusters string
 }
 
 // IsEnabled reports whether there is an archive.
@@ -38,12 +42,21 @@ func (o Options) Validate() error {
 	case o == Options{}:
 		return nil
 	case !o.IsEnabled():
-		return errors.New("--local-window, --archive-interval and --archive-credentials need --archive; a voter without an archive keeps every event")
+		return errors.New("--local-window, --archive-interval, --archive-credentials and --abandon-clusters need --archive; a voter without an archive keeps every event")
 	case o.Interval != 0 && o.Interval < minInterval:
 		return fmt.Errorf("--archive-interval is %s; use at least %s", o.Interval, minInterval)
 	}
+	for _, text := range o.listAbandonedIDs() {
+		if _, err := event.ParseClusterID(text); err != nil {
+			return fmt.Errorf("--abandon-clusters: %w", err)
+		}
+	}
 	_, err := objectstore.Open(o.Config)
 	return err
+}
+
+func (o Options) listAbandonedIDs() []string {
+	return strings.Fields(strings.ReplaceAll(strings.ToLower(o.AbandonedClusters), ",", " "))
 }
 
 // GetWindowBytes applies the default.
@@ -66,6 +79,9 @@ func (o Options) ListFlags() []string {
 	flags := []string{"--archive", o.Location, "--local-window", fmt.Sprint(o.GetWindowBytes()), "--archive-interval", o.getInterval().String()}
 	if o.CredentialsFile != "" {
 		flags = append(flags, "--archive-credentials", o.CredentialsFile)
+	}
+	if o.AbandonedClusters != "" {
+		flags = append(flags, "--abandon-clusters", o.AbandonedClusters)
 	}
 	return flags
 }

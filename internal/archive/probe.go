@@ -1,42 +1,57 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 // probeArchive checks that this voter could read the archive and add the next object.
 func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
-	if a.getReadCatalog().GetLast().End.Index < a.voter.GetBase().Index {
-		return a.listCatalog(ctx)
+	if base := a.voter.GetBase(); a.getReadCatalog().GetLast().End.Index < base.Index {
+		_, err := a.listCatalog(ctx, base)
+		return err
 	}
 	if record.GetLast().Number > 0 {
-		return a.repairNewestObjects(ctx, record)
+		// A registration would make any store pass for the archive, so it follows the proof.
+		if err := a.repairNewestObjects(ctx, record); err != nil || a.isRegistered.Load() {
+			return err
+		}
+		return a.registerVoter(ctx)
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
-	if writer.checkStoreIdentity(ctx, Catalog{}) == nil {
+	if a.isRegistered.Load() && writer.checkStoreIdentity(ctx, Catalog{}) == nil {
 		return nil
 	}
-	if err := writer.RegisterVoter(ctx, a.config.Name); err != nil {
+	if err := a.registerVoter(ctx); err != nil {
 		return err
 	}
 	return writer.checkStoreIdentity(ctx, Catalog{})
 }
 
-// listCatalog breaks a cycle: a lost replicated state is rebuilt from the archive, whose catalog
-// is in that state.
-func (a *Archiver) listCatalog(ctx context.Context) error {
-	newest, err := a.reader.ListNewestObjects(ctx)
+// listCatalog finds the objects of this voter's log through tip without the replicated state. That
+// breaks a cycle: a lost state is rebuilt from the archive, whose catalog is in that state.
+func (a *Archiver) listCatalog(ctx context.Context, tip event.Tip) (Catalog, error) {
+	if listed := a.listedCatalog.Load(); listed != nil {
+		if isFound, _ := a.reader.containsTip(ctx, *listed, tip); isFound { // The listing repeats an error.
+			return *listed, nil
+		}
+	}
+	clusterID := a.voter.GetClusterID()
+	listings, err := a.reader.ListClusters(ctx, clusterID)
 	if err != nil {
-		return err
+		return Catalog{}, err
 	}
-	object, exists := newest[a.voter.GetClusterID()]
-	if !exists {
-		return fmt.Errorf("the archive %s has no object of cluster %s; check --archive", a.config.Store, a.voter.GetClusterID())
+	histories, err := a.reader.FindHistories(ctx, listings[clusterID])
+	for _, catalog := range histories.Catalogs {
+		isFound, readError := a.reader.containsTip(ctx, catalog, tip)
+		if err = cmp.Or(err, readError); isFound {
+			a.listedCatalog.Store(&catalog)
+			return catalog, nil
+		}
 	}
-	catalog, err := a.reader.LoadCatalog(ctx, object)
-	if err == nil {
-		a.listedCatalog.Store(&catalog)
-	}
-	return err
+	return Catalog{}, cmp.Or(err, histories.Damage,
+		fmt.Errorf("the archive %s lacks this voter's log of cluster %s through offset %d; check --archive", a.config.Store, clusterID, tip.EndOffset))
 }

@@ -22,7 +22,7 @@ func buildRecordedArchive(t *testing.T, objectCount int) (archiver *Archiver, st
 	store, voter = &memoryStore{}, &memoryVoter{}
 	archiver = NewArchiver(Config{Store: store, Voter: voter, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
 	writer := archiver.newWriter(testClusterID)
-	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a"))
+	segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), "a", "a:1"))
 	var writes []event.ControlRecord
 	for number := range objectCount {
 		voter.log = segmenttest.ExtendLog(voter.log, 1, 1+number%3, 0)
@@ -62,7 +62,7 @@ func TestAnyNumberOfLostNewestObjectsIsWrittenAgain(t *testing.T) {
 					voter.removableIndex = voter.record.GetLast().End.Index
 				}
 				runRetentionFor(t, archiver, 2*probeInterval)
-				err := NewReader(store, time.Minute).ScanBatches(t.Context(), voter.record.Catalog, func([]event.Batch) error { return nil })
+				err := NewReader(store, time.Minute).ScanObjects(t.Context(), voter.record.Catalog, getDamage)
 				if err != nil || voter.base.Index != voter.removableIndex {
 					t.Errorf("after the loss of %d objects, the base is %d, expected %d, and a scan returns %v", lostCount, voter.base.Index, voter.removableIndex, err)
 				}

@@ -21,11 +21,12 @@ const (
 
 func (a *Archiver) runRetention(ctx context.Context) error {
 	var probeTime time.Time
-	for notify.Sleep(ctx, rand.N(maxRetentionDelay)) {
+	// The first probe registers this voter, and so has no random delay.
+	for a.voter.GetClusterID().IsZero() && ctx.Err() == nil {
+		notify.Sleep(ctx, pollInterval)
+	}
+	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, rand.N(maxRetentionDelay)) {
 		record := a.getRecord()
-		if a.voter.GetClusterID().IsZero() {
-			continue
-		}
 		a.repeatDamagedRead(ctx)
 		err := a.removeArchivedPrefix(ctx, record)
 		if errors.Is(err, vfs.ErrWriteFailed) {

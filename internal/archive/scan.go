@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// scanAheadCount is the number of objects that ScanBatches downloads at once.
+	// scanAheadCount is the number of objects that ScanObjects downloads at once.
 	scanAheadCount = 8
 	// A scan takes hours, so it outlasts an outage of about two minutes.
 	scanAttemptCount = 8
@@ -68,18 +68,30 @@ func (r *Reader) probeObject(ctx context.Context, object Reference) error {
 	return err
 }
 
-// ScanBatches passes every archived batch to consume, in order.
-func (r *Reader) ScanBatches(ctx context.Context, catalog Catalog, consume func([]event.Batch) error) error {
+// ScannedObject is one result of ScanObjects.
+type ScannedObject struct {
+	Reference
+	// Batches is all of the object's, or with Damage those that precede it.
+	Batches []event.Batch
+	Damage  error
+}
+
+// ScanObjects passes every object to consume, in order. It returns ErrDamaged only if damage hides
+// where the next object is.
+func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(ScannedObject) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	downloads := make(chan chan []event.Batch, scanAheadCount-1)
+	downloads := make(chan chan ScannedObject, scanAheadCount-1)
+	// A failed search does not end the group, so the objects before it are consumed.
+	var searchError error
 	group.Go(func() error {
 		defer close(downloads)
 		for last := (Reference{}); last != catalog.GetLast(); {
-			found, err := retryRead(ctx, func() (span, error) { return r.findObject(ctx, catalog, feedplan.AtIndex(last.End.Index+1)) })
-			if err != nil {
-				return err
+			var found span
+			found, searchError = retryRead(ctx, func() (span, error) { return r.findObject(ctx, catalog, feedplan.AtIndex(last.End.Index+1)) })
+			if searchError != nil {
+				return nil
 			}
-			download := make(chan []event.Batch, 1)
+			download := make(chan ScannedObject, 1)
 			select {
 			case downloads <- download:
 			case <-ctx.Done():
@@ -93,8 +105,8 @@ func (r *Reader) ScanBatches(ctx context.Context, catalog Catalog, consume func(
 	group.Go(func() error {
 		for download := range downloads {
 			select {
-			case batches := <-download:
-				if err := consume(batches); err != nil {
+			case object := <-download:
+				if err := consume(object); err != nil {
 					return err
 				}
 			case <-ctx.Done():
@@ -103,18 +115,22 @@ func (r *Reader) ScanBatches(ctx context.Context, catalog Catalog, consume func(
 		}
 		return nil
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return searchError
 }
 
-func (r *Reader) downloadObject(ctx context.Context, object Reference, result chan<- []event.Batch) error {
+func (r *Reader) downloadObject(ctx context.Context, object Reference, result chan<- ScannedObject) error {
 	batches, err := retryRead(ctx, func() (batches []event.Batch, err error) {
 		err = r.scanObject(ctx, object, false, func(read []event.Batch) { batches = append(batches, read...) })
 		return batches, err
 	})
-	if err == nil {
-		result <- batches
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
 	}
-	return err
+	result <- ScannedObject{Reference: object, Batches: batches, Damage: err}
+	return nil
 }
 
 // retryRead also repeats a read that found damage, once, because damage in transit looks the same.

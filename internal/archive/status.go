@@ -50,7 +50,7 @@ func (a *Archiver) measureProgress(ctx context.Context, record Record) {
 // GetStatus returns the archive's progress, and a warning if it needs an operator. It never blocks.
 func (a *Archiver) GetStatus() (status *service.ArchiveStatus, warnings []string) {
 	record, err := a.readRecord()
-	err = cmp.Or(err, a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError(), a.scrubFailure.getError())
+	err = cmp.Or(err, a.getConfirmationError(), a.checkFailure.getError(), a.uploadFailure.getError(), a.readFailure.getError(), a.scrubFailure.getError())
 	status = &service.ArchiveStatus{
 		Location: a.config.Store.String(), EndOffset: record.GetLast().End.EndOffset, ObjectCount: record.GetLast().Number,
 		TotalBytes: record.TotalBytes, Uploader: record.Uploader,

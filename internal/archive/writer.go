@@ -3,14 +3,12 @@ package archive
 import (
 	"context"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/segment"
 )
 
@@ -19,6 +17,7 @@ type Writer struct {
 	*Reader
 	ClusterID  event.ClusterID
 	VoterNames []string
+	isUnpaced  bool
 }
 
 // AddObject stores and verifies the committed batches that follow catalog, and returns the
@@ -34,12 +33,14 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	extended := index.extendCatalog(w.ClusterID)
 	upload := startTransfer(ctx)
 	defer upload.finish()
-	contents.LimitRate, upload.bytesPerSecond = upload.wrapReader, index.chooseTransferRate()
+	if contents.LimitRate = upload.wrapReader; !w.isUnpaced {
+		upload.bytesPerSecond = index.chooseTransferRate()
+	}
 	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {
 		return Catalog{}, newOutageError(w.store, err)
 	}
 	var checks errgroup.Group
-	checks.Go(func() error { return w.verifyObject(ctx, extended.GetLast()) })
+	checks.Go(func() error { return w.scanObject(ctx, extended.GetLast(), !w.isUnpaced, func([]event.Batch) {}) })
 	// A directory that was unmounted since the first check has taken the object on the local disk.
 	checks.Go(func() error { return w.checkPredecessor(ctx, catalog) })
 	return extended, checks.Wait()
@@ -65,28 +66,14 @@ func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	missingNames := slices.Clone(w.VoterNames)
-	if err := w.store.ListKeys(ctx, w.getRegistrationKey(""), func(key string) {
-		missingNames = slices.DeleteFunc(missingNames, func(name string) bool { return key == w.getRegistrationKey(name) })
+	if err := w.store.ListKeys(ctx, getRegistrationKey(w.ClusterID, ""), func(key string) {
+		missingNames = slices.DeleteFunc(missingNames, func(name string) bool { return key == getRegistrationKey(w.ClusterID, name) })
 	}); err != nil {
 		return newOutageError(w.store, err)
 	}
 	if 2*len(missingNames) > len(w.VoterNames) {
 		return fmt.Errorf("%s have not written to the archive %s; give every voter the same --archive, and mount a directory on every host",
 			strings.Join(missingNames, ", "), w.store)
-	}
-	return nil
-}
-
-func (w Writer) getRegistrationKey(name string) string {
-	return path.Join(w.ClusterID.String(), "voters", name)
-}
-
-// RegisterVoter shows the other voters that the named one uses this store.
-func (w Writer) RegisterVoter(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	if err := w.store.PutObject(ctx, w.getRegistrationKey(name), objectstore.NewTextContents(name)); err != nil {
-		return newOutageError(w.store, err)
 	}
 	return nil
 }

@@ -32,6 +32,12 @@ func checkFixture(t *testing.T, path string) {
 		}
 		fixture.requireStoredData(clusterOutputs)
 	})
+	t.Run("restore from data directories", func(t *testing.T) {
+		fixture, survivors := extractFixture(t, path), filepath.Join(t.TempDir(), "survivors")
+		requireNoError(t, os.Rename(filepath.Join(fixture.config.Directory, "data"), survivors))
+		startRestore(t, fixture.config, "--source", filepath.Join(survivors, "voter-1"), "--source", filepath.Join(survivors, "voter-3")).waitForExit(0, "The log ends at offset")
+		fixture.requireStoredData(clusterOutputs)
+	})
 	t.Run("archive", func(t *testing.T) {
 		fixture := extractFixture(t, path)
 		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, "data")))

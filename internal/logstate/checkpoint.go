@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -23,6 +24,15 @@ func WriteCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Cl
 
 func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, snapshot []byte) error {
 	return vfs.WriteChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName), append(clusterID[:], snapshot...))
+}
+
+// ListCheckpointEntries is Machine.List on the checkpoint of a stopped voter. A damaged one has no entries.
+func ListCheckpointEntries(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, prefix string) []service.StateEntry {
+	machine, err := readCheckpoint(fileSystem, dataDirectory, clusterID)
+	if err != nil {
+		return nil
+	}
+	return machine.List(prefix)
 }
 
 // readCheckpoint returns the state of the empty log if there is no checkpoint.

@@ -1,20 +1,19 @@
-// Package restore builds voters' data directories from an archive alone.
+// Package restore builds voters' data directories from the copies of a log that survive: voters'
+// directories, an archive, or both.
 //
-// It replays every archived batch, which verifies the archive and derives the request ID index
-// and the replicated state. The events stay in the archive. The directories belong to no cluster:
-// voters that start on them form a new one, with a new cluster ID.
+// It replays every batch, which verifies the copies and derives the request ID index and the
+// replicated state. The intact start of the archive stays there, and the directories get the rest.
+// They belong to no cluster: voters that start on them form a new one, with a new cluster ID.
 package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/objectstore"
 )
 
@@ -22,112 +21,115 @@ const readTimeout = 30 * time.Second
 
 // Config holds the arguments of Run.
 type Config struct {
+	// Store is nil without an archive.
 	Store objectstore.Store
-	// ClusterID selects one of several clusters in Store, and may otherwise be zero.
+	// SourceDirectories were voters' data directories.
+	SourceDirectories []string
+	// ClusterID selects one of several clusters, and may otherwise be zero.
 	ClusterID event.ClusterID
+	// Preferred names the copies to follow at a fork, as the error about that fork does.
+	Preferred []string
+	// EndOffset, unless nil, discards the events from that offset on.
+	EndOffset *event.Offset
 	// DataDirectories are empty or missing.
 	DataDirectories []string
-	// ReportProgress is called after each object.
+	// ReportProgress is called after each batch.
 	ReportProgress func(offset, endOffset event.Offset)
 }
 
 // Result describes what was restored.
 type Result struct {
 	SourceClusterID string `json:"source_cluster_id"`
-	// EndOffset is the exclusive end of the archive, and EndTime the timestamp of its last batch.
-	EndOffset   event.Offset `json:"end_offset"`
-	EndTime     time.Time    `json:"end_time"`
-	ObjectCount uint64       `json:"object_count"`
-	TotalBytes  int64        `json:"total_bytes"`
+	// EndOffset is the exclusive end of the restored log, and EndTime the timestamp of its last batch.
+	EndOffset event.Offset `json:"end_offset"`
+	EndTime   time.Time    `json:"end_time"`
+	// ProvenEndOffset ends the events that a copy proves committed. Those after it may have been acknowledged.
+	ProvenEndOffset event.Offset `json:"proven_end_offset"`
+	// The events before ArchivedEndOffset are only in the archive, in ObjectCount objects of TotalBytes.
+	ArchivedEndOffset event.Offset `json:"archived_end_offset"`
+	ObjectCount       uint64       `json:"object_count"`
+	TotalBytes        int64        `json:"total_bytes"`
+	// DiscardedBranches has the events that differ from the restored log, or follow Config.EndOffset.
+	DiscardedBranches []DiscardedBranch `json:"discarded_branches,omitempty"`
+	// SkippedSources are the directories of other clusters than Config.ClusterID.
+	SkippedSources []string `json:"skipped_sources,omitempty"`
 }
 
-// Run restores a cluster. It writes nothing to the archive.
+// Run restores a cluster. It writes nothing to the archive or to a source directory.
 func Run(ctx context.Context, config Config) (Result, error) {
+	var copies selection
+	defer copies.close()
 	reader := archive.NewReader(config.Store, readTimeout)
-	catalog, err := selectCatalog(ctx, reader, config)
+	err := copies.addDirectories(config)
+	if err == nil && config.Store != nil {
+		err = copies.addArchive(ctx, reader, config)
+	}
+	if err == nil {
+		err = copies.markPreferred(config.Preferred)
+	}
 	if err != nil {
 		return Result{}, err
 	}
-	var targets []*target
-	for _, directory := range config.DataDirectories {
-		opened, err := openTarget(directory)
-		if err != nil {
-			return Result{}, err
-		}
-		defer opened.close()
-		targets = append(targets, opened)
-	}
-	last, state := catalog.GetLast(), logstate.NewMachine(event.Tip{})
-	applyBatches := func(batches []event.Batch) error {
-		for _, batch := range batches {
-			if err := state.Apply(batch); err != nil {
-				return err
-			}
-			for _, current := range targets {
-				if err := current.indexBatch(batch); err != nil {
-					return err
-				}
-			}
-		}
-		config.ReportProgress(state.Tip().EndOffset, last.End.EndOffset)
-		return nil
-	}
-	if err := reader.ScanBatches(ctx, catalog, applyBatches); err != nil {
+	built := newOutput()
+	defer built.close()
+	if err := built.openTargets(config); err != nil {
 		return Result{}, err
 	}
-	first := buildFirstBatch(catalog)
-	if err := applyBatches([]event.Batch{first}); err != nil {
+	merged := &merger{sources: copies.sources}
+	provenEndOffset, err := copyBatches(ctx, config, merged, built)
+	if err != nil {
 		return Result{}, err
 	}
-	for _, current := range targets {
-		if err := current.finish(last, state, first); err != nil {
+	if merged.tip.Index == 0 || copies.clusterID.IsZero() {
+		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
+	}
+	var catalog archive.Catalog
+	if built.lastObject.Number > 0 {
+		if catalog, err = reader.LoadCatalog(ctx, built.lastObject); err != nil {
 			return Result{}, err
 		}
 	}
-	return describeCatalog(catalog), nil
-}
-
-func describeCatalog(catalog archive.Catalog) Result {
-	last := catalog.GetLast()
 	return Result{
-		SourceClusterID: last.ClusterID.String(), EndOffset: last.End.EndOffset, EndTime: last.End.Timestamp.Time(),
-		ObjectCount: last.Number, TotalBytes: catalog.TotalBytes,
-	}
+		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
+		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
+		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped,
+	}, built.finish(copies.clusterID, catalog)
 }
 
-// selectCatalog never guesses among clusters: the newest may be a rehearsal of a restore.
-func selectCatalog(ctx context.Context, reader *archive.Reader, config Config) (archive.Catalog, error) {
-	newest, err := reader.ListNewestObjects(ctx)
-	if err != nil {
-		return archive.Catalog{}, err
+// copyBatches also keeps the batches that no copy proves committed. A commit is recorded only in a
+// later batch, so the last acknowledged one has no proof; and an append that a leader has put in a
+// batch is answered as acknowledged or unknown, which both allow it to be stored.
+func copyBatches(ctx context.Context, config Config, merged *merger, built *output) (provenEndOffset event.Offset, _ error) {
+	var endOffset event.Offset
+	for _, current := range merged.sources {
+		endOffset = max(endOffset, current.last.EndOffset)
 	}
-	if len(newest) == 0 {
-		return archive.Catalog{}, fmt.Errorf("%s holds no archive; use the --archive of the voters", config.Store)
-	}
-	for _, object := range newest {
-		if object.ClusterID == config.ClusterID || config.ClusterID.IsZero() && len(newest) == 1 {
-			return reader.LoadCatalog(ctx, object)
+	var unproven []event.Tip
+	for ctx.Err() == nil {
+		batch, holders, err := merged.peekBatch()
+		isAtLimit := config.EndOffset != nil && merged.tip.EndOffset == *config.EndOffset
+		switch {
+		case isAtLimit && (errors.Is(err, errFork) || err == nil && (batch == nil || batch.EventCount() > 0)):
+			merged.discardRemainder()
+			return provenEndOffset, nil
+		case err != nil:
+			return 0, err
+		case batch == nil:
+			if err = merged.findGap(); err == nil && config.EndOffset != nil {
+				err = fmt.Errorf("--end-offset is %d, and the log ends at offset %d", *config.EndOffset, merged.tip.EndOffset)
+			}
+			return provenEndOffset, err
+		case config.EndOffset != nil && batch.EndOffset() > *config.EndOffset:
+			return 0, fmt.Errorf("--end-offset is %d, inside a batch; use %d or %d", *config.EndOffset, batch.FirstOffset(), batch.EndOffset())
 		}
-	}
-	var choices []string
-	for _, object := range newest {
-		catalog, err := reader.LoadCatalog(ctx, object)
-		if err != nil {
-			return archive.Catalog{}, err
+		merged.acceptBatch(batch, holders)
+		for unproven = append(unproven, batch.Tip()); len(unproven) > 0 && unproven[0].Index <= merged.provenIndex; unproven = unproven[1:] {
+			provenEndOffset = unproven[0].EndOffset
 		}
-		result := describeCatalog(catalog)
-		choices = append(choices, fmt.Sprintf("\n  %s, ends at offset %d: --cluster-id %s", result.EndTime.Format(time.RFC3339), result.EndOffset, object.ClusterID))
+		if err := built.addBatch(batch, holders.findIntactObject()); err != nil {
+			return 0, err
+		}
+		config.ReportProgress(batch.EndOffset(), endOffset)
 	}
-	slices.Sort(choices)
-	return archive.Catalog{}, fmt.Errorf("choose one of the clusters in %s:%s", config.Store, strings.Join(choices, ""))
-}
-
-// buildFirstBatch records the archive in the restored state, which lacks at least its last
-// object. It depends only on the archive, so voters that restore separately get the same log.
-func buildFirstBatch(catalog archive.Catalog) event.Batch {
-	last := catalog.GetLast()
-	return event.BuildControlBatch(last.End, last.End.Term, last.End.Index, last.End.Timestamp, []event.ControlRecord{{
-		Ticket:     event.WriteTicket{Nonce: last.IndexHash, BaseIndex: last.End.Index},
-		StateWrite: event.StateWrite{Key: archive.StateKey, Value: archive.Record{Catalog: catalog}.Encode()},
-	}})
+	return 0, ctx.Err()
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -22,6 +21,7 @@ type target struct {
 	directory  string
 	lock       io.Closer
 	index      *dedup.Index
+	log        *voterstore.RestoredLog
 	isFinished bool
 }
 
@@ -41,10 +41,10 @@ func openTarget(directory string) (_ *target, err error) {
 	}
 	names, err := vfs.OS.List(directory)
 	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
-		err = fmt.Errorf("%s is not empty, and may hold events that the archive lacks; move its contents away, or name another --data-dir", directory)
+		err = fmt.Errorf("%s is not empty, and may hold events that no other copy has; move it away and pass it as --source, or name another --data-dir", directory)
 	}
 	if err == nil {
-		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: t.getIndexDirectory(), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
+		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
 	}
 	if err != nil {
 		t.lock.Close()
@@ -52,8 +52,6 @@ func openTarget(directory string) (_ *target, err error) {
 	}
 	return t, nil
 }
-
-func (t *target) getIndexDirectory() string { return filepath.Join(t.directory, dedup.DirectoryName) }
 
 func (t *target) indexBatch(batch event.Batch) error {
 	if t.index.IsMaintenanceDue() {
@@ -71,8 +69,18 @@ func (t *target) maintainIndex() (err error) {
 	return err
 }
 
-// finish takes the archive's last object, and the state after the batch that follows it.
-func (t *target) finish(last archive.Reference, state *logstate.Machine, batch event.Batch) error {
+// appendBatches uses base and segmentBytes only in its first call.
+func (t *target) appendBatches(base event.Tip, segmentBytes int64, batches []event.Batch) (err error) {
+	if t.log == nil {
+		if t.log, err = voterstore.CreateRestoredLog(vfs.OS, t.directory, base, segmentBytes, drawSecret()); err != nil {
+			return err
+		}
+	}
+	return t.log.Append(batches)
+}
+
+// finish takes the state at the end of the log.
+func (t *target) finish(source event.ClusterID, state *logstate.Machine) error {
 	t.index.SealTable()
 	if err := t.maintainIndex(); err != nil {
 		return err
@@ -80,15 +88,20 @@ func (t *target) finish(last archive.Reference, state *logstate.Machine, batch e
 	if err := logstate.WriteCheckpoint(vfs.OS, t.directory, event.ClusterID{}, state); err != nil {
 		return err
 	}
-	err := voterstore.WriteRestoredLog(vfs.OS, t.directory, last.ClusterID, last.End, batch, drawSecret())
+	err := t.log.Finish(source)
 	t.isFinished = err == nil
 	return err
 }
 
-// close removes the index of an unfinished directory, so that the restore can be repeated.
+// close empties an unfinished directory, so that the restore can be repeated.
 func (t *target) close() {
-	if t.index.Close(); !t.isFinished {
-		_ = os.RemoveAll(t.getIndexDirectory()) // The next restore reports what is left.
+	if t.index.Close(); t.log != nil {
+		t.log.Close()
+	}
+	if !t.isFinished {
+		for _, name := range []string{dedup.DirectoryName, voterstore.LogDirectoryName, logstate.CheckpointFileName} {
+			_ = os.RemoveAll(filepath.Join(t.directory, name)) // The next restore reports what is left.
+		}
 	}
 	t.lock.Close()
 }

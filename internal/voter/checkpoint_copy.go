@@ -61,6 +61,9 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		}
 		state := s.readCatchUpState(ctx)
 		isNeeded, sources := planner.planCheckpoint(state, copyDuration+planInterval)
+		if isNeeded && state.stagedSource == raft.NoVoter && !c.history.mayBeginCheckpointCopy(ctx, state.peers) {
+			isNeeded, sources = false, nil
+		}
 		if c.history.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
 			_ = s.store.DiscardCheckpointCopy() // The next decision repeats a failed removal.
 			c.pipeline.ResumeIndexing()

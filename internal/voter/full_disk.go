@@ -10,7 +10,7 @@ import (
 )
 
 // freeFullDisk acts while a full disk blocks the log's writes. It removes the indexed segments that
-// a peer has removed, and that are thus archived. Retention would first have to store the archive's
+// a peer has removed, once it has found them in the archive. Retention would first have to store the archive's
 // record of them, which can be a whole outage later in the log.
 func (s *storage) freeFullDisk(ctx context.Context) error {
 	c := s.consensus
@@ -28,7 +28,7 @@ func (s *storage) freeFullDisk(ctx context.Context) error {
 				limit = removable
 			}
 		}
-		if limit <= c.history.Base().Index {
+		if limit = c.history.confirmArchivedPrefix(ctx, limit); limit <= c.history.Base().Index {
 			continue
 		}
 		if err := s.store.RemovePrefix(limit); errors.Is(err, vfs.ErrWriteFailed) {

@@ -16,7 +16,7 @@ const (
 	originVersion  = 1
 )
 
-// origin marks a data directory that was built from an archive. It is zero for any other.
+// origin marks a data directory that a restore built. It is zero for any other.
 type origin struct {
 	source event.ClusterID
 	// The restored log is the batches after base, through tip.
@@ -56,19 +56,33 @@ func loadOrigin(fileSystem vfs.FS, dataDirectory string, state *stateRecord) (or
 	return loaded, err
 }
 
-// WriteRestoredLog completes a data directory that has the request ID index and the replicated
-// state of an archive of cluster source. That archive ends at base, and batch follows it. The
-// directory belongs to no voter or cluster yet. salt is as in segment.LogConfig.
-func WriteRestoredLog(fileSystem vfs.FS, dataDirectory string, source event.ClusterID, base event.Tip, batch event.Batch, salt uint64) error {
+// RestoredLog writes the log of a data directory that belongs to no voter or cluster yet.
+type RestoredLog struct {
+	fileSystem    vfs.FS
+	dataDirectory string
+	log           *segment.Log
+}
+
+// CreateRestoredLog starts a log after base. segmentBytes and salt are as in segment.LogConfig.
+func CreateRestoredLog(fileSystem vfs.FS, dataDirectory string, base event.Tip, segmentBytes int64, salt uint64) (*RestoredLog, error) {
 	log, _, err := segment.OpenLog(segment.LogConfig{
-		FS: fileSystem, Directory: filepath.Join(dataDirectory, LogDirectoryName), SegmentBytes: int64(len(batch)), Salt: salt, Base: base,
+		FS: fileSystem, Directory: filepath.Join(dataDirectory, LogDirectoryName), SegmentBytes: segmentBytes, Salt: salt, Base: base,
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer log.Close()
-	if err := log.Append([]event.Batch{batch}); err != nil {
-		return err
-	}
-	return vfs.WriteChecksummedFile(fileSystem, filepath.Join(dataDirectory, originFileName), origin{source: source, base: base, tip: batch.Tip()}.encode())
+	return &RestoredLog{fileSystem: fileSystem, dataDirectory: dataDirectory, log: log}, nil
 }
+
+// Append durably extends the log.
+func (r *RestoredLog) Append(batches []event.Batch) error { return r.log.Append(batches) }
+
+// Finish marks the directory as restored from cluster source. It already has the request ID index
+// and the replicated state.
+func (r *RestoredLog) Finish(source event.ClusterID) error {
+	restored := origin{source: source, base: r.log.Base(), tip: r.log.Tip()}
+	return vfs.WriteChecksummedFile(r.fileSystem, filepath.Join(r.dataDirectory, originFileName), restored.encode())
+}
+
+// Close writes nothing.
+func (r *RestoredLog) Close() { r.log.Close() }

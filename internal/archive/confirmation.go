@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
+)
+
+// confirmationWarningDuration outlasts the pause between two calls of ConfirmPrefix.
+const confirmationWarningDuration = 10 * time.Second
+
+// confirmation is the result of ConfirmPrefix. It expires, because a caller stops asking once it no longer needs the space.
+type confirmation struct {
+	err  error
+	time time.Time
+}
+
+// ConfirmPrefix returns the index through which the archive has this voter's stored batches now. With
+// an error it is below limit, which is committed. Every removal that retention does not make needs
+// it: that another voter has removed a batch proves only that the archive had it then.
+func (a *Archiver) ConfirmPrefix(ctx context.Context, limit event.Index) (event.Index, error) {
+	confirmedIndex, err := a.checkPrefix(ctx, limit)
+	if err != nil {
+		err = fmt.Errorf("this voter needs to remove its oldest events, and cannot confirm that they are archived: %w", err)
+	}
+	a.lastConfirmation.Store(&confirmation{err: err, time: time.Now()})
+	return min(confirmedIndex, limit), err
+}
+
+func (a *Archiver) getConfirmationError() error {
+	if last := a.lastConfirmation.Load(); last != nil && time.Since(last.time) < confirmationWarningDuration {
+		return last.err
+	}
+	return nil
+}
+
+func (a *Archiver) checkPrefix(ctx context.Context, limit event.Index) (checkedIndex event.Index, _ error) {
+	checkedIndex, catalog := a.voter.GetBase().Index, a.getRecord().Catalog
+	// The record of a batch can be a whole outage later in the log.
+	if limit > max(checkedIndex, catalog.GetLast().End.Index) {
+		batches, err := a.readLog(ctx, nil, limit-1, limit, 1)
+		if err == nil {
+			catalog, err = a.listCatalog(ctx, batches[0].Tip())
+		}
+		if err != nil {
+			return checkedIndex, err
+		}
+	}
+	for checkedIndex < limit {
+		found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(checkedIndex+1))
+		if err == nil {
+			err = a.checkOrRepairObject(ctx, found, a.reader.probeObject)
+		}
+		if err != nil {
+			return checkedIndex, err
+		}
+		checkedIndex = found.last.End.Index
+	}
+	return checkedIndex, nil
+}

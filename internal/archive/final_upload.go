@@ -1,0 +1,45 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+)
+
+const (
+	finalAttemptCount = 3
+	finalRetryDelay   = 300 * time.Millisecond
+)
+
+// UploadRemainder uploads the unarchived batches through commit, for a voter that stops. It needs no
+// quorum, because it records nothing: a restore finds the objects by their keys, and a cluster that
+// resumes uploads the same batches again.
+func (a *Archiver) UploadRemainder(ctx context.Context, commit event.Tip) error {
+	record, err := a.readRecord()
+	if err != nil {
+		return err
+	}
+	writer, catalog := a.newWriter(a.voter.GetClusterID()), record.Catalog
+	writer.isUnpaced = true
+	for failureCount := 0; catalog.GetLast().End.Index < commit.Index; {
+		last := catalog.GetLast().End
+		batches, err := a.readLog(ctx, nil, last.Index, commit.Index, a.config.getObjectBytes())
+		if err == nil && batches[len(batches)-1].Index() == commit.Index && !slices.ContainsFunc(batches, hasUserData) {
+			break
+		}
+		var extended Catalog
+		if err == nil {
+			extended, err = writer.AddObject(ctx, catalog, batches)
+		}
+		if err == nil {
+			catalog = extended
+		} else if failureCount++; failureCount == finalAttemptCount || !notify.Sleep(ctx, finalRetryDelay) {
+			return fmt.Errorf("upload the log from offset %d: %w", last.EndOffset, err)
+		}
+	}
+	return nil
+}
