@@ -13,12 +13,24 @@ import (
 // UnreservedBytes is what a connection may hold in each direction without a reservation.
 const UnreservedBytes = 32 << 10
 
-// ClientMemory covers partly received requests and unsent responses, in bytes.
+// ClientMemory covers partly received requests, and the pages and buffers of unsent responses, in bytes.
 var ClientMemory = &Budget{Limit: 256 << 20, Granularity: UnreservedBytes, EvictionAge: time.Second}
 
 // ErrMemoryExhausted refuses a request for which ClientMemory has no capacity.
 var ErrMemoryExhausted = &problem.Error{Code: problem.Overloaded,
 	Detail: "this member's memory for large requests and responses is in use; send the unanswered part again later or through another member"}
+
+// Class selects the share of a Budget that a reservation may use. Each class of reads may use half
+// of the limit, and both together three quarters, so every class has a quarter that reads cannot take from it.
+type Class uint8
+
+// The classes. Waiting reservations are granted in this order, and within a class in arrival order.
+const (
+	ClassRequest Class = iota
+	ClassPriorityRead
+	ClassRead
+	classCount
+)
 
 // Budget shares a resource among reservations. When it is exhausted, it evicts those that have
 // been unchanged for the longest, so that stalled clients cannot lock out active ones.
@@ -32,81 +44,132 @@ type Budget struct {
 	EvictionAge time.Duration
 
 	mutex sync.Mutex
-	used  int
-	// entries holds *entry values, by ascending changeTime.
+	used  [classCount]int
+	// entries holds the charged *entry values, by ascending changeTime.
 	entries list.List
+	// waiters holds the *entry values that are not charged yet.
+	waiters [classCount]list.List
+	blocks  map[any]*Block
+	// isPolling is true while a timer is due to evict on behalf of the waiters.
+	isPolling bool
+	// evicted holds the entries whose evict is called after the mutex is unlocked.
+	evicted []*entry
+}
+
+// Block is memory that several reservations hold. It is charged once, to the class of the first.
+type Block struct {
+	// Key is comparable, and identifies the memory.
+	Key  any
+	Size int
+	// Value is for the holders.
+	Value any
+
+	class       Class
+	holderCount int
 }
 
 type entry struct {
+	class      Class
 	size       int
+	blocks     []*Block
 	changeTime time.Time
-	evict      func()
-	isEvicted  bool
+	// evict is nil for a grant that its holder has not used yet, and can lose without harm.
+	evict func()
+	// element is in Budget.waiters while granted is not nil, and then in Budget.entries.
+	element   *list.Element
+	granted   chan struct{}
+	isEvicted bool
 }
 
-// Reservation is one holder's share of a Budget. One goroutine at a time may use it.
-type Reservation struct {
-	budget *Budget
-	evict  func()
-	size   int
-	// element is nil while size is 0.
-	element *list.Element
-}
-
-// NewReservation returns an empty Reservation. evict may run on any goroutine, and must make the
-// holder free the resource, usually by closing its connection.
-func (b *Budget) NewReservation(evict func()) Reservation {
-	return Reservation{budget: b, evict: evict}
-}
-
-// Resize changes nothing and returns false if size does not fit or the reservation was evicted.
-// The zero Reservation accepts any size.
-func (r *Reservation) Resize(size int) bool {
-	b := r.budget
-	if b == nil {
-		return true
+// unlock first grants what has become available to the waiters.
+func (b *Budget) unlock() {
+	hasWaiter := false
+	for class := range classCount {
+		for queue := &b.waiters[class]; queue.Len() > 0; {
+			next := queue.Front().Value.(*entry)
+			if b.addCharge(next); !b.evictUntilWithinLimits(class, nil) {
+				b.removeCharge(next)
+				hasWaiter = true
+				break
+			}
+			queue.Remove(next.element)
+			close(next.granted)
+			next.granted, next.changeTime, next.element = nil, time.Now(), b.entries.PushBack(next)
+		}
 	}
-	if size -= size % b.Granularity; size == r.size {
-		return true
+	if hasWaiter && !b.isPolling {
+		b.isPolling = true
+		time.AfterFunc(b.EvictionAge/20, func() {
+			b.mutex.Lock()
+			b.isPolling = false
+			b.unlock()
+		})
 	}
-	b.mutex.Lock()
-	evicted, isResized := r.resizeLocked(size)
+	evicted := b.evicted
+	b.evicted = nil
 	b.mutex.Unlock()
 	for _, current := range evicted {
 		current.evict()
 	}
-	return isResized
 }
 
-// Release empties the reservation, which stays usable.
-func (r *Reservation) Release() { r.Resize(0) }
+func (b *Budget) getUsedTotal() int {
+	return b.used[ClassRequest] + b.used[ClassPriorityRead] + b.used[ClassRead]
+}
 
-func (r *Reservation) resizeLocked(size int) (evicted []*entry, isResized bool) {
-	b, now := r.budget, time.Now()
-	if r.element != nil && r.element.Value.(*entry).isEvicted {
-		if size == 0 {
-			r.size, r.element = 0, nil
+// addCharge replaces each block of added that another entry already holds with that entry's.
+func (b *Budget) addCharge(added *entry) {
+	b.used[added.class] += added.size
+	for i, block := range added.blocks {
+		if existing := b.blocks[block.Key]; existing != nil {
+			added.blocks[i] = existing
+		} else {
+			if b.blocks == nil {
+				b.blocks = make(map[any]*Block)
+			}
+			b.blocks[block.Key], block.class = block, added.class
+			b.used[block.class] += block.Size
 		}
-		return nil, size == 0
+		added.blocks[i].holderCount++
 	}
-	for b.used+size-r.size > b.Limit {
-		oldest := b.entries.Front()
-		if oldest != nil && oldest == r.element {
-			oldest = oldest.Next()
+}
+
+func (b *Budget) removeCharge(removed *entry) {
+	b.used[removed.class] -= removed.size
+	for _, block := range removed.blocks {
+		if block.holderCount--; block.holderCount == 0 {
+			b.used[block.class] -= block.Size
+			delete(b.blocks, block.Key)
 		}
-		if oldest == nil || now.Sub(oldest.Value.(*entry).changeTime) < b.EvictionAge {
-			return evicted, false
+	}
+}
+
+// isOverLimit reports whether a limit that applies to class is exceeded, and also covers other.
+func (b *Budget) isOverLimit(class, other Class) bool {
+	if b.getUsedTotal() > b.Limit {
+		return true
+	}
+	return class != ClassRequest && other != ClassRequest &&
+		(b.getUsedTotal()-b.used[ClassRequest] > b.Limit/4*3 || other == class && b.used[class] > b.Limit/2)
+}
+
+// evictUntilWithinLimits returns false if too few entries, other than excluded, have reached EvictionAge.
+func (b *Budget) evictUntilWithinLimits(class Class, excluded *entry) bool {
+	for element := b.entries.Front(); b.isOverLimit(class, class); {
+		if element == nil {
+			return false
 		}
-		removed := b.entries.Remove(oldest).(*entry)
-		b.used -= removed.size
-		removed.isEvicted, evicted = true, append(evicted, removed)
+		oldest := element.Value.(*entry)
+		if time.Since(oldest.changeTime) < b.EvictionAge {
+			return false
+		}
+		if element = element.Next(); oldest != excluded && b.isOverLimit(class, oldest.class) {
+			b.entries.Remove(oldest.element)
+			b.removeCharge(oldest)
+			if oldest.isEvicted = true; oldest.evict != nil {
+				b.evicted = append(b.evicted, oldest)
+			}
+		}
 	}
-	if r.element != nil {
-		b.entries.Remove(r.element)
-	}
-	b.used += size - r.size
-	if r.size, r.element = size, nil; size > 0 {
-		r.element = b.entries.PushBack(&entry{size: size, changeTime: now, evict: r.evict})
-	}
-	return evicted, true
+	return true
 }

@@ -50,7 +50,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	submission.Wait()
 	lines.line, lines.reader = nil, nil // The reservation below covers neither.
 	pipeline.collectResults(0)
-	body.memory.Resize(pipeline.getHeldBytes()) // The results are sent even if they do not fit.
+	body.memory.Resize(pipeline.getHeldBytes() + selectBufferBytes(pipeline.results.countBytes())) // The results are sent even if they do not fit.
 	if isComplete := errors.Is(lines.err, io.EOF); pipeline.results.isEmpty() && isComplete {
 		return problem.Errorf(problem.InvalidRequest, "the body has no lines; write each append as %s", lineSyntax)
 	} else if pipeline.results.isEmpty() {
@@ -64,7 +64,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes) // The read deadline bounds the time.
 	}
 	response.Header().Set("Content-Type", "application/x-ndjson")
-	_ = writeChunks(response, pipeline.results.writeLines) // A failed write closes the connection.
+	_ = writeChunks(response, nil, pipeline.results.countBytes(), pipeline.results.writeLines) // A failed write closes the connection.
 	return nil
 }
 

@@ -4,20 +4,28 @@ import (
 	"context"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// recordOverheadBytes approximates an event's JSON without its data.
-const recordOverheadBytes = 128
+// readClientKey is the context key of a connection's *readbudget.Client.
+type readClientKey struct{}
+
+var (
+	jsonFormat = readbudget.Format{DecodesEvents: true, GetBufferBytes: func(_ service.Page, eventBytes int) int { return selectBufferBytes(eventBytes) }}
+	rawFormat  = readbudget.Format{DecodesEvents: true, GetBufferBytes: func(service.Page, int) int { return 0 }}
+)
+
+// addReadClient takes the context of a connection.
+func addReadClient(connCtx context.Context) context.Context {
+	return context.WithValue(connCtx, readClientKey{}, &readbudget.Client{Budget: budget.ClientMemory, Evict: func() { closeRequestConn(connCtx) }})
+}
+
+func (h *handler) newPageReader(requestCtx context.Context, format readbudget.Format) *readbudget.Reader {
+	return requestCtx.Value(readClientKey{}).(*readbudget.Client).NewReader(h.backend.Reader, format)
+}
 
 // newMemoryReservation returns a reservation whose eviction closes the connection of a request.
 func newMemoryReservation(requestCtx context.Context) budget.Reservation {
 	return budget.ClientMemory.NewReservation(func() { closeRequestConn(requestCtx) })
-}
-
-// estimateResponseBytes covers page, and a chunkWriter's buffer with one chunk and one more event.
-func estimateResponseBytes(page service.Page) int {
-	pageBytes, eventCount := page.CountBytes(), int(page.NextOffset-page.From)
-	encodedBytes := pageBytes*4/3 + eventCount*recordOverheadBytes
-	return pageBytes + min(encodedBytes, chunkBytes+encodedBytes/max(eventCount, 1))
 }

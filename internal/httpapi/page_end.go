@@ -6,7 +6,7 @@ import (
 	"net/url"
 
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/readfilter"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -22,7 +22,7 @@ func needsEndConfirmation(query url.Values, request service.ReadRequest, page se
 }
 
 // confirmPageEnd returns page if the leader's log ends with it, and otherwise repeats request up to the leader's end.
-func (h *handler) confirmPageEnd(ctx context.Context, request service.ReadRequest, page service.Page) (service.Page, error) {
+func (h *handler) confirmPageEnd(ctx context.Context, pages *readbudget.Reader, request service.ReadRequest, page service.Page) (service.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
 	defer cancel()
 	confirmed, err := h.backend.Read(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1, Consistency: service.ConsistencyLeader})
@@ -33,5 +33,5 @@ func (h *handler) confirmPageEnd(ctx context.Context, request service.ReadReques
 		return page, nil
 	}
 	request.Wait, request.MinEndOffset = 0, confirmed.EndOffset
-	return readfilter.Read(ctx, h.backend.Reader, request)
+	return pages.Read(ctx, request)
 }

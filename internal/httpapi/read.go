@@ -10,10 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/readfilter"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -21,7 +20,7 @@ const shutdownDetail = "this member is shutting down; retry through another memb
 
 var errReadInterrupted = &problem.Error{Code: problem.Lagging, Detail: shutdownDetail}
 
-func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, query url.Values, request service.ReadRequest) (service.Page, error) {
+func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, response http.ResponseWriter, query url.Values, request service.ReadRequest) (service.Page, error) {
 	readerOffset := max(request.From, request.MinEndOffset)
 	if err := h.checkHistory(response, query, readerOffset); err != nil {
 		return service.Page{}, err
@@ -34,9 +33,9 @@ func (h *handler) readPage(ctx context.Context, response http.ResponseWriter, qu
 		defer extendWriteDeadline(response)
 	}
 	defer context.AfterFunc(interruption, cancel)()
-	page, err := readfilter.Read(ctx, h.backend.Reader, request)
+	page, err := pages.Read(ctx, request)
 	if err == nil && needsEndConfirmation(query, request, page) {
-		page, err = h.confirmPageEnd(ctx, request, page)
+		page, err = h.confirmPageEnd(ctx, pages, request, page)
 	}
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted
@@ -49,14 +48,11 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	if err = cmp.Or(err, read.CheckSince(time.Now())); err != nil {
 		return err
 	}
-	page, err := h.readPage(request.Context(), response, query, read)
+	pages := h.newPageReader(request.Context(), jsonFormat)
+	defer pages.Release()
+	page, err := h.readPage(request.Context(), pages, response, query, read)
 	if err != nil {
 		return err
-	}
-	memory := newMemoryReservation(request.Context())
-	defer memory.Release()
-	if !memory.Resize(estimateResponseBytes(page)) {
-		return budget.ErrMemoryExhausted
 	}
 	isFirst := true
 	appendSeparator := func(buffer []byte, _ event.Offset) []byte {
@@ -67,7 +63,7 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 		return append(buffer, ',')
 	}
 	response.Header()["Content-Type"] = jsonContentType
-	err = writeChunks(response, func(writer *chunkWriter) error {
+	err = writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
 		writer.buffer = append(writer.buffer, `{"events":[`...)
 		err := writeRecords(writer, page, appendSeparator, "")
 		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
@@ -96,31 +92,29 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 	if read.From, err = parseOffset("offset", strings.TrimPrefix(request.URL.Path, eventPathPrefix)); err != nil {
 		return err
 	}
-	page, err := h.readPage(request.Context(), response, query, read)
+	pages := h.newPageReader(request.Context(), rawFormat)
+	defer pages.Release()
+	page, err := h.readPage(request.Context(), pages, response, query, read)
 	if err != nil {
 		return err
 	}
-	memory := newMemoryReservation(request.Context())
-	defer memory.Release()
-	if !memory.Resize(page.CountBytes()) {
-		return budget.ErrMemoryExhausted
-	}
-	var records []event.Record
-	for _, batch := range page.Batches {
-		if records, err = batch.AppendRecords(records, page.From, page.NextOffset); err != nil {
+	var data []byte
+	for record, err := range page.IterateViews() {
+		if err != nil {
 			return err
 		}
+		data = record.Data
 	}
-	if len(records) == 0 {
+	if page.From == page.NextOffset {
 		return problem.Errorf(problem.NotFound, "offset %d is not committed and the log has %d events; add wait=5s to wait for it", read.From, page.EndOffset)
 	}
 	header := response.Header()
 	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Content-Length", strconv.Itoa(len(records[0].Data)))
+	header.Set("Content-Length", strconv.Itoa(len(data)))
 	// A browser must neither render an event nor load it into another origin's page.
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cross-Origin-Resource-Policy", "same-origin")
-	_ = (&chunkWriter{response: response, buffer: records[0].Data}).writeBuffer() // A failed write closes the connection.
+	_ = (&chunkWriter{response: response, buffer: data, pages: pages}).writeBuffer() // A failed write closes the connection.
 	return nil
 }
 

@@ -117,7 +117,7 @@ func FuzzAppendBytesField(f *testing.F) {
 		f.Add([]byte(strings.Repeat("\x00\xfb\xff\x7fx", 20)[:length]))
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if encoded := appendBytesField(nil, "", value); string(encoded) != `"`+base64.StdEncoding.EncodeToString(value)+`"` {
+		if encoded := new(RecordEncoder).appendBytesField(nil, "", value, false); string(encoded) != `"`+base64.StdEncoding.EncodeToString(value)+`"` {
 			t.Fatalf("%q is encoded as %s", value, encoded)
 		}
 	})

@@ -23,7 +23,9 @@ type resultLog struct {
 
 func (l *resultLog) isEmpty() bool { return l.lastCount == 0 }
 
-func (l *resultLog) isFull() bool { return len(l.encoder.Buffer) >= maxResultLogBytes }
+func (l *resultLog) countBytes() int { return len(l.encoder.Buffer) }
+
+func (l *resultLog) isFull() bool { return l.countBytes() >= maxResultLogBytes }
 
 func (l *resultLog) addResult(result appendResult) {
 	isRepeat := result == l.last || result.failure != nil && l.last.failure != nil && *result.failure == *l.last.failure

@@ -9,10 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/readfilter"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -36,17 +35,13 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	defer context.AfterFunc(h.serving, cancel)()
-	memory := newMemoryReservation(ctx)
+	pages := h.newPageReader(ctx, jsonFormat)
 	recheckHistory := sync.OnceValue(func() error { return h.checkHistory(response, query, read.From) })
-	err = h.runTail(ctx, read, func(page service.Page) error {
+	err = h.runTail(ctx, pages, read, func(page service.Page) error {
 		if err := recheckHistory(); err != nil {
 			return err
 		}
-		defer memory.Release()
-		if !memory.Resize(estimateResponseBytes(page)) {
-			return budget.ErrMemoryExhausted
-		}
-		return writeTailPage(response, page)
+		return writeTailPage(response, pages, page)
 	})
 	if h.serving.Err() != nil {
 		err = errReadInterrupted
@@ -60,7 +55,7 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 }
 
 // runTail delivers only empty pages until an event at or after request.Since has committed.
-func (h *handler) runTail(ctx context.Context, request service.ReadRequest, deliver func(service.Page) error) error {
+func (h *handler) runTail(ctx context.Context, pages *readbudget.Reader, request service.ReadRequest, deliver func(service.Page) error) error {
 	for !request.Since.IsZero() {
 		page, err := h.backend.Read(ctx, service.ReadRequest{Since: request.Since, Limit: 1, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
 		if err != nil {
@@ -74,7 +69,7 @@ func (h *handler) runTail(ctx context.Context, request service.ReadRequest, deli
 			return err
 		}
 	}
-	return readfilter.Tail(ctx, h.backend.Reader, request.From, request.Filter, deliver)
+	return pages.Tail(ctx, request.From, request.Filter, deliver)
 }
 
 func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest, error) {
@@ -89,8 +84,8 @@ func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest
 	return read, err
 }
 
-func writeTailPage(response http.ResponseWriter, page service.Page) error {
-	err := writeChunks(response, func(writer *chunkWriter) error {
+func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page service.Page) error {
+	err := writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
 		if page.From == page.NextOffset {
 			writer.buffer = append(writer.buffer, ": keep-alive\n\n"...)
 		}

@@ -56,7 +56,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
 	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
-	c.fetcher = fetcher{reader: s.Backend.Reader, memory: readAheadMemory.NewReservation(c.abort)}
+	c.fetcher.initialize(s.Backend.Reader, c.abort)
 	defer c.login.close()
 	defer c.memory.reservation.Release()
 	defer c.fetcher.discardPages()
@@ -108,6 +108,7 @@ func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingRe
 
 func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
 	defer c.memory.release(pending.request.reservedBytes)
+	defer c.fetcher.pages.Release()
 	key := pending.request.key
 	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
 	response, err := pending.respond(ctx)

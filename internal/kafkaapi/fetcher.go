@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -45,7 +46,11 @@ type encodedPage struct {
 // the next page is read and encoded while the consumer takes the current one.
 type fetcher struct {
 	reader service.Reader
-	memory budget.Reservation
+	// pages covers a Fetch from its read until its response is sent, and memory the read-ahead.
+	pages *readbudget.Reader
+	// maxEncodedBytes is where the encoding of the page that pages reads will stop.
+	maxEncodedBytes int
+	memory          budget.Reservation
 	// expected is the query that continues the last answer.
 	expected pageQuery
 	// eventBytes is the mean size of the events of the last answer, or 0.
@@ -53,6 +58,19 @@ type fetcher struct {
 	current    encodedPage
 	// next, unless nil, delivers the page after current.
 	next chan encodedPage
+}
+
+func (f *fetcher) initialize(reader service.Reader, evict func()) {
+	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: evict}
+	f.reader, f.memory = reader, readAheadMemory.NewReservation(evict)
+	// The encoded batch is copied to the response's frame, whose capacity is up to twice its length.
+	f.pages = client.NewReader(reader, readbudget.Format{DecodesEvents: true, GetBufferBytes: func(page service.Page, eventBytes int) int {
+		return 3 * boundEncodedBytes(page, f.maxEncodedBytes+min(eventBytes, event.MaxEventBytes))
+	}})
+}
+
+func boundEncodedBytes(page service.Page, maxBytes int) int {
+	return min(page.CountUncompressedBytes()+int(page.NextOffset-page.From)*kafkarecord.MaxRecordOverheadBytes, maxBytes)
 }
 
 // fetchBatch returns a batch that is valid until the next call, and empty if no event arrives within wait.
@@ -97,8 +115,9 @@ func (f *fetcher) advancePage(ctx context.Context, query pageQuery, wait time.Du
 	if eventBytes == 0 {
 		eventBytes = assumedEventBytes
 	}
-	page, err := readPage(ctx, f.reader, query.from, max(maxBytes/eventBytes, 1), wait)
-	expectedBytes := int(page.NextOffset-page.From) * eventBytes
+	f.maxEncodedBytes = maxBytes
+	page, err := readPage(ctx, f.pages.Read, query.from, max(maxBytes/eventBytes, 1), wait)
+	expectedBytes := boundEncodedBytes(page, int(page.NextOffset-page.From)*eventBytes)
 	if f.current = encodePage(page, query, make([]byte, 0, expectedBytes+expectedBytes/8), maxBytes); err != nil {
 		f.current = encodedPage{err: err}
 	}
@@ -109,7 +128,7 @@ func (f *fetcher) startReadAhead(ctx context.Context, query pageQuery) {
 	next := make(chan encodedPage, 1)
 	f.next = next
 	go func() {
-		page, err := readPage(ctx, f.reader, query.from, replayPageEvents, 0)
+		page, err := readPage(ctx, f.reader.Read, query.from, replayPageEvents, 0)
 		if err != nil {
 			next <- encodedPage{err: err}
 			return
@@ -133,10 +152,10 @@ func (f *fetcher) discardPages() {
 	f.memory.Release()
 }
 
-func readPage(ctx context.Context, reader service.Reader, from event.Offset, limit int, wait time.Duration) (service.Page, error) {
+func readPage(ctx context.Context, read func(context.Context, service.ReadRequest) (service.Page, error), from event.Offset, limit int, wait time.Duration) (service.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+wait)
 	defer cancel()
-	return reader.Read(ctx, service.ReadRequest{From: from, Limit: limit, Wait: wait, Consistency: service.ConsistencyFollower})
+	return read(ctx, service.ReadRequest{From: from, Limit: limit, Wait: wait, Consistency: service.ConsistencyFollower})
 }
 
 // encodePage stops after the event that reaches maxBytes.

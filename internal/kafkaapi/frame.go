@@ -116,10 +116,17 @@ func (c *connection) writeResponse(ctx context.Context, received *request, respo
 	} else {
 		defer responseBuffers.Put(buffer)
 	}
-	if err := c.memory.reserve(cap(frame)); err != nil {
-		return err
+	if received.key == kmsg.Fetch {
+		if err := c.fetcher.pages.ReserveBytes(ctx, cap(frame)); err != nil {
+			return err
+		}
+		defer c.fetcher.pages.RecordProgress(len(frame))
+	} else {
+		if err := c.memory.reserve(cap(frame)); err != nil {
+			return err
+		}
+		defer c.memory.release(cap(frame))
 	}
-	defer c.memory.release(cap(frame))
 	if ctx.Err() == nil {
 		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) // Write reports a closed socket.
 	}

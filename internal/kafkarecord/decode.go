@@ -38,10 +38,11 @@ const (
 	// transactionMask covers the attributes of transactional batches and of their markers.
 	transactionMask = 0x30
 
-	minRecordBytes         = 7
-	maxRecordOverheadBytes = 32
+	minRecordBytes = 7
+	// MaxRecordOverheadBytes bounds what a record takes beyond its event's size.
+	MaxRecordOverheadBytes = 32
 	// MaxBatchBytes bounds a batch, before and after decompression.
-	MaxBatchBytes = event.MaxAppendBytes + maxRecordOverheadBytes*event.MaxAppendEvents
+	MaxBatchBytes = event.MaxAppendBytes + MaxRecordOverheadBytes*event.MaxAppendEvents
 )
 
 // getChecksumTable is lazy, so that a member without Kafka clients builds no table for them.

@@ -48,7 +48,7 @@ func GetTimestamp(record *event.Record) int64 {
 // Add copies record, whose offset follows that of the previous one.
 func (e *Encoder) Add(record *event.RecordView) {
 	timestamp, header := GetTimestamp(&record.Record), &e.header
-	if len(e.Buffer)-e.start+record.Size()+maxRecordOverheadBytes > e.MaxBytes {
+	if len(e.Buffer)-e.start+record.Size()+MaxRecordOverheadBytes > e.MaxBytes {
 		e.sealBatch()
 	}
 	if header.NumRecords == 0 {

@@ -59,16 +59,11 @@ func decodePage(decoder *wire.Decoder) service.Page {
 // SplitPage returns the longest prefix of page that fits one frame even uncompressed, and the remainder,
 // which has no batches if all of page fits.
 func SplitPage(page service.Page) (prefix, remainder service.Page) {
-	prefix, remainder = page, page
 	byteCount := 0
 	for i, batch := range page.Batches {
 		if byteCount += max(len(batch), batch.UncompressedLength()); byteCount > maxPageBatchBytes {
-			boundary := min(max(batch.FirstOffset(), page.From), page.NextOffset)
-			prefix.Batches, prefix.NextOffset = page.Batches[:i], boundary
-			remainder.Batches, remainder.From = page.Batches[i:], boundary
-			return prefix, remainder
+			return page.Split(i)
 		}
 	}
-	remainder.Batches, remainder.From = nil, page.NextOffset
-	return prefix, remainder
+	return page.Split(len(page.Batches))
 }

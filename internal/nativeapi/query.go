@@ -5,13 +5,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/readfilter"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const maxConcurrentFinds = 64
+const (
+	maxConcurrentFinds = 64
+	// progressBytes is the part of a page that a client must accept to postpone its eviction.
+	progressBytes = 256 << 10
+)
+
+// pageFormat covers the send queue's copies of small batches, in a buffer that append has grown.
+var pageFormat = readbudget.Format{GetBufferBytes: func(page service.Page, _ int) (byteCount int) {
+	for _, batch := range page.Batches {
+		if transport.IsCopied(batch) {
+			byteCount += 2 * len(batch)
+		}
+	}
+	return byteCount
+}}
 
 // queryRunner runs the requests of one connection that block. Reads and tails run one at a
 // time, so that a connection holds one page in memory.
@@ -21,10 +37,13 @@ type queryRunner struct {
 	cancel context.CancelFunc
 	reads  errgroup.Group
 	finds  errgroup.Group
+	// pages belongs to the goroutine of reads.
+	pages *readbudget.Reader
 }
 
 func newQueryRunner(parent *connection) *queryRunner {
-	runner := &queryRunner{connection: parent}
+	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: parent.conn.Abort}
+	runner := &queryRunner{connection: parent, pages: client.NewReader(parent.server.backend.Reader, pageFormat)}
 	runner.ctx, runner.cancel = context.WithCancel(parent.conn.Context())
 	runner.reads.SetLimit(1)
 	runner.finds.SetLimit(maxConcurrentFinds)
@@ -85,7 +104,8 @@ func (r *queryRunner) serveTransfer(request *native.Request) error {
 func (r *queryRunner) serveRead(request *native.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout+request.Read.Wait)
 	defer cancel()
-	page, err := readfilter.Read(ctx, r.server.backend.Reader, request.Read)
+	defer r.pages.Release()
+	page, err := r.pages.Read(ctx, request.Read)
 	if err != nil {
 		return err
 	}
@@ -94,7 +114,7 @@ func (r *queryRunner) serveRead(request *native.Request) error {
 }
 
 func (r *queryRunner) serveTail(request *native.Request) error {
-	return readfilter.Tail(r.ctx, r.server.backend.Reader, request.Read.From, request.Read.Filter, func(remainder service.Page) error {
+	return r.pages.Tail(r.ctx, request.Read.From, request.Read.Filter, func(remainder service.Page) error {
 		for {
 			var page service.Page
 			page, remainder = native.SplitPage(remainder)
@@ -106,5 +126,16 @@ func (r *queryRunner) serveTail(request *native.Request) error {
 }
 
 func (r *queryRunner) sendPage(id native.CorrelationID, page service.Page) error {
-	return r.sendLargeReply(r.ctx, &native.Reply{Kind: native.KindPage, ID: id, Page: page}, page.CountBytes())
+	remainingBytes := getUnreservedQueueBytes(page.CountBytes())
+	r.sendReply(&native.Reply{Kind: native.KindPage, ID: id, Page: page})
+	for unsentBytes := page.CountBytes(); ; {
+		stepBytes := min(unsentBytes, progressBytes)
+		unsentBytes -= stepBytes
+		if err := r.conn.WaitForQueue(r.ctx, max(unsentBytes, remainingBytes)); err != nil {
+			return err
+		}
+		if r.pages.RecordProgress(stepBytes); unsentBytes == 0 {
+			return nil
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package nativeapi
 
 import (
-	"context"
 	"encoding/json"
 
 	"github.com/quorlog/quorlog/internal/budget"
@@ -14,20 +13,12 @@ func (c *connection) sendReply(reply *native.Reply) {
 	c.flushReplies(false)
 }
 
-// sendLargeReply is sendReply for a reply whose body has byteCount bytes. It returns
-// budget.ErrMemoryExhausted if it sent nothing.
-func (c *connection) sendLargeReply(ctx context.Context, reply *native.Reply, byteCount int) error {
-	remainingBytes := budget.UnreservedBytes
+// getUnreservedQueueBytes returns what may still be queued when the reservation for a reply of byteCount ends.
+func getUnreservedQueueBytes(byteCount int) int {
 	if byteCount >= budget.UnreservedBytes {
-		memory := budget.ClientMemory.NewReservation(c.conn.Abort)
-		defer memory.Release()
-		if !memory.Resize(byteCount) {
-			return budget.ErrMemoryExhausted
-		}
-		remainingBytes = 0 // The last unsent byte keeps the whole reply in memory.
+		return 0 // The last unsent byte keeps the whole reply in memory.
 	}
-	c.sendReply(reply)
-	return c.conn.WaitForQueue(ctx, remainingBytes)
+	return budget.UnreservedBytes
 }
 
 func (c *connection) sendDocument(id native.CorrelationID, value any) {
@@ -37,9 +28,14 @@ func (c *connection) sendDocument(id native.CorrelationID, value any) {
 		c.conn.Close()
 		return
 	}
-	if err := c.sendLargeReply(c.conn.Context(), &native.Reply{Kind: native.KindDocument, ID: id, Document: document}, len(document)); err != nil {
-		c.sendError(id, err, problem.Overloaded)
+	memory := budget.ClientMemory.NewReservation(c.conn.Abort)
+	defer memory.Release()
+	if !memory.Resize(len(document)) {
+		c.sendError(id, budget.ErrMemoryExhausted, problem.Overloaded)
+		return
 	}
+	c.sendReply(&native.Reply{Kind: native.KindDocument, ID: id, Document: document})
+	_ = c.conn.WaitForQueue(c.conn.Context(), getUnreservedQueueBytes(len(document))) // It fails only on a closed connection.
 }
 
 func (c *connection) sendError(id native.CorrelationID, err error, defaultCode problem.Code) {

@@ -83,6 +83,15 @@ func Tail(ctx context.Context, reader service.Reader, from event.Offset, filter 
 	})
 }
 
+// BoundSelectionBytes returns an upper bound on the length of a selection that has at most
+// previousBytes, after events of source are added to it.
+func BoundSelectionBytes(previousBytes int, source service.Page) int {
+	// Each selected event repeats its offset, its timestamp and its request ID.
+	const maxPrefixBytes = 20 + event.MaxRequestIDBytes
+	addedBytes := source.CountUncompressedBytes() + int(source.NextOffset-source.From)*maxPrefixBytes
+	return min(previousBytes+addedBytes, maxSelectionBytes+maxPrefixBytes+event.MaxEventBytes)
+}
+
 // pageBuilder fills one filtered page.
 type pageBuilder struct {
 	service.Page

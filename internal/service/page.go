@@ -36,6 +36,29 @@ func (p Page) CountBytes() (byteCount int) {
 	return byteCount
 }
 
+// CountUncompressedBytes is CountBytes for the batches after decompression.
+func (p Page) CountUncompressedBytes() (byteCount int) {
+	if p.Selection != nil {
+		return len(p.Selection.Encoded)
+	}
+	for _, batch := range p.Batches {
+		byteCount += batch.UncompressedLength()
+	}
+	return byteCount
+}
+
+// Split returns the part of the page that is in its first batchCount batches, and the remainder,
+// which has no batches if there are no more.
+func (p Page) Split(batchCount int) (prefix, remainder Page) {
+	prefix, remainder = p, p
+	if remainder.Batches, remainder.From = nil, p.NextOffset; batchCount < len(p.Batches) {
+		boundary := min(max(p.Batches[batchCount].FirstOffset(), p.From), p.NextOffset)
+		prefix.Batches, prefix.NextOffset = p.Batches[:batchCount], boundary
+		remainder.Batches, remainder.From = p.Batches[batchCount:], boundary
+	}
+	return prefix, remainder
+}
+
 // Records iterates over the page's events. An error ends the iteration.
 func (p Page) Records() iter.Seq2[event.Record, error] { return event.DecodeRecords(p.IterateViews()) }
 

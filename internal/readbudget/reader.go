@@ -1,0 +1,124 @@
+// Package readbudget charges the pages that an API holds for its clients to a budget.Budget: the
+// stored batches, their decompressed payloads, a filter's selection and the API's buffers.
+//
+// A reader whose page does not fit discards it, waits in a queue, and reads it again. It thus holds
+// nothing while it waits. See journal/client-budgets.md.
+package readbudget
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/readfilter"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// prioritySentBytes exceeds the socket buffers of both ends, so a client that has taken it does read.
+	prioritySentBytes = 16 << 20
+	// maxPriorityBytes gives priority to the small pages of live tails, whatever the client has taken.
+	maxPriorityBytes = 256 << 10
+	// A tail decompresses maxPartBytes at once, or maxPriorityPartBytes after prioritySentBytes.
+	// Its last batch may exceed that.
+	maxPartBytes, maxPriorityPartBytes = 256 << 10, 2 << 20
+	// keepAliveInterval is the period of the empty pages of a tail that waits for memory.
+	keepAliveInterval = time.Second
+)
+
+// Client is what the reads of one connection have in common. It is safe for concurrent use.
+type Client struct {
+	Budget *budget.Budget
+	// Evict closes the connection without blocking.
+	Evict     func()
+	sentBytes atomic.Int64
+}
+
+// Format describes what an API does with a page.
+type Format struct {
+	// DecodesEvents is false if the API sends batches as they are stored.
+	DecodesEvents bool
+	// GetBufferBytes returns the size of the API's buffers for page, whose events have at most eventBytes.
+	GetBufferBytes func(page service.Page, eventBytes int) int
+}
+
+// Reader holds one page at a time. One goroutine at a time may use it.
+type Reader struct {
+	client *Client
+	log    service.Reader
+	format Format
+	memory budget.Reservation
+}
+
+// NewReader returns a Reader that holds nothing.
+func (c *Client) NewReader(log service.Reader, format Format) *Reader {
+	return &Reader{client: c, log: log, format: format, memory: c.Budget.NewReservation(c.Evict)}
+}
+
+// Read is readfilter.Read. The page is charged until Release or the next call. Read returns
+// budget.ErrMemoryExhausted if ctx ends while it waits for memory.
+func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	source := &pageSource{Reader: r.log, owner: r, isFiltered: !request.Filter.IsZero()}
+	page, err := readfilter.Read(ctx, source, request)
+	if err != nil {
+		r.Release()
+	} else if page.Selection != nil {
+		// The scanned batches are garbage now. A failure leaves the previous charge, which included the selection.
+		r.replaceCharge(charge{privateBytes: cap(page.Selection.Encoded) + r.format.GetBufferBytes(page, page.CountBytes())})
+	}
+	return page, err
+}
+
+// Tail is readfilter.Tail. A page is charged until deliver returns.
+func (r *Reader) Tail(ctx context.Context, from event.Offset, filter event.Filter, deliver func(service.Page) error) error {
+	defer r.Release()
+	return readfilter.Tail(ctx, &pageSource{Reader: r.log, owner: r, isFiltered: !filter.IsZero()}, from, filter, deliver)
+}
+
+// ReserveBytes replaces the charge for a page with byteCount, for an API that has copied the page.
+func (r *Reader) ReserveBytes(ctx context.Context, byteCount int) error {
+	for !r.replaceCharge(charge{privateBytes: byteCount}) {
+		if err := r.awaitMemory(ctx, byteCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordProgress states that the connection has accepted byteCount more bytes, which postpones its eviction.
+func (r *Reader) RecordProgress(byteCount int) {
+	r.client.sentBytes.Add(int64(byteCount))
+	r.memory.Renew()
+}
+
+// Release ends the charge. The Reader stays usable.
+func (r *Reader) Release() { r.memory.Release() }
+
+func (r *Reader) hasPriority() bool { return r.client.sentBytes.Load() >= prioritySentBytes }
+
+// selectClass keeps clients that never read from queueing ahead of those that do.
+func (r *Reader) selectClass(byteCount int) budget.Class {
+	if byteCount <= maxPriorityBytes || r.hasPriority() {
+		return budget.ClassPriorityRead
+	}
+	return budget.ClassRead
+}
+
+func (r *Reader) replaceCharge(next charge) bool {
+	return r.memory.Replace(r.selectClass(next.countBytes()), next.privateBytes, next.blocks)
+}
+
+func (r *Reader) enqueueReservation(byteCount int) (granted <-chan struct{}) {
+	return r.memory.Enqueue(r.selectClass(byteCount), byteCount)
+}
+
+func (r *Reader) awaitMemory(ctx context.Context, byteCount int) error {
+	if !notify.Wait(ctx, r.enqueueReservation(byteCount)) {
+		r.Release()
+		return budget.ErrMemoryExhausted
+	}
+	return nil
+}
