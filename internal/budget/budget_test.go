@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +41,51 @@ func TestSmallSizesTakeNoLockOrAllocation(t *testing.T) {
 	}); allocationCount != 0 {
 		t.Fatalf("allocation count is %v, expected 0", allocationCount)
 	}
+}
+
+func TestChargesEqualWhatReservationsHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, random := &Budget{Limit: 1000, Granularity: 1, EvictionAge: time.Second}, rand.New(rand.NewPCG(1, 2))
+		reservations := make([]Reservation, 20)
+		for i := range reservations {
+			reservations[i] = shared.NewReservation(func() {})
+		}
+		for step := range 20_000 {
+			reservation, class, size := &reservations[random.IntN(len(reservations))], Class(random.IntN(int(classCount))), random.IntN(200)
+			switch key := random.IntN(5); random.IntN(6) {
+			case 0:
+				reservation.Release()
+			case 1:
+				reservation.Enqueue(class, size)
+			case 2:
+				reservation.Renew()
+			case 3:
+				time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+				synctest.Wait()
+			default:
+				reservation.Replace(class, size, []*Block{{Key: key, Size: 50 * key}})
+			}
+			heldBytes, blocks := 0, map[*Block]bool{}
+			for _, current := range reservations {
+				if held := current.entry; held != nil && !held.isEvicted && held.granted == nil {
+					heldBytes += held.size
+					for _, block := range held.blocks {
+						blocks[block] = true
+					}
+				}
+			}
+			for block := range blocks {
+				heldBytes += block.Size
+			}
+			if shared.getUsedTotal() != heldBytes || heldBytes > shared.Limit || len(shared.blocks) != len(blocks) {
+				t.Fatalf("step %d: %v bytes and %d blocks are charged, and %d bytes and %d blocks are held", step, shared.used, len(shared.blocks), heldBytes, len(blocks))
+			}
+		}
+		for i := range reservations {
+			reservations[i].Release()
+		}
+		if shared.used != [classCount]int{} {
+			t.Fatalf("%v bytes remain charged", shared.used)
+		}
+	})
 }

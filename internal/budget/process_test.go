@@ -25,6 +25,7 @@ import (
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
+	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/nativeapi"
 	"github.com/quorlog/quorlog/internal/service"
@@ -54,13 +55,21 @@ type copyingReader struct{ service.Reader }
 
 func (r copyingReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	page, err := r.Reader.Read(ctx, request)
+	return copyPage(page), err
+}
+
+func (r copyingReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
+	return r.Reader.Tail(ctx, from, func(page service.Page) error { return deliver(copyPage(page)) })
+}
+
+func copyPage(page service.Page) service.Page {
 	for i, batch := range page.Batches {
 		page.Batches[i] = slices.Clone(batch)
 	}
-	return page, err
+	return page
 }
 
-// runServer serves both APIs until standard input ends. On transport.ChannelRaft, it opens a file
+// runServer serves all APIs until standard input ends. On transport.ChannelRaft, it opens a file
 // and then reports its live heap size.
 func runServer() {
 	// Small send buffers keep unsent pages out of the kernel.
@@ -69,10 +78,14 @@ func runServer() {
 	}}
 	ctx, logger := context.Background(), slog.New(slog.DiscardHandler)
 	nativeListener, httpListener := requireValue(config.Listen(ctx, "tcp", "127.0.0.1:0")), requireValue(config.Listen(ctx, "tcp", "127.0.0.1:0"))
-	backend, identity := servicetest.NewLog().NewBackend(), new(transport.Identity)
+	kafkaListener, log := requireValue(config.Listen(ctx, "tcp", "127.0.0.1:0")), servicetest.NewLog()
+	_ = log.Codec.UnmarshalText([]byte(os.Getenv(serverVariable))) // The test passes a codec's own name.
+	backend, identity := log.NewBackend(), new(transport.Identity)
+	backend.HistoryGuard.GetClusterID = identity.ClusterID
 	backend.Reader = copyingReader{backend.Reader}
 	_ = identity.AdoptClusterID(event.ClusterID{1})
 	go func() { _ = httpapi.Serve(ctx, httpListener, backend, nil, logger) }()
+	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Logger: logger})
 	go transport.Serve(ctx, nativeListener, identity, transport.Handlers{
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,
 		transport.ChannelRaft: func(conn *transport.Conn) {
@@ -84,22 +97,22 @@ func runServer() {
 			_ = conn.Send(1, binary.LittleEndian.AppendUint64(nil, samples[0].Value.Uint64()))
 		},
 	})
-	fmt.Println(nativeListener.Addr(), httpListener.Addr())
+	fmt.Println(nativeListener.Addr(), httpListener.Addr(), kafkaListener.Addr())
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	os.Exit(0)
 }
 
 type serverProcess struct {
-	t                          *testing.T
-	nativeAddress, httpAddress string
-	cluster                    *client.Client
+	t                                        *testing.T
+	nativeAddress, httpAddress, kafkaAddress string
+	cluster                                  *client.Client
 }
 
 // startServer returns a server whose first event has the maximum size.
-func startServer(t *testing.T, descriptorLimit int) *serverProcess {
+func startServer(t *testing.T, descriptorLimit int, codec event.Codec) *serverProcess {
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -n "$1" && exec "$0"`, os.Args[0], strconv.Itoa(descriptorLimit))
 	// A concurrent collection counts all that is allocated during it as live, garbage included.
-	command.Env, command.Stderr = append(command.Environ(), serverVariable+"=1", "GODEBUG=gcstoptheworld=1"), os.Stderr
+	command.Env, command.Stderr = append(command.Environ(), serverVariable+"="+codec.String(), "GODEBUG=gcstoptheworld=1"), os.Stderr
 	requireValue(command.StdinPipe())
 	output := requireValue(command.StdoutPipe())
 	if err := command.Start(); err != nil {
@@ -107,7 +120,7 @@ func startServer(t *testing.T, descriptorLimit int) *serverProcess {
 	}
 	t.Cleanup(func() { _ = command.Wait() })
 	server := &serverProcess{t: t}
-	requireValue(fmt.Fscan(output, &server.nativeAddress, &server.httpAddress))
+	requireValue(fmt.Fscan(output, &server.nativeAddress, &server.httpAddress, &server.kafkaAddress))
 	server.cluster = requireValue(client.New(client.Config{Servers: []string{server.nativeAddress}}))
 	t.Cleanup(func() { server.cluster.Close() })
 	server.requireAppend("first", event.MaxEventBytes)
@@ -140,6 +153,14 @@ func (s *serverProcess) getHeapBytesAsPeer() uint64 {
 	return binary.LittleEndian.Uint64(requireValue(conn.Receive()).Payload)
 }
 
+func (s *serverProcess) requireHeapWithin(maxBytes int) {
+	s.t.Helper()
+	heapBytes := s.getHeapBytesAsPeer()
+	if s.t.Logf("live heap: %d MiB", heapBytes>>20); heapBytes > uint64(maxBytes) {
+		s.t.Fatalf("the heap has %d bytes, expected at most %d", heapBytes, maxBytes)
+	}
+}
+
 func encodeFrame(kind transport.Kind, payload []byte) []byte {
 	var encoder wire.Encoder
 	body := append([]byte{byte(kind)}, payload...)
@@ -163,7 +184,7 @@ func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 		"HTTP tail":    []byte("GET /v1/tail" + header + "\r\n"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			server := startServer(t, 2048)
+			server := startServer(t, 2048, event.CodecNone)
 			address := server.httpAddress
 			if bytes.HasPrefix(data, clientHello) {
 				address = server.nativeAddress
@@ -174,17 +195,14 @@ func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 			}
 			// A large append is retried until it can evict a stalled client.
 			server.requireAppend("large", event.MaxEventBytes)
-			heapBytes, maxBytes := server.getHeapBytesAsPeer(), uint64(budget.ClientMemory.Limit)*3/2
-			if t.Logf("live heap: %d MiB", heapBytes>>20); heapBytes > maxBytes {
-				t.Fatalf("the heap has %d bytes, expected at most %d", heapBytes, maxBytes)
-			}
+			server.requireHeapWithin(budget.ClientMemory.Limit * 3 / 2)
 		})
 	}
 }
 
 func TestClientsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
 	const descriptorLimit = 256
-	server := startServer(t, descriptorLimit)
+	server := startServer(t, descriptorLimit, event.CodecNone)
 	var conns []net.Conn
 	for range descriptorLimit {
 		conns = append(conns, server.sendAndStall(server.httpAddress, nil), server.sendAndStall(server.nativeAddress, nil), server.sendAndStall(server.nativeAddress, clientHello))

@@ -39,8 +39,10 @@ func newPacedBody(response http.ResponseWriter, request *http.Request, getHeldBy
 	return &pacedBody{body: request.Body, controller: http.NewResponseController(response), memory: newMemoryReservation(request.Context()), getHeldBytes: getHeldBytes}
 }
 
+func (b *pacedBody) reserveMemory() bool { return b.memory.Resize(b.getHeldBytes(b.totalBytes)) }
+
 func (b *pacedBody) Read(buffer []byte) (int, error) {
-	if !b.memory.Resize(b.getHeldBytes(b.totalBytes)) {
+	if !b.reserveMemory() {
 		return 0, budget.ErrMemoryExhausted
 	}
 	start := time.Now()

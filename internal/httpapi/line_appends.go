@@ -40,11 +40,17 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	var submission sync.WaitGroup
 	for group := lines.decodeGroup(); len(group) > 0; group = lines.decodeGroup() {
 		body.resetTimeout()
-		submission.Wait()
-		pipelineBytes = pipeline.getHeldBytes()
+		groupBytes := 0
 		for _, line := range group {
-			pipelineBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes
+			groupBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes
 		}
+		// Without room for both, the decoded lines replace their text, which is at least as long.
+		if pipelineBytes += groupBytes; !body.reserveMemory() {
+			lines.line = nil
+			body.reserveMemory() // A failure is reported by the next read.
+		}
+		submission.Wait()
+		pipelineBytes = pipeline.getHeldBytes() + groupBytes
 		submission.Go(func() { h.submitLines(pipeline, group) })
 	}
 	submission.Wait()

@@ -199,7 +199,10 @@ func FuzzDecodeLines(f *testing.F) {
 			if failure, isProblem := errors.AsType[*problem.Error](err); isProblem && json.Valid(appendProblem(nil, 400, failure)) {
 				continue
 			}
-			var reference appendLine
+			var reference struct {
+				RequestID string `json:"request_id"`
+				Events    []json.RawMessage
+			}
 			if err != nil || json.Unmarshal(line, &reference) != nil || reference.RequestID != request.RequestID || len(reference.Events) != request.EventCount {
 				t.Fatalf("line %q became %+v, but encoding/json reads %+v; error %v", line, request, reference, err)
 			}

@@ -3,13 +3,16 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
@@ -17,8 +20,8 @@ import (
 const (
 	// maxLineBytes leaves room for the largest append in base64.
 	maxLineBytes = 8 << 20
-	// maxLineObjects exceeds the event and header count of any valid append. Without it, a line
-	// of empty objects would decode to 24 times its size.
+	// maxLineObjects exceeds the event and header count of any valid append. A line with more is
+	// refused without being decoded.
 	maxLineObjects = 600_000
 	byteOrderMark  = "\uFEFF"
 	lineSyntax     = `{"request_id": ID, "events": [{"data": BASE64}]}`
@@ -99,23 +102,15 @@ func (r *lineReader) hasBufferedLine() bool {
 	return bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"+byteOrderMark), '\n') >= 0
 }
 
-// In these types, a nil slice or pointer is a field that is absent or null.
-type (
-	appendLine struct {
-		RequestID string      `json:"request_id"`
-		After     string      `json:"after"`
-		Events    []lineEvent `json:"events"`
-	}
-	lineEvent struct {
-		Data         []byte       `json:"data"`
-		Key          []byte       `json:"key"`
-		Headers      []lineHeader `json:"headers"`
-		ProducerTime *int64       `json:"producer_time_ms"`
-	}
-	lineHeader struct {
-		Name  *string `json:"name"`
-		Value []byte  `json:"value"`
-	}
+type appendLine struct {
+	RequestID string     `json:"request_id"`
+	After     string     `json:"after"`
+	Events    lineEvents `json:"events"`
+}
+
+var (
+	appendLinePool   = sync.Pool{New: func() any { return new(appendLine) }}
+	lineDecoderSlots budget.DecoderSlots
 )
 
 // decodeLine converts one line to an append. It does not use encoding/json, which replaces
@@ -127,18 +122,23 @@ func decodeLine(line []byte) (event.Append, error) {
 	if objectCount := bytes.Count(line, []byte("{")); objectCount > maxLineObjects {
 		return event.Append{}, problem.Errorf(problem.TooLarge, "the line has %d events and headers; split the append", objectCount-1)
 	}
-	var decoded appendLine
-	if err := json.Unmarshal(line, &decoded, json.RejectUnknownMembers(true)); err != nil {
+	if len(line) >= budget.UnreservedBytes {
+		lineDecoderSlots.Acquire()
+		defer lineDecoderSlots.Release()
+	}
+	decoded := appendLinePool.Get().(*appendLine)
+	defer appendLinePool.Put(decoded)
+	events := &decoded.Events
+	decoded.RequestID, decoded.After, events.payload, events.eventCount, events.err = "", "", events.payload[:0], 0, nil
+	if err := json.Unmarshal(line, decoded, json.RejectUnknownMembers(true)); err != nil {
 		return event.Append{}, problem.Errorf(problem.InvalidRequest, "%.300s; write each line as %s", describeJSONError(err), lineSyntax)
 	}
-	events, err := convertLineEvents(line, decoded.Events)
-	if err != nil {
+	request := event.Append{RequestID: decoded.RequestID, After: decoded.After, EventCount: events.eventCount, Payload: events.payload}
+	if err := cmp.Or(events.err, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
 		return event.Append{}, err
 	}
-	if err := event.ValidateRequestID("request_id", decoded.RequestID); err != nil {
-		return event.Append{}, err
-	}
-	return event.NewAppend(decoded.RequestID, decoded.After, events...)
+	request.Payload = bytes.Clone(request.Payload)
+	return request, nil
 }
 
 // describeJSONError names the field by its JSON pointer, and leaves out Go's type names.

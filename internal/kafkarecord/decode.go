@@ -48,8 +48,7 @@ const (
 // getChecksumTable is lazy, so that a member without Kafka clients builds no table for them.
 var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
 
-// getDecoderSlots bounds the memory of decoding by the thread count, and not by the connection count.
-var getDecoderSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, budget.GetThreadLimit()) })
+var decoderSlots budget.DecoderSlots
 
 // Batch is a producer's batch of which only the header has been read.
 type Batch struct {
@@ -77,9 +76,8 @@ func (b *Batch) ConvertToAppend(requestID, after string) (event.Append, error) {
 	if err := b.validate(); err != nil {
 		return event.Append{}, err
 	}
-	slots := getDecoderSlots()
-	slots <- struct{}{}
-	defer func() { <-slots }()
+	decoderSlots.Acquire()
+	defer decoderSlots.Release()
 	records := b.encoded[headerBytes:]
 	if codec := b.Header.Attributes & codecMask; codec != codecNone {
 		current := decompressors.Get().(*decompressor)

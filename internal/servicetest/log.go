@@ -28,6 +28,8 @@ type storedRequest struct {
 type Log struct {
 	// PageBytes is the size at which a page ends. Set it before the first read.
 	PageBytes int
+	// Codec compresses the batches that are committed afterwards.
+	Codec event.Codec
 
 	mutex    sync.Mutex
 	batches  []event.Batch
@@ -73,7 +75,8 @@ func (l *Log) CommitBatch(appends ...event.Append) {
 
 func (l *Log) commitLocked(appends []event.Append) {
 	timestamp := StartTime.Add(time.Duration(len(l.batches)) * time.Second)
-	batch := event.BuildBatch(l.tip, 1, l.tip.Index, event.Timestamp(timestamp.UnixNano()), appends)
+	draft := event.Draft{Term: 1, CommitIndex: l.tip.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
+	batch := draft.Encode(l.Codec).ChainTo(l.tip)
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
 	}

@@ -1,0 +1,19 @@
+package budget
+
+import "sync"
+
+// DecoderSlots bounds the temporary memory of decoding by the thread count, and not by the connection
+// count. The holder of a slot must not wait for a client. The zero value is ready to use.
+type DecoderSlots struct {
+	once  sync.Once
+	slots chan struct{}
+}
+
+// Acquire waits for a slot.
+func (s *DecoderSlots) Acquire() {
+	s.once.Do(func() { s.slots = make(chan struct{}, GetThreadLimit()) })
+	s.slots <- struct{}{}
+}
+
+// Release returns the slot that Acquire took.
+func (s *DecoderSlots) Release() { <-s.slots }
