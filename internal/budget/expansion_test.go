@@ -3,6 +3,7 @@ package budget_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/native"
@@ -21,12 +21,15 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
+// servedBytes exceeds any handshake, response header or refusal.
+const servedBytes = 4 << 10
+
 // startRead sends a request for the events from an offset, whose keys start with "k".
 type startRead func(server *serverProcess, from int) net.Conn
 
 func newHTTPRead(targetFormat string) startRead {
 	return func(server *serverProcess, from int) net.Conn {
-		return server.sendAndStall(server.httpAddress, fmt.Appendf(nil, "GET "+targetFormat+" HTTP/1.1\r\nHost: localhost\r\n\r\n", from))
+		return server.sendAndStall(server.httpAddress, fmt.Appendf(nil, "GET "+targetFormat+" HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n", from))
 	}
 }
 
@@ -43,17 +46,17 @@ func startKafkaFetch(server *serverProcess, from int) net.Conn {
 	return server.sendAndStall(server.kafkaAddress, kmsg.NewRequestFormatter().AppendRequest(nil, fetch, 1))
 }
 
-// Each event is stored in under 1 KB. A reader that was charged only that held 4 MB or more.
+// Each append is stored in a few kilobytes, and takes 4 to 6 MB after decompression, decoding or encoding.
 func TestStalledReadersOfExpandingEventsOccupyBoundedMemory(t *testing.T) {
 	const readerCount = 100
-	key := []byte("k")
+	key, data := []byte("k"), make([]byte, servedBytes)
 	for contentName, content := range map[string]struct {
 		events      []client.Event
 		appendCount int
 	}{
 		"repetitive data": {slices.Repeat([]client.Event{{Key: key, Data: make([]byte, 1_000_000)}}, 4), readerCount},
-		"many headers":    {[]client.Event{{Key: key, Headers: make([]client.Header, 130_000)}}, 1},
-		"escaped name":    {[]client.Event{{Key: key, Headers: []client.Header{{Name: strings.Repeat("\x01", 1_000_000)}}}}, 1},
+		"many headers":    {[]client.Event{{Key: key, Data: data, Headers: make([]client.Header, 130_000)}}, 1},
+		"escaped name":    {[]client.Event{{Key: key, Data: data, Headers: []client.Header{{Name: strings.Repeat("\x01", 1_000_000)}}}}, 1},
 	} {
 		t.Run(contentName, func(t *testing.T) {
 			shared := startServer(t, 2048, event.CodecZstd)
@@ -73,14 +76,24 @@ func TestStalledReadersOfExpandingEventsOccupyBoundedMemory(t *testing.T) {
 				t.Run(readName, func(t *testing.T) {
 					server := *shared
 					server.t = t
-					conns := make([]net.Conn, readerCount)
-					for i := range conns {
-						conns[i] = start(&server, 1+i%content.appendCount*len(content.events))
+					// The first reader proves that the request is valid.
+					if err := readPrefix(start(&server, 1), servedBytes); err != nil {
+						t.Fatal(err)
 					}
-					// The first response may precede the other reads, so the heap is measured as more readers are served.
-					for i, conn := range conns[:readerCount/2] {
-						if waitForResponse(t, conn); i%10 == 9 {
-							server.requireHeapWithin(budget.ClientMemory.Limit)
+					// A reader waits for memory until it is served or refused. Only Kafka keeps the connection after a refusal.
+					answerBytes, results := servedBytes, make(chan error, readerCount)
+					if readName == "Kafka fetch" {
+						answerBytes = 1
+					}
+					for i := range readerCount {
+						conn := start(&server, 1+i%content.appendCount*len(content.events))
+						go func() { results <- readPrefix(conn, answerBytes) }()
+					}
+					for i := range readerCount {
+						if err := <-results; errors.Is(err, os.ErrDeadlineExceeded) {
+							t.Fatal(err)
+						} else if i%20 == 19 {
+							server.requireBoundedHeap()
 						}
 					}
 				})
@@ -89,10 +102,8 @@ func TestStalledReadersOfExpandingEventsOccupyBoundedMemory(t *testing.T) {
 	}
 }
 
-// waitForResponse returns once conn has a byte of a response, or was evicted.
-func waitForResponse(t *testing.T, conn net.Conn) {
-	_ = conn.SetReadDeadline(time.Now().Add(time.Minute)) // The read reports a closed connection.
-	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal(err)
-	}
+func readPrefix(conn net.Conn, byteCount int) error {
+	_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute)) // The read reports a closed connection.
+	_, err := io.CopyN(io.Discard, conn, int64(byteCount))
+	return err
 }

@@ -153,10 +153,11 @@ func (s *serverProcess) getHeapBytesAsPeer() uint64 {
 	return binary.LittleEndian.Uint64(requireValue(conn.Receive()).Payload)
 }
 
-func (s *serverProcess) requireHeapWithin(maxBytes int) {
+// requireBoundedHeap allows for the connections themselves, and for evicted clients that are still closing.
+func (s *serverProcess) requireBoundedHeap() {
 	s.t.Helper()
-	heapBytes := s.getHeapBytesAsPeer()
-	if s.t.Logf("live heap: %d MiB", heapBytes>>20); heapBytes > uint64(maxBytes) {
+	heapBytes, maxBytes := s.getHeapBytesAsPeer(), uint64(budget.ClientMemory.Limit)*3/2
+	if s.t.Logf("live heap: %d MiB", heapBytes>>20); heapBytes > maxBytes {
 		s.t.Fatalf("the heap has %d bytes, expected at most %d", heapBytes, maxBytes)
 	}
 }
@@ -169,7 +170,7 @@ func encodeFrame(kind transport.Kind, payload []byte) []byte {
 	return append(encoder.Buffer, body...)
 }
 
-var clientHello = encodeFrame(0, append([]byte("QLOG\n\x01\x01"), make([]byte, 17)...))
+var clientHello = encodeFrame(0, append([]byte("QLOG\n\x01\x01"), make([]byte, 18)...))
 
 func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 	const header = " HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: a\r\n"
@@ -193,9 +194,13 @@ func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 				server.sendAndStall(address, data)
 				server.requireAppend(strconv.Itoa(i), 500)
 			}
+			// A server that rejects these clients would pass the test without any limit.
+			if heapBytes := server.getHeapBytesAsPeer(); heapBytes < uint64(budget.ClientMemory.Limit)/8 {
+				t.Fatalf("the heap has only %d bytes, so the clients are not being served", heapBytes)
+			}
 			// A large append is retried until it can evict a stalled client.
 			server.requireAppend("large", event.MaxEventBytes)
-			server.requireHeapWithin(budget.ClientMemory.Limit * 3 / 2)
+			server.requireBoundedHeap()
 		})
 	}
 }

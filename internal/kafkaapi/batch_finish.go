@@ -64,9 +64,12 @@ func (s *server) resolveConflict(ctx context.Context, retried event.Append) (eve
 	if err != nil {
 		return 0, err
 	}
+	// The comparison makes three copies of the payload, two of them by append.
+	ctx, read, stop := s.startScan(ctx, 4*len(retried.Payload))
+	defer stop()
 	var storedContent []byte
 	for next, end := stored.Offset, stored.Offset+event.Offset(stored.Count); next < end; {
-		page, err := s.readFromLeader(ctx, service.ReadRequest{From: next, Limit: int(end - next)})
+		page, err := readFromLeader(ctx, read, service.ReadRequest{From: next, Limit: int(end - next)})
 		if err == nil {
 			storedContent, err = appendWithoutTimes(storedContent, page)
 		}

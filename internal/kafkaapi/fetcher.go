@@ -152,7 +152,7 @@ func (f *fetcher) discardPages() {
 	f.memory.Release()
 }
 
-func readPage(ctx context.Context, read func(context.Context, service.ReadRequest) (service.Page, error), from event.Offset, limit int, wait time.Duration) (service.Page, error) {
+func readPage(ctx context.Context, read readFunc, from event.Offset, limit int, wait time.Duration) (service.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+wait)
 	defer cancel()
 	return read(ctx, service.ReadRequest{From: from, Limit: limit, Wait: wait, Consistency: service.ConsistencyFollower})

@@ -53,11 +53,11 @@ func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, times
 
 // fetchEndOffset covers every append that was acknowledged before the call.
 func (s *server) fetchEndOffset(ctx context.Context) (int64, error) {
-	page, err := s.readFromLeader(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1})
+	page, err := readFromLeader(ctx, s.Backend.Read, service.ReadRequest{From: math.MaxInt64, Limit: 1})
 	return int64(page.EndOffset), err
 }
 
-func (s *server) readFromLeader(ctx context.Context, query service.ReadRequest) (service.Page, error) {
+func readFromLeader(ctx context.Context, read readFunc, query service.ReadRequest) (service.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	query.Consistency = service.ConsistencyLeader
@@ -65,5 +65,5 @@ func (s *server) readFromLeader(ctx context.Context, query service.ReadRequest) 
 	if err != nil {
 		return service.Page{}, err
 	}
-	return s.Backend.Read(ctx, query)
+	return read(ctx, query)
 }

@@ -24,7 +24,9 @@ const (
 // there gets older records too, and misses none.
 func (s *server) searchByTime(ctx context.Context, unixMilli int64) (offset, timestamp int64, err error) {
 	query := service.ReadRequest{Since: time.UnixMilli(unixMilli).Add(-kafkarecord.MaxTimestampLead), Limit: searchGrowthFactor}
-	page, err := s.readFromLeader(ctx, query)
+	ctx, read, stop := s.startScan(ctx, 0)
+	defer stop()
+	page, err := readFromLeader(ctx, read, query)
 	scanCtx, cancel := context.WithTimeout(ctx, maxSearchDuration)
 	defer cancel()
 	for endOffset, scannedBytes := page.EndOffset, 0; err == nil; {
@@ -47,7 +49,7 @@ func (s *server) searchByTime(ctx context.Context, unixMilli int64) (offset, tim
 		}
 		limit := min(query.Limit*searchGrowthFactor, service.MaxPageEvents)
 		query = service.ReadRequest{From: page.NextOffset, Limit: limit, Consistency: service.ConsistencyFollower, MinEndOffset: endOffset}
-		if page, err = s.Backend.Read(scanCtx, query); err != nil && scanCtx.Err() != nil && ctx.Err() == nil {
+		if page, err = read(scanCtx, query); err != nil && scanCtx.Err() != nil && ctx.Err() == nil {
 			return offset, timestamp, nil
 		}
 	}

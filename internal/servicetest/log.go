@@ -26,7 +26,7 @@ type storedRequest struct {
 
 // Log commits each append at once, as one batch. It is safe for concurrent use.
 type Log struct {
-	// PageBytes is the size at which a page ends. Set it before the first read.
+	// PageBytes is the stored size at which a page ends, and a quarter of that uncompressed size. Set it before the first read.
 	PageBytes int
 	// Codec compresses the batches that are committed afterwards.
 	Codec event.Codec
@@ -143,7 +143,7 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 	end, byteCount := request.From+event.Offset(request.Limit), 0
 	for _, batch := range l.batches[first:] {
 		page.Batches, page.NextOffset = append(page.Batches, batch), min(batch.EndOffset(), end)
-		if byteCount += len(batch); byteCount >= l.PageBytes || page.NextOffset == end {
+		if byteCount += max(len(batch), batch.UncompressedLength()/4); byteCount >= l.PageBytes || page.NextOffset == end {
 			break
 		}
 	}
