@@ -17,6 +17,7 @@ type Draft struct {
 	CommitIndex Index
 	Timestamp   Timestamp
 	// FeatureLevel is the level that a reader of the batch must support. Zero means 1.
+	// It is 1 with Appends, because clients of every release parse the batches that have events.
 	FeatureLevel wire.FeatureLevel
 	// The sizes of Appends total at most MaxBatchBytes-BatchHeaderBytes.
 	Appends []Append

@@ -109,7 +109,7 @@ func (r *queryRunner) serveRead(request *native.Request) error {
 	if err != nil {
 		return err
 	}
-	page, _ = native.SplitPage(page)
+	page, _ = native.SplitPageForVersion(page, r.conn.Version())
 	return r.sendPage(request.ID, page)
 }
 
@@ -117,7 +117,7 @@ func (r *queryRunner) serveTail(request *native.Request) error {
 	return r.pages.Tail(r.ctx, request.Read.From, request.Read.Filter, func(remainder service.Page) error {
 		for {
 			var page service.Page
-			page, remainder = native.SplitPage(remainder)
+			page, remainder = native.SplitPageForVersion(remainder, r.conn.Version())
 			if err := r.sendPage(request.ID, page); err != nil || len(remainder.Batches) == 0 {
 				return err
 			}
