@@ -21,7 +21,10 @@ func connectClient(t testing.TB, config client.Config) *client.Client {
 // connectToMember returns a client that uses only that member.
 func connectToMember(t testing.TB, member localcluster.Member) *client.Client {
 	t.Helper()
-	return connectClient(t, client.Config{Servers: []string{member.Address}, DisableDiscovery: true})
+	source := member.GetClientSource()
+	return connectClient(t, client.Config{
+		Servers: []string{member.Address}, DisableDiscovery: true, Credentials: client.Credentials{CAFile: source.CAFile, TokenFile: source.TokenFile},
+	})
 }
 
 // readLog reads until an empty page, so the log must be idle.

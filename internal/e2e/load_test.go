@@ -20,7 +20,7 @@ type testLoad struct {
 func (c testCluster) startLoad() *testLoad {
 	c.t.Helper()
 	generator, err := loadgen.Start(newWaitContext(c.t), loadgen.Config{
-		Servers: c.ListMembers().ListAddresses(), Rate: 300, Producers: 8, Timeout: waitTimeout, IsMixed: true,
+		Servers: c.ListMembers().ListAddresses(), Credentials: c.GetClientSource(), Rate: 300, Producers: 8, Timeout: waitTimeout, IsMixed: true,
 	})
 	requireNoError(c.t, err)
 	load := &testLoad{Generator: generator, cluster: c}
@@ -38,7 +38,13 @@ func (c testCluster) startLoad() *testLoad {
 // waitForProgress waits until the appends of the next half second are being acknowledged.
 func (l *testLoad) waitForProgress() {
 	l.cluster.t.Helper()
-	instant := clock.Now().Add(500 * time.Millisecond)
+	l.waitForProgressAfter(500 * time.Millisecond)
+}
+
+// waitForProgressAfter waits until the appends that are sent after delay are being acknowledged.
+func (l *testLoad) waitForProgressAfter(delay time.Duration) {
+	l.cluster.t.Helper()
+	instant := clock.Now().Add(delay)
 	waitUntil(l.cluster.t, func() error {
 		if !l.HasProgressSince(instant) {
 			return errors.New("no new append was acknowledged")
