@@ -62,6 +62,12 @@ func (c *Client) DeleteCursor(ctx context.Context, name string) error {
 	return err
 }
 
+// DeleteCursorIfUnchanged is [Client.DeleteCursor] with the condition of [Client.AdvanceCursor].
+func (c *Client) DeleteCursorIfUnchanged(ctx context.Context, current Cursor) error {
+	_, err := c.writeCursor(ctx, service.CursorWrite{Name: current.Name, IsDeletion: true, ExpectedVersion: &current.Version})
+	return err
+}
+
 // writeCursor obtains the ticket itself. If the server did, one that was paused with an attempt
 // in its socket would issue a current ticket on resuming, and overwrite this client's later writes.
 func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {

@@ -9,7 +9,8 @@ import (
 
 // Every error of an append matches exactly one of these outcomes with errors.Is.
 var (
-	// ErrRefused means that no attempt of this call was or will be stored.
+	// ErrRefused means that no attempt of this call was or will be stored. An earlier call may
+	// have stored the append, so a retry must keep its request ID.
 	ErrRefused = errors.New("refused")
 	// ErrOutcomeUnknown means that an attempt may be stored, now or later. Retry with the same
 	// request ID until it is acknowledged.

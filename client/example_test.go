@@ -62,7 +62,8 @@ func ExampleClient_Append() {
 		receipt, err := cluster.Append(ctx, "payment-1", client.Event{Data: []byte(data)})
 		switch {
 		case errors.Is(err, client.ErrRefused):
-			fmt.Println("not stored; conflict:", errors.Is(err, client.ErrRequestIDConflict))
+			// An earlier call may have stored it, so a retry keeps the request ID.
+			fmt.Println("not stored by this call; conflict:", errors.Is(err, client.ErrRequestIDConflict))
 		case errors.Is(err, client.ErrOutcomeUnknown):
 			fmt.Println("possibly stored; retry with the same request ID")
 		default:
@@ -72,7 +73,7 @@ func ExampleClient_Append() {
 	// Output:
 	// offset: 0 duplicate: false
 	// offset: 0 duplicate: true
-	// not stored; conflict: true
+	// not stored by this call; conflict: true
 }
 
 func ExampleProducer() {

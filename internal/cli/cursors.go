@@ -10,11 +10,12 @@ import (
 )
 
 func newCursorsCommand() *cobra.Command {
-	command := newCursorListCommand("cursors", "List the named cursors with their lag, or set or delete one")
+	command := newCursorListCommand("cursors", "List the named cursors with their lag, or set, delete or prune them")
 	command.AddCommand(
 		newCursorListCommand("list", "List the named cursors with their lag"),
 		newCursorCommand("set NAME OFFSET|TIME|end", "Create or move a cursor", cobra.ExactArgs(2), setCursor),
 		newCursorCommand("delete NAME", "Delete a cursor", cobra.ExactArgs(1), deleteCursor),
+		newCursorPruneCommand(),
 	)
 	return command
 }

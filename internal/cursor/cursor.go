@@ -2,8 +2,10 @@
 package cursor
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -107,4 +109,18 @@ func DescribeEntries(entries []service.StateEntry, tip event.Tip) []service.Curs
 		}
 	}
 	return statuses
+}
+
+// maxStatusCursorCount bounds a voter's status, and the series in its metrics.
+const maxStatusCursorCount = 10_000
+
+// SelectForStatus keeps the most recently written cursors, sorted by name. It reorders cursors.
+func SelectForStatus(cursors []service.CursorStatus) []service.CursorStatus {
+	if len(cursors) <= maxStatusCursorCount {
+		return cursors
+	}
+	slices.SortStableFunc(cursors, func(a, b service.CursorStatus) int { return cmp.Compare(b.Version, a.Version) })
+	cursors = cursors[:maxStatusCursorCount]
+	slices.SortFunc(cursors, func(a, b service.CursorStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return cursors
 }

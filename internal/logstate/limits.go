@@ -23,6 +23,9 @@ const (
 	MaxValueBytes     = 64 << 10
 	MaxNamespaceKeys  = 10_000
 	MaxNamespaceBytes = 1 << 20
+	// From feature level 2 these replace those two for CursorPrefix, and those apply to each name pattern.
+	MaxCursorKeys  = 50_000
+	MaxCursorBytes = 4 << 20
 
 	// entryOverheadBytes covers an encoded entry's length prefixes and version.
 	entryOverheadBytes = 16
@@ -33,17 +36,6 @@ var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPref
 // findNamespace returns the index of key's prefix in namespaces, or -1.
 func findNamespace(key string) int {
 	return slices.IndexFunc(namespaces[:], func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-}
-
-// usage is what one namespace holds.
-type usage struct{ keyCount, byteCount int }
-
-// add returns the usage with count more copies of an entry. A nil value is no entry.
-func (u usage) add(count int, key string, value []byte) usage {
-	if value == nil {
-		return u
-	}
-	return usage{u.keyCount + count, u.byteCount + count*(len(key)+len(value)+entryOverheadBytes)}
 }
 
 func validateWrite(write event.StateWrite) error {

@@ -24,6 +24,8 @@ type Machine struct {
 	tip     event.Tip
 	entries map[string]service.StateEntry
 	usages  [len(namespaces)]usage
+	// patternUsages has the results of GetCursorPattern as its keys.
+	patternUsages map[string]usage
 	// deletionIndexes holds the index of the latest deletion in each hash bucket of keys. Unlike
 	// tombstones it is bounded, and a collision only costs a writer one retry.
 	deletionIndexes [256]event.Index
@@ -36,7 +38,7 @@ type Machine struct {
 
 // NewMachine returns the state of a log that has no control record through tip.
 func NewMachine(tip event.Tip) *Machine {
-	return &Machine{tip: tip, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, results: resultWindow{byNonce: map[uint64]result{}}}
+	return &Machine{tip: tip, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{}, results: resultWindow{byNonce: map[uint64]result{}}}
 }
 
 // Tip describes the last applied batch.
@@ -112,16 +114,13 @@ func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
 
 // storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
 func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
-	previous := m.entries[entry.Key]
-	namespace := findNamespace(entry.Key)
-	changed := m.usages[namespace].add(-1, entry.Key, previous.Value).add(1, entry.Key, entry.Value)
-	if changed.keyCount > MaxNamespaceKeys || changed.byteCount > MaxNamespaceBytes {
+	if !m.chargeQuota(entry.Key, m.entries[entry.Key].Value, entry.Value) {
 		return false
 	}
-	m.usages[namespace] = changed
 	if entry.Value != nil {
 		entry.Value = bytes.Clone(entry.Value)
 		m.entries[entry.Key] = entry
+		namespace := findNamespace(entry.Key)
 		m.writeIndexes[namespace] = max(m.writeIndexes[namespace], entry.Version)
 	} else {
 		delete(m.entries, entry.Key)

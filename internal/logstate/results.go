@@ -1,6 +1,8 @@
 package logstate
 
 import (
+	"strings"
+
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
@@ -59,6 +61,10 @@ func (w *resultWindow) getResult(record event.ControlRecord) (event.Index, error
 		return 0, problem.Errorf(problem.StaleTicket, "%q may have changed since this write began; retry with a new ticket", record.Key)
 	case found.verdict == verdictConditionFailed:
 		return 0, problem.Errorf(problem.VersionConflict, "%q does not have version %d; read it again", record.Condition.Key, record.Condition.Version)
+	case found.verdict == verdictOverQuota && strings.HasPrefix(record.Key, CursorPrefix):
+		name := strings.TrimPrefix(record.Key, CursorPrefix)
+		return 0, problem.Errorf(problem.TooLarge, "cursor %q exceeds the limit for all cursors, or for those with the name pattern %q; "+
+			"`quorlog status` tells which, and `quorlog cursors prune` deletes abandoned ones", name, GetCursorPattern(name))
 	case found.verdict == verdictOverQuota:
 		return 0, problem.Errorf(problem.TooLarge, "%q exceeds the limit of %d keys or %d bytes under %q; delete unused ones",
 			record.Key, MaxNamespaceKeys, MaxNamespaceBytes, namespaces[findNamespace(record.Key)])

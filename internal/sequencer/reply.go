@@ -63,7 +63,7 @@ func (s *Sequencer) addDuplicateReply(request *Request, original dedup.Original)
 		return
 	}
 	s.addError(request.Callback, problem.Errorf(problem.RequestIDConflict,
-		"request ID %q is stored at offset %d with different events; use a new request ID", request.Append.RequestID, original.Offset))
+		"request ID %q is stored at offset %d with different events; a retry must repeat the events exactly, and each other append needs its own request ID", request.Append.RequestID, original.Offset))
 }
 
 func (s *Sequencer) acknowledgeAttempt(current *attempt) {

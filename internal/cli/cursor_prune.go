@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/logstate"
+)
+
+// concurrentDeletionCount lets deletions share commits.
+const concurrentDeletionCount = 32
+
+func newCursorPruneCommand() *cobra.Command {
+	var pattern string
+	var isConfirmed bool
+	command := newCursorCommand("prune OFFSET|TIME|end", "List or delete the cursors that are not beyond a position", cobra.ExactArgs(1),
+		func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			position, err := resolvePosition(command, cluster, arguments[0])
+			if err != nil {
+				return err
+			}
+			cursors, err := cluster.ListCursors(command.Context(), "")
+			if err != nil {
+				return err
+			}
+			cursors = slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
+				// On an idle log, the cursors of running readers are at every recent time.
+				isCurrent := cursor.Lag == 0 && arguments[0] != "end"
+				return cursor.NextOffset > position || isCurrent || pattern != "" && logstate.GetCursorPattern(cursor.Name) != pattern
+			})
+			if isConfirmed {
+				return deleteUnchangedCursors(command, cluster, cursors)
+			}
+			if err := printCursors(command.OutOrStdout(), cursors); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "\nPass --yes to delete %s.\n", formatCount(len(cursors), "cursor"))
+			return err
+		})
+	command.Flags().StringVar(&pattern, "pattern", "", "only cursors with this name `PATTERN`, as a warning of quorlog status prints it")
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "delete the cursors instead of listing them")
+	return command
+}
+
+// deleteUnchangedCursors keeps a cursor that was saved after it was listed, because its reader is running.
+func deleteUnchangedCursors(command *cobra.Command, cluster *client.Client, cursors []client.CursorStatus) error {
+	deletions, ctx := errgroup.WithContext(command.Context())
+	deletions.SetLimit(concurrentDeletionCount)
+	var deletedCount atomic.Int64
+	for _, cursor := range cursors {
+		deletions.Go(func() error {
+			err := cluster.DeleteCursorIfUnchanged(ctx, cursor.Cursor)
+			if err == nil {
+				deletedCount.Add(1)
+			} else if errors.Is(err, client.ErrVersionConflict) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := deletions.Wait()
+	_, printErr := fmt.Fprintf(command.OutOrStdout(), "deleted %s\n", formatCount(int(deletedCount.Load()), "cursor"))
+	return errors.Join(err, printErr)
+}
