@@ -15,6 +15,8 @@ const (
 	utf8BOM = "\xef\xbb\xbf"
 	// writerBufferBytes divides the length of what a writer with the C library's buffer has flushed when it is killed.
 	writerBufferBytes = 4096
+
+	unterminatedLineRemedy = "so its writer may have failed; repeat the input completely, or end the line with a newline to store it as it is"
 )
 
 // emitFunc receives the data of one event, which is valid only during the call. lineNumber
@@ -83,15 +85,14 @@ func checkLine(line []byte, isTooLong bool) error {
 
 // checkUnterminatedLine rejects a last line without a newline if its writer seems to have died in it.
 func checkUnterminatedLine(line []byte, lineNumber, totalBytes int) error {
-	const remedy = "so its writer may have failed; repeat the input completely, or end the line with a newline to store it as it is"
 	isJSONContainer := line[0] == '{' || line[0] == '['
 	switch err := json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)); {
 	case isJSONContainer && errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("the input ends inside a JSON value, " + remedy)
+		return errors.New("the input ends inside a JSON value, " + unterminatedLineRemedy)
 	case isJSONContainer && json.Valid(line):
 		return nil
 	case lineNumber > 1 && totalBytes%writerBufferBytes == 0:
-		return fmt.Errorf("the input ends without a newline at a multiple of %d bytes, %s", writerBufferBytes, remedy)
+		return fmt.Errorf("the input ends without a newline at a multiple of %d bytes, %s", writerBufferBytes, unterminatedLineRemedy)
 	}
 	return nil
 }

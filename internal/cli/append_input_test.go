@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -99,11 +100,13 @@ func TestReadLinesRefusesALastLineThatItsWriterDidNotFinish(t *testing.T) {
 	}
 }
 
-func TestSignalThatEndsTheWriterOfAPipeDropsItsPartialLine(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	events, err := collectEvents(readLines, &pipeReader{input: strings.NewReader("whole\npart"), interrupted: ctx.Done()})
-	if !errors.Is(err, context.Canceled) || !slices.Equal(events, []string{"whole"}) {
-		t.Fatalf("got %q, %v; expected only the whole line, and the cancellation", events, err)
+func TestPipeDropsThePartialLineOfAWriterThatWasInterruptedOrStalled(t *testing.T) {
+	interrupted := make(chan struct{})
+	close(interrupted)
+	for expected, reader := range map[error]*pipeReader{context.Canceled: {interrupted: interrupted, closeTimeout: time.Hour}, errWriterStalled: {closeTimeout: -1}} {
+		reader.input = strings.NewReader("whole\npart")
+		if events, err := collectEvents(readLines, reader); !errors.Is(err, expected) || !slices.Equal(events, []string{"whole"}) {
+			t.Errorf("got %q, %v; expected only the whole line, and %v", events, err, expected)
+		}
 	}
 }
