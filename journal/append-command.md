@@ -38,3 +38,10 @@ Skipping the stored prefix in the command would hide this, and would also stop i
 Of 66 generated variants of two sample files, those with other line endings, byte order marks, blank lines or no final newline gave
 the same events, except that CR-only endings and NUL bytes are rejected by name. Variants of the JSON inside a line are stored
 as written, because events are opaque bytes.
+
+## A last line without a newline
+
+A run that met a half-written line stored it, and the second run then conflicted for good. Requiring the newline would break `printf x | quorlog append` and
+many finished files, so the command looks for evidence instead. For a file, a read lease tells whether any process has it open for writing, and reading
+the previous bytes again detects truncation. A pipe has no such signal. There it refuses an incomplete JSON value, a length that a killed writer's
+buffer explains (1 in 4,096 finished inputs without a newline has it too), and a stall before the end. A plain line whose writer dies at once is still stored.

@@ -26,3 +26,5 @@ A successful write to a pipe proves little. If the reader exits, up to 64 KiB st
 would skip those events. `tail --cursor` subtracts the pipe's unread bytes (`FIONREAD`), except at a normal exit while the reader
 is alive; there, subtracting would repeat events after every `tail --limit N | cat`. It writes whole events in pieces of at most
 `PIPE_BUF`, unless one event is larger, so the count is exact even when a signal arrives during a blocked write.
+
+That exception skipped events at a shutdown. [cursor-delivery](cursor-delivery.md) describes what replaced this rule.
