@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"syscall"
@@ -45,7 +46,7 @@ func (q *outputQueue) waitForClose(timeout time.Duration) bool {
 	descriptors := []unix.PollFd{{Fd: int32(q.descriptor)}}
 	for deadline := time.Now().Add(timeout); ; {
 		remaining := unix.NsecToTimespec(max(time.Until(deadline), 0).Nanoseconds())
-		if _, err := unix.Ppoll(descriptors, &remaining, nil); err != unix.EINTR { //nolint:errorlint // A system call returns the bare errno.
+		if _, err := unix.Ppoll(descriptors, &remaining, nil); !errors.Is(err, unix.EINTR) {
 			return descriptors[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 		}
 	}
