@@ -50,7 +50,7 @@ func TestChargesEqualWhatReservationsHold(t *testing.T) {
 		for i := range reservations {
 			reservations[i] = shared.NewReservation(func() {})
 		}
-		for step := range 20_000 {
+		for step := 0; step < 20_000 && !t.Failed(); step++ {
 			reservation, class, size := &reservations[random.IntN(len(reservations))], Class(random.IntN(int(classCount))), random.IntN(200)
 			switch key := random.IntN(5); random.IntN(6) {
 			case 0:
@@ -65,6 +65,7 @@ func TestChargesEqualWhatReservationsHold(t *testing.T) {
 			default:
 				reservation.Replace(class, size, []*Block{{Key: key, Size: 50 * key}})
 			}
+			shared.mutex.Lock()
 			heldBytes, blocks := 0, map[*Block]bool{}
 			for _, current := range reservations {
 				if held := current.entry; held != nil && !held.isEvicted && held.granted == nil {
@@ -78,12 +79,15 @@ func TestChargesEqualWhatReservationsHold(t *testing.T) {
 				heldBytes += block.Size
 			}
 			if shared.getUsedTotal() != heldBytes || heldBytes > shared.Limit || len(shared.blocks) != len(blocks) {
-				t.Fatalf("step %d: %v bytes and %d blocks are charged, and %d bytes and %d blocks are held", step, shared.used, len(shared.blocks), heldBytes, len(blocks))
+				t.Errorf("step %d: %v bytes and %d blocks are charged, and %d bytes and %d blocks are held", step, shared.used, len(shared.blocks), heldBytes, len(blocks))
 			}
+			shared.mutex.Unlock()
 		}
 		for i := range reservations {
 			reservations[i].Release()
 		}
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
 		if shared.used != [classCount]int{} {
 			t.Fatalf("%v bytes remain charged", shared.used)
 		}
