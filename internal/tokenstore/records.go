@@ -43,13 +43,21 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	return err
 }
 
+// hasExceededRetention needs both times, because either may be ahead, and would then delete the revocation of a valid token.
+func (r Record) hasExceededRetention(wallTime, logTime time.Time) bool {
+	return r.HasExpired(wallTime.Add(-expiredRetention)) && r.HasExpired(logTime.Add(-expiredRetention))
+}
+
 // deleteObsoleteRecord removes the record of one token that no member accepts anyway. The
 // revocation of an unlisted ID has no KeyID, and stays.
 func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
-	entries, _ := s.Replica.List(keyPrefix)
+	if err := s.waitForCurrentReplica(ctx); err != nil {
+		return err
+	}
+	entries, tip := s.Replica.List(keyPrefix)
 	for _, entry := range entries {
 		record, err := decodeRecord(entry.Value)
-		if err == nil && (record.HasExpired(time.Now().Add(-expiredRetention)) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
+		if err == nil && (record.hasExceededRetention(time.Now(), tip.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
 			return s.State.PutState(ctx, entry.Key, nil)
 		}
 	}
