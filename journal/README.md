@@ -17,6 +17,8 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [sequencer](sequencer.md): When a batch closes, and which goroutine orders it
 - [commit-path](commit-path.md): The leader's path from request to acknowledgement
 - [append-chains](append-chains.md): The order of pipelined appends, also around duplicates
+- [dependent-appends](dependent-appends.md): An append whose predecessor failed, although its request ID is in the log
+- [log-time](log-time.md): Timestamps that one wrong clock cannot move
 - [uplink](uplink.md): A member's route to the leader, and the outcome of an attempt
 - [relays](relays.md): Fewer packets at the leader, through relays and paced flushing
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
