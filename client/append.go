@@ -45,7 +45,7 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, hasUnknownAttempt, err)
 	}
-	c.view.observeReceipt(receipt)
+	c.view.observeReceipt(requestID, receipt)
 	return receipt, nil
 }
 
@@ -63,6 +63,6 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, er
 		receipt = reply.Receipt
 		return err
 	})
-	c.view.observeReceipt(receipt)
+	c.view.observeReceipt(requestID, receipt)
 	return receipt, err
 }

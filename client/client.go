@@ -94,7 +94,7 @@ func New(config Config) (*Client, error) {
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded
-	client.sessions = newSessionPool(client.servers)
+	client.sessions = newSessionPool(client.servers, &client.view)
 	if err := client.pinCluster(config.ClusterID); err != nil {
 		return nil, err
 	}

@@ -61,6 +61,9 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
 	}
 	s.recordDiscovery(opened.address, discovery)
+	if discovery.Origin != nil {
+		opened.leader = discovery.Origin.Leader
+	}
 	// A member without a cluster ID could join a different cluster while the connection is open.
 	clusterID := opened.conn.Peer().ClusterID
 	if clusterID.IsZero() {

@@ -23,6 +23,7 @@ const (
 // itself, so that a large page or a slow consumer delays nothing else.
 type sessionPool struct {
 	servers          *serverSet
+	view             *view
 	appendSession    atomic.Pointer[session]
 	connecting       singleflight.Group
 	idleReadSessions chan *session
@@ -31,8 +32,8 @@ type sessionPool struct {
 	moveDelay          time.Duration
 }
 
-func newSessionPool(servers *serverSet) *sessionPool {
-	return &sessionPool{servers: servers, idleReadSessions: make(chan *session, maxIdleReadSessions)}
+func newSessionPool(servers *serverSet, view *view) *sessionPool {
+	return &sessionPool{servers: servers, view: view, idleReadSessions: make(chan *session, maxIdleReadSessions)}
 }
 
 func (p *sessionPool) loadAppendSession() *session {
@@ -51,7 +52,15 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 		if current := p.loadAppendSession(); current != nil {
 			return current, nil
 		}
-		opened, err := p.servers.connectForRole(p.servers.ctx, service.RoleGateway)
+		opened, err := p.servers.connectVerified(p.servers.ctx, service.RoleGateway, func(ctx context.Context, opened *session) error {
+			ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+			defer cancel()
+			err := p.view.verifyLeader(ctx, opened)
+			if err != nil && ctx.Err() != nil {
+				return newConnectTimeoutError(ctx)
+			}
+			return err
+		})
 		if err == nil {
 			opened.moveDelay = p.takeMoveDelay(opened.openTime)
 		}
@@ -86,7 +95,12 @@ func (p *sessionPool) acquireReadSession(ctx context.Context) (*session, error) 
 			}
 			idle.close()
 		default:
-			return p.servers.connectForRole(ctx, service.RoleFollower)
+			return p.servers.connectVerified(ctx, service.RoleFollower, func(ctx context.Context, opened *session) error {
+				if err := p.view.verifyHistory(ctx, opened); err != nil {
+					return err
+				}
+				return p.view.verifyLeader(ctx, opened)
+			})
 		}
 	}
 }

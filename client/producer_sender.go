@@ -145,7 +145,7 @@ func (p *Producer) reportResults() (isIdle bool) {
 	finished := p.takeFinishedAppends()
 	var cost int64
 	for _, pending := range finished {
-		p.client.view.observeReceipt(pending.receipt)
+		p.client.view.observeReceipt(pending.request.RequestID, pending.receipt)
 		if pending.callback != nil {
 			pending.callback(pending.receipt, pending.err)
 		}

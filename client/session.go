@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -32,6 +33,8 @@ type session struct {
 	address  string
 	conn     *transport.Conn
 	openTime time.Time
+	// leader is the one that the server followed at openTime. It is zero if the server named none.
+	leader service.Endpoint
 	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.
 	moveDelay time.Duration
 	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.

@@ -20,6 +20,9 @@ type view struct {
 	tip event.Tip
 	// obtainedOffsets are the positions that the cluster returned in receipts, pages, cursors and statuses.
 	obtainedOffsets offsetSet
+	lastAppend      acknowledgedAppend
+	// leader is that of the last server that verifyLeader accepted.
+	leader service.Endpoint
 }
 
 func (v *view) hasObtainedOffset(offset Offset) bool {
@@ -40,9 +43,12 @@ func (v *view) getPosition() (endOffset Offset, tip event.Tip) {
 	return v.endOffset, v.tip
 }
 
-func (v *view) observeReceipt(receipt Receipt) {
+func (v *view) observeReceipt(requestID string, receipt Receipt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if receipt.Count > 0 && receipt.Offset >= v.lastAppend.offset {
+		v.lastAppend = acknowledgedAppend{requestID, receipt.Offset}
+	}
 	v.endOffset = max(v.endOffset, receipt.Offset+Offset(receipt.Count))
 	v.obtainedOffsets.addRange(receipt.Offset, receipt.Offset+Offset(receipt.Count))
 }

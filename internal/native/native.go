@@ -60,4 +60,6 @@ type Discovery struct {
 	Role service.Role `json:"role"`
 	// Addresses holds a few live members of each role.
 	Addresses map[service.Role][]string `json:"addresses"`
+	// Origin is nil while the member follows no leader, and from v0.1.0.
+	Origin *service.Origin `json:"origin,omitempty"`
 }

@@ -12,6 +12,8 @@ import (
 const (
 	discoveryAddressesPerRole = 8
 	discoveryCacheLifetime    = time.Second
+	// leaderlessCacheLifetime is shorter, because joining members wait for their seeds to name a leader.
+	leaderlessCacheLifetime = 50 * time.Millisecond
 )
 
 // discoveryCache keeps a storm of connecting clients from copying the member list once each.
@@ -34,8 +36,11 @@ func (c *discoveryCache) getSample(inspector service.Inspector) native.Discovery
 				addresses[member.Role] = append(addresses[member.Role], member.Address)
 			}
 		}
-		c.sample = native.Discovery{Role: inspector.GetStatus().Role, Addresses: addresses}
-		c.expiry = now.Add(discoveryCacheLifetime)
+		status := inspector.GetStatus()
+		c.sample = native.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin}
+		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil {
+			c.expiry = now.Add(leaderlessCacheLifetime)
+		}
 	}
 	return c.sample
 }

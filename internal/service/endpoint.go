@@ -1,6 +1,10 @@
 package service
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/event"
+)
 
 // Endpoint is a member's name and advertised address.
 type Endpoint struct {
@@ -17,4 +21,11 @@ func (e Endpoint) GetHost() string {
 func DescribeForeignMember(member Endpoint) string {
 	return member.Name + " at " + member.Address + " holds another history than this member, and is not used; " +
 		"check whether the data directory of one of them is from another cluster, or from a copy of this one"
+}
+
+// Origin tells a cluster from a running copy of it, which has the same ID and names.
+type Origin struct {
+	Leader Endpoint `json:"leader"`
+	// Commit is a recent committed tip.
+	Commit event.Tip `json:"commit"`
 }

@@ -56,6 +56,8 @@ type Status struct {
 	ClusterID string `json:"cluster_id"`
 	// AllowsUnpinnedReads is as in HistoryGuard. Only the native API reports it, because its clients apply the guard.
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
+	// Origin is nil while the member follows no leader. It is sent only in a native.Discovery.
+	Origin *Origin `json:"-"`
 	// Voters is the voter set, on voters only.
 	Voters []Endpoint `json:"voters,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.
