@@ -25,6 +25,18 @@ func (l *Log) WaitForIndex(ctx context.Context, index event.Index) error {
 	return err
 }
 
+// AwaitTip waits until index is committed, and returns the tip that ends there.
+func (l *Log) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error) {
+	if tip, isKnown := l.findRecentTip(index); isKnown {
+		return tip, nil
+	}
+	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent}, noTimeout)
+	if err != nil {
+		return event.Tip{}, err
+	}
+	return batches[0].Tip(), nil
+}
+
 // ReadBatches waits until index from is committed, and returns consecutive batches from it: at
 // least one, and more within maxBytes. While no member can supply them it retries until ctx ends.
 func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {

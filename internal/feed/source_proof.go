@@ -186,11 +186,14 @@ func (l *Log) recordSourceResult(source service.Endpoint, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err == nil {
-		l.foreignSources.ObserveProof(source)
+		l.foreignSources.RemoveSource(source)
 	} else if errors.Is(err, feedplan.ErrChainMismatch) || errors.Is(err, transport.ErrClusterMismatch) {
 		l.foreignSources.ObserveMismatch(clock.Now(), source)
 	}
 }
+
+// ObserveRestart ends the exclusion of source, whose data directory may have been corrected.
+func (l *Log) ObserveRestart(source service.Endpoint) { l.recordSourceResult(source, nil) }
 
 // IsForeign reports whether source has recently been shown to hold another history.
 func (l *Log) IsForeign(source service.Endpoint) bool {

@@ -13,7 +13,7 @@ const (
 	// exclusionDuration is short, because an operator may correct the source at any time. Another
 	// attempt is safe, since every reply is verified.
 	exclusionDuration = 10 * time.Second
-	// reportDuration is how long a mismatch is reported unless the source is verified first.
+	// reportDuration is how long a mismatch is reported unless the source is verified or restarts first.
 	reportDuration = 10 * time.Minute
 )
 
@@ -34,8 +34,8 @@ func (f *ForeignSources) ObserveMismatch(now clock.Instant, source service.Endpo
 	f.mismatchTimes[source] = now
 }
 
-// ObserveProof records that source holds this member's history.
-func (f *ForeignSources) ObserveProof(source service.Endpoint) { delete(f.mismatchTimes, source) }
+// RemoveSource records that source has proven its history, or is a new process.
+func (f *ForeignSources) RemoveSource(source service.Endpoint) { delete(f.mismatchTimes, source) }
 
 // IsExcluded reports whether source must not be asked now.
 func (f *ForeignSources) IsExcluded(now clock.Instant, source service.Endpoint) bool {

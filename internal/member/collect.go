@@ -25,7 +25,8 @@ func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transpo
 			continue
 		}
 		group.Go(func() {
-			if document := new(T); h.fetchDocument(ctx, endpoint, kind, document) == nil {
+			document := new(T)
+			if _, err := h.fetchDocument(ctx, endpoint.Address, kind, document); err == nil {
 				documents[i] = document
 			}
 		})
@@ -34,13 +35,18 @@ func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transpo
 	return documents
 }
 
-func (h *Host) fetchDocument(ctx context.Context, endpoint service.Endpoint, kind transport.Kind, document any) error {
-	conn, err := h.Dialer.Dial(ctx, endpoint.Address, transport.ChannelClient)
+// fetchDocument also returns the handshake of the member at address.
+func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (transport.Hello, error) {
+	conn, err := h.Dialer.Dial(ctx, address, transport.ChannelClient)
 	if err != nil {
-		return err
+		return transport.Hello{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
+	return conn.Peer(), requestDocument(conn, kind, document)
+}
+
+func requestDocument(conn *transport.Conn, kind transport.Kind, document any) error {
 	request := native.Request{Kind: kind, ID: 1}
 	if err := conn.Send(request.Kind, request.Encode(nil)); err != nil {
 		return err

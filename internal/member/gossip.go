@@ -46,4 +46,8 @@ func (s *gossipSwitch) runWhileJoined(ctx context.Context, run func(context.Cont
 	}
 }
 
-func (h *Host) runGossip(ctx context.Context) { h.gossip.runWhileJoined(ctx, h.Membership.Run) }
+func (h *Host) runGossip(ctx context.Context) {
+	if h.selectCluster(ctx) {
+		h.gossip.runWhileJoined(ctx, h.Membership.Run)
+	}
+}

@@ -3,6 +3,8 @@ package member
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
@@ -31,6 +33,12 @@ type Host struct {
 	gossip  gossipSwitch
 	// log is nil before NewFeed.
 	log *feed.Log
+	// seedWarning, unless nil, is why the member has not joined a cluster.
+	seedWarning   atomic.Pointer[string]
+	surveyWarning sync.Once
+	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
+	acceptedSeeds sync.Map
+	initialOrigin *service.Origin
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.
@@ -53,7 +61,7 @@ func Open(config Config) (*Host, error) {
 
 	gossip := membership.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
-		SeedAddresses: slices.Clone(config.JoinAddresses), Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
+		SeedAddresses: slices.Clone(config.JoinAddresses), CheckSeed: h.checkSeed, Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
 	}
 	for _, voter := range config.Voters {
 		if voter.Name != config.Name {
@@ -73,6 +81,7 @@ func Open(config Config) (*Host, error) {
 		RelayMode:    config.RelayMode,
 		Logger:       config.Logger,
 	})
+	h.Uplink.SetOrigin(config.Voters, event.Tip{})
 	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses := map[string]string{}
 	h.Membership.Subscribe(func(changed service.Member) {
@@ -105,13 +114,40 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 }
 
 // NewFeed returns this member's view of the committed log, which the role must Run.
-// store is nil on gateways.
+// Call it before Serve. store is nil on gateways.
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.TailBytes, Dialer: h.Dialer,
-		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.ListEndpoints, Logger: h.Config.Logger,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listSources, Logger: h.Config.Logger,
+	})
+	h.Uplink.SetLog(h.log)
+	h.Membership.Subscribe(func(changed service.Member) {
+		if changed.State == service.Alive {
+			h.log.ObserveRestart(service.Endpoint{Name: changed.Name, Address: changed.Address})
+		}
 	})
 	return h.log
+}
+
+// listSources is ListEndpoints with the voters' own account of their addresses.
+func (h *Host) listSources(role service.Role) []service.Endpoint {
+	if role == service.RoleVoter {
+		return h.Uplink.ListVoters()
+	}
+	return h.ListEndpoints(role)
+}
+
+// listHistoryWarnings names the members of other clusters that this one has met.
+func (h *Host) listHistoryWarnings() []string {
+	warnings := h.Uplink.ListWarnings()
+	if h.log != nil {
+		warnings = append(warnings, h.log.ListSourceWarnings()...)
+	}
+	if warning := h.seedWarning.Load(); warning != nil {
+		warnings = append(warnings, *warning)
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
 }
 
 // GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
@@ -120,16 +156,13 @@ func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{
 		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing,
-		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{},
+		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
 	}
 	status.SetLeadership(leadership)
 	// A follower serves only reads, which need no commit.
 	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
 	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
 		status.ClusterID = clusterID.String()
-	}
-	if h.log != nil {
-		status.Warnings = h.log.ListSourceWarnings()
 	}
 	if leadership.HasQuorum {
 		return status
@@ -139,7 +172,7 @@ func (h *Host) GetBaseStatus() service.Status {
 			status.WaitingFor = append(status.WaitingFor, peer.Name)
 		}
 	}
-	if len(h.ListEndpoints(service.RoleVoter)) == 0 {
+	if len(h.ListEndpoints(service.RoleVoter)) == 0 && h.seedWarning.Load() == nil {
 		status.Warnings = append(status.Warnings, "this member has not found a voter yet; check that --join has the --listen address of a running member")
 	}
 	return status

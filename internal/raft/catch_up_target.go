@@ -17,7 +17,7 @@ func (r *Replica) GetCatchUpTarget() event.Tip {
 		}
 	}
 	switch leader := r.following.leader; {
-	case !r.isFenced() || r.leading != nil:
+	case r.leading != nil:
 	case leader != NoVoter:
 		raiseTarget(func(id VoterID) bool { return id == leader })
 	default:

@@ -27,7 +27,7 @@ type ClientConfig struct {
 	// IsVoter leaves the cluster ID to this process's own replica. A restored voter that heard the old
 	// cluster's leader would otherwise serve the new history to the old cluster's members and clients.
 	IsVoter bool
-	// ListVoters returns the known voters. Call Client.RefreshVoters when the answer changes.
+	// ListVoters returns the voters that gossip knows. Call Client.RefreshVoters when the answer changes.
 	ListVoters func() []service.Endpoint
 	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
 	ListGateways func() []service.Endpoint
@@ -42,12 +42,19 @@ type Client struct {
 	receiptKey    forward.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
+	// log is nil until SetLog.
+	log CommittedLog
 
 	mutex     sync.Mutex
 	forwarder *forward.Forwarder[completion]
 	links     map[string]*voterLink
-	relay     relayLink
-	pacer     flushPacer
+	stated    statedAddresses
+	// seedCommit is the argument of SetOrigin.
+	seedCommit event.Tip
+	// leaderSeenAt is about when a leader was last known, or the start.
+	leaderSeenAt clock.Instant
+	relay        relayLink
+	pacer        flushPacer
 	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer.
 	timer         *time.Timer
 	timerDeadline clock.Instant
@@ -79,8 +86,12 @@ func NewClient(config ClientConfig) *Client {
 		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),
 		routeWindow:   new(congestionWindow),
+		leaderSeenAt:  clock.Now(),
 	}
 }
+
+// SetLog must precede Run, and is required on a voter.
+func (c *Client) SetLog(log CommittedLog) { c.log = log }
 
 // Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
 func (c *Client) Run(ctx context.Context) {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -30,6 +31,10 @@ type testCluster struct {
 	t          testing.TB
 	goroutines sync.WaitGroup
 	voters     map[string]*testVoter
+	// checksum is the event.Checksum of every batch.
+	checksum atomic.Uint64
+	// statedVoters, unless nil, is what the voters state of their addresses.
+	statedVoters atomic.Pointer[[]service.Endpoint]
 
 	mutex      sync.Mutex
 	endpoints  []service.Endpoint
@@ -50,6 +55,8 @@ type testVoter struct {
 	// gatewayConn is the latest connection from the member called gateway.
 	gatewayConn      atomic.Pointer[transport.Conn]
 	isGatewayBlocked atomic.Bool
+	// isOutdated makes the voter report the current term without a leader.
+	isOutdated atomic.Bool
 }
 
 // newTestCluster returns a cluster in which voter a leads.
@@ -76,12 +83,14 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	c.endpoints[name[0]-'a'] = service.Endpoint{Name: name, Address: listener.Addr().String()}
 	c.mutex.Unlock()
 	ctx, cancel := context.WithCancel(c.t.Context())
-	client := c.startClient(ctx, name)
 	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel}
+	client := c.newClient(name)
 	_ = voter.identity.AdoptClusterID(clusterID)
+	client.SetLog(voter)
+	c.goroutines.Go(func() { client.Run(ctx) })
 	voter.server = NewServer(ServerConfig{
 		Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger,
-		GetLeaderSilence: func() time.Duration { return 0 },
+		GetLeaderSilence: func() time.Duration { return 0 }, ListVoters: func() []service.Endpoint { return *cmp.Or(c.statedVoters.Load(), new([]service.Endpoint)) },
 	})
 	c.voters[name] = voter
 	c.goroutines.Go(func() { voter.server.Run(ctx) })
@@ -90,11 +99,15 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	})
 }
 
-func (c *testCluster) startClient(ctx context.Context, name string, gateways ...service.Endpoint) *Client {
-	client := NewClient(ClientConfig{
+func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
+	return NewClient(ClientConfig{
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
 		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
 	})
+}
+
+func (c *testCluster) startClient(ctx context.Context, name string, gateways ...service.Endpoint) *Client {
+	client := c.newClient(name, gateways...)
 	c.goroutines.Go(func() { client.Run(ctx) })
 	return client
 }
@@ -160,7 +173,18 @@ func (v *testVoter) lockCluster() (unlock func()) {
 
 func (v *testVoter) getLeadership() service.Leadership {
 	defer v.lockCluster()()
+	if v.isOutdated.Load() {
+		return service.Leadership{Term: v.cluster.leadership.Term, Commit: v.cluster.leadership.Commit}
+	}
 	return v.cluster.leadership
+}
+
+// Tip implements CommittedLog. The anchor of a test voter's own client comes from announcements.
+func (v *testVoter) Tip() event.Tip { return event.Tip{} }
+
+// AwaitTip implements CommittedLog. Each batch of the test log has one event.
+func (v *testVoter) AwaitTip(_ context.Context, index event.Index) (event.Tip, error) {
+	return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 
 func (v *testVoter) AppendLinked(request event.Append, _ chain.Link, deadline time.Time, callback service.AppendCallback) {

@@ -17,12 +17,15 @@ import (
 
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
-//	to the voter    receipt key   32 bytes (the first frame)
+//	to the voter    receipt key   32 bytes (once the voter is admitted)
+//	                tip request   tip (from wire version 2; see admission)
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
-//	                              busy bool | leader silent bool | commit stalled bool | feature level u8 (from wire version 2)
+//	                              busy bool | leader silent bool | commit stalled bool |
+//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,...
+//	                tip reply     the voter's tip at the requested index
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
 //	                saturated reply (the same, from an overloaded leader; see overloadDetector)
@@ -38,6 +41,8 @@ const (
 	kindUrgentPing
 	kindSaturatedReply
 	kindReceiptKey
+	kindTipRequest
+	kindTipReply
 )
 
 // The values of a reply's outcome field.
@@ -57,6 +62,8 @@ type announcement struct {
 	clusterID event.ClusterID
 	// featureLevel is 0, and not encoded, on a connection of wire version 1.
 	featureLevel wire.FeatureLevel
+	// voterAddresses is from encodeVoterAddresses. It is encoded only with featureLevel.
+	voterAddresses string
 	forward.Announcement
 }
 
@@ -71,6 +78,7 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	encoder.PutBool(a.IsCommitStalled)
 	if a.featureLevel != 0 {
 		encoder.PutUint8(uint8(a.featureLevel))
+		encoder.PutString(a.voterAddresses)
 	}
 }
 
@@ -88,8 +96,17 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		if decoded.featureLevel = wire.FeatureLevel(decoder.ReadUint8()); !decoded.featureLevel.IsSupported() {
 			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
 		}
+		decoded.voterAddresses = decoder.ReadString()
 	}
 	return decoded, decoder.Finish()
+}
+
+func encodeTip(encoder *wire.Encoder, tip event.Tip) { tip.Encode(encoder) }
+
+func decodeTip(payload []byte) (event.Tip, error) {
+	decoder := wire.NewDecoder(payload)
+	tip := event.DecodeTip(decoder)
+	return tip, decoder.Finish()
 }
 
 func encodeCopyID(encoder *wire.Encoder, id forward.CopyID) {

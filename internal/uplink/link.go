@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
@@ -46,10 +47,20 @@ type voterLink struct {
 	// redialNow interrupts the delay between dials.
 	redialNow notify.Signal
 
-	address string
+	// address is dialed. It is gossipAddress if usesGossip is set, or if the voters have stated none.
+	address, gossipAddress string
+	usesGossip             bool
+	// isForeign is true once the process at address has shown another history, until one is admitted.
+	isForeign bool
+	// The connected process has denied since disputedAt that it leads disputedTerm.
+	disputedTerm event.Term
+	disputedAt   clock.Instant
+	disputeDelay time.Duration
+
 	// conn is not nil while the forwarder regards the voter as connected.
-	conn   *transport.Conn
-	window congestionWindow
+	conn      *transport.Conn
+	window    congestionWindow
+	admission admission
 	// disconnect ends the current dial or connection. It never blocks.
 	disconnect context.CancelCauseFunc
 }
@@ -58,21 +69,29 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 	voters := c.config.ListVoters()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, voter := range voters {
-		link := c.links[voter.Name]
-		if link == nil {
-			link = &voterLink{name: voter.Name, address: voter.Address, redialNow: notify.NewSignal(), disconnect: func(error) {}}
-			c.links[voter.Name] = link
+	ensureLink := func(name string) *voterLink {
+		if c.links[name] == nil {
+			link := &voterLink{name: name, redialNow: notify.NewSignal(), disconnect: func(error) {}}
+			c.links[name] = link
 			group.Go(func() { c.maintainLink(ctx, link) })
-			continue
 		}
-		if link.address != voter.Address {
-			link.address = voter.Address
+		return c.links[name]
+	}
+	for _, voter := range voters {
+		ensureLink(voter.Name).gossipAddress = voter.Address
+	}
+	for name := range c.stated.byName {
+		ensureLink(name)
+	}
+	for _, link := range c.links {
+		previous := link.address
+		if link.address = c.selectAddressLocked(link); link.address != previous {
+			link.isForeign = false
 			link.disconnect(errAddressChanged)
-		} else if link.conn != nil {
-			continue
 		}
-		link.redialNow.Notify()
+		if previous != "" && (link.address != previous || link.conn == nil) {
+			link.redialNow.Notify()
+		}
 	}
 }
 
@@ -87,9 +106,17 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		leadership := c.GetLeadership()
 		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
 		hasReplicaClosed := wasConnected && !isNeeded && !errors.Is(err, errStalled)
-		isMismatched := errors.Is(err, transport.ErrClusterMismatch)
+		isMismatched := errors.Is(err, transport.ErrClusterMismatch) || errors.Is(err, errForeignHistory)
+		if isMismatched {
+			c.mutex.Lock()
+			link.isForeign = true
+			c.mutex.Unlock()
+		}
+		if isMismatched || !wasConnected {
+			c.alternateAddress(link)
+		}
 		if isMismatched && !wasMismatched {
-			c.config.Logger.Error("a voter belongs to another cluster; check its data directory, or restart this member if the cluster was recreated",
+			c.config.Logger.Error("a voter belongs to another cluster or to a copy of this one; check its data directory, or restart this member if the cluster was recreated",
 				"voter", link.name, "error", err)
 		} else if wasConnected && !hasReplicaClosed {
 			c.config.Logger.Info("uplink connection ended", "voter", link.name, "error", err)
@@ -134,11 +161,8 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	// Abort, unlike Close, keeps the kernel from delivering old copies after an outage.
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
-	if err := conn.Send(kindReceiptKey, c.receiptKey[:]); err != nil {
-		return false, err
-	}
 	c.applyInput(func(now clock.Instant) {
-		link.conn, link.window = conn, congestionWindow{}
+		link.conn, link.window, link.admission = conn, congestionWindow{}, admission{}
 		select {
 		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
 		default:
@@ -148,6 +172,9 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	cancel(c.receiveFrames(conn, link.name))
 	c.applyInput(func(now clock.Instant) {
 		link.conn = nil
+		if c.forwarder.GetLeadership().HasQuorum {
+			c.leaderSeenAt = now
+		}
 		c.forwarder.Disconnect(now, link.name)
 	})
 	return true, context.Cause(ctx)

@@ -43,15 +43,31 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 				c.applyInput(deliverReplies)
 			}
 		case kindAnnouncement:
-			view, err := c.verifyAnnouncement(frame.Payload)
+			received, err := c.verifyAnnouncement(frame.Payload)
 			if err != nil {
 				return err
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)
-				c.deliverAnnouncement(now, voter, view)
+				err = c.deliverAnnouncement(now, voter, received)
 			})
-			replies = capacity.Trim(replies)
+			if replies = capacity.Trim(replies); err != nil {
+				return err
+			}
+		case kindTipReply:
+			stated, err := decodeTip(frame.Payload)
+			if err != nil {
+				return err
+			}
+			c.applyInput(func(now clock.Instant) {
+				deliverReplies(now)
+				if err = c.checkTipReplyLocked(c.links[voter], stated); err == nil {
+					err = c.deliverAnnouncement(now, voter, c.links[voter].admission.latest)
+				}
+			})
+			if err != nil {
+				return err
+			}
 		default:
 			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 		}
@@ -61,10 +77,10 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 // verifyAnnouncement returns an empty view unless the voter is known to be in this member's
 // cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
 // was started on another cluster's disk cannot bind new members to that cluster.
-func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error) {
+func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
 	received, err := decodeAnnouncement(payload)
 	if err != nil {
-		return forward.Announcement{}, err
+		return announcement{}, err
 	}
 	identity := c.config.Dialer.Identity
 	if received.Leader != "" && !c.config.IsVoter {
@@ -73,14 +89,23 @@ func (c *Client) verifyAnnouncement(payload []byte) (forward.Announcement, error
 		err = identity.CheckClusterID(received.clusterID)
 	}
 	if received.clusterID.IsZero() || received.clusterID != identity.ClusterID() {
-		return forward.Announcement{}, err
+		return announcement{}, err
 	}
-	identity.RaiseFeatureLevel(received.featureLevel)
-	return received.Announcement, nil
+	return received, nil
 }
 
-func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forward.Announcement) {
+func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received announcement) error {
+	admitted, err := c.admitAnnouncementLocked(c.links[voter], received)
+	if err != nil {
+		return err
+	}
+	view := admitted.Announcement
+	if c.forwarder.GetLeadership().HasQuorum {
+		c.leaderSeenAt = now
+	}
 	c.forwarder.ReceiveAnnouncement(now, voter, view)
+	c.recordAddressesLocked(voter, admitted)
+	c.checkLeaderProcessLocked(now, voter, admitted)
 	if voter == view.Leader {
 		c.relay.isLeaderRemote = !c.links[voter].conn.IsLocal()
 		c.forwarder.TrimQueues() // An idle member has no other periodic input.
@@ -91,4 +116,5 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, view forwa
 	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
 		leader.redialNow.Notify()
 	}
+	return nil
 }

@@ -25,7 +25,7 @@ func TestPacedAppendsArriveInOrderAcrossLeaderChange(t *testing.T) {
 		for i := range 20 {
 			results = append(results, startAppend(client, fmt.Sprint(leader, i)))
 		}
-		client.applyInput(func(now clock.Instant) { client.deliverAnnouncement(now, leader, busy) })
+		client.applyInput(func(now clock.Instant) { _ = client.deliverAnnouncement(now, leader, announcement{Announcement: busy}) })
 		time.Sleep(20 * time.Millisecond) // This latency sets the next round's flush interval.
 		cluster.voters[leader].pause.Unlock()
 		for _, result := range results {

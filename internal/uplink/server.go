@@ -34,7 +34,7 @@ type Leader interface {
 	CallState(ctx context.Context, request []byte) (reply []byte, err error)
 }
 
-// ServerConfig holds a Server's dependencies. All are required.
+// ServerConfig holds a Server's dependencies. All but ListVoters are required.
 type ServerConfig struct {
 	Identity *transport.Identity
 	Leader   Leader
@@ -43,7 +43,10 @@ type ServerConfig struct {
 	GetLeadership func() service.Leadership
 	// GetLeaderSilence returns the time since the last heartbeat of the leader that this voter follows.
 	GetLeaderSilence func() time.Duration
-	// Client is this voter's own uplink. It carries the requests of members that cannot reach the leader.
+	// ListVoters returns the addresses of the processes that this voter's replica counts as voters.
+	ListVoters func() []service.Endpoint
+	// Client is this voter's own uplink. It carries the requests of members that cannot reach the
+	// leader, and its CommittedLog answers tip requests.
 	Client *Client
 	Logger *slog.Logger
 }
@@ -116,6 +119,13 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 	}
 	if frame.Kind == kindReceiptKey {
 		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
+	}
+	if frame.Kind == kindTipRequest {
+		requested, err := decodeTip(frame.Payload)
+		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested); return nil }) {
+			err = fmt.Errorf("a tip request follows %d unanswered queries", maxConcurrentQueries)
+		}
+		return err
 	}
 	if frame.Kind != kindRequest {
 		return fmt.Errorf("unexpected frame kind %d", frame.Kind)

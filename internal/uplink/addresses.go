@@ -1,0 +1,157 @@
+package uplink
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Gossip gives a name to the first process that claims it, which may be a duplicate or a member of
+// a copy of the cluster. A member therefore dials the addresses that the voters themselves state.
+
+const (
+	// gossipFallbackDelay is how long no leader must be known before gossip's address of an
+	// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
+	gossipFallbackDelay = 2 * time.Second
+	// A process that does not confirm the leadership that other voters report of its name is
+	// redialed after a delay, which doubles because a new leader may be slow to commit.
+	minDisputeDelay = time.Second
+	maxDisputeDelay = 16 * time.Second
+)
+
+var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
+
+// statedAddresses is the voters' own account of where they listen. Client.mutex guards it.
+type statedAddresses struct {
+	// encoded is the field of the announcement that byName came from, and term that announcement's.
+	encoded string
+	term    event.Term
+	byName  map[string]string
+}
+
+// encodeVoterAddresses returns NAME=ADDRESS,... for the voters that have an address.
+func encodeVoterAddresses(voters []service.Endpoint) string {
+	var fields []string
+	for _, voter := range voters {
+		if voter.Address != "" {
+			fields = append(fields, voter.Name+"="+voter.Address)
+		}
+	}
+	return strings.Join(fields, ",")
+}
+
+func (s *statedAddresses) replaceAddresses(encoded string) {
+	s.encoded, s.byName = encoded, map[string]string{}
+	for field := range strings.SplitSeq(encoded, ",") {
+		if name, address, isValid := strings.Cut(field, "="); isValid {
+			s.byName[name] = address
+		}
+	}
+}
+
+// SetOrigin tells a client that has not found a leader yet where its cluster is: the addresses of
+// some voters, and a tip that the cluster committed, which may be zero.
+func (c *Client) SetOrigin(voters []service.Endpoint, commit event.Tip) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stated.term == 0 {
+		c.stated.replaceAddresses(encodeVoterAddresses(voters))
+		c.seedCommit = commit
+		c.RefreshVoters()
+	}
+}
+
+// ListVoters returns the voters at the addresses that this member dials, sorted by name.
+func (c *Client) ListVoters() []service.Endpoint {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	voters := make([]service.Endpoint, 0, len(c.links))
+	for _, link := range c.links {
+		voters = append(voters, service.Endpoint{Name: link.name, Address: link.address})
+	}
+	slices.SortFunc(voters, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
+	return voters
+}
+
+// GetOrigin returns the leader that this member follows, or nil.
+func (c *Client) GetOrigin() *service.Origin {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	leadership := c.forwarder.GetLeadership()
+	link := c.links[leadership.Leader]
+	if link == nil {
+		return nil
+	}
+	return &service.Origin{Leader: service.Endpoint{Name: link.name, Address: link.address}, Commit: leadership.Commit}
+}
+
+// recordAddressesLocked takes the addresses of the newest leader, or of the first voter that reports it.
+// A voter of wire version 1 states none, which leaves them to gossip.
+func (c *Client) recordAddressesLocked(voter string, received announcement) {
+	term := received.getLeaderTerm()
+	if term == 0 || term < c.stated.term || term == c.stated.term && voter != received.Leader {
+		return
+	}
+	hasChanged := received.voterAddresses != c.stated.encoded
+	if c.stated.term = term; hasChanged {
+		c.stated.replaceAddresses(received.voterAddresses)
+	}
+	for _, link := range c.links {
+		hasChanged, link.usesGossip = hasChanged || link.usesGossip, false
+	}
+	if hasChanged {
+		c.RefreshVoters()
+	}
+}
+
+func (c *Client) selectAddressLocked(link *voterLink) string {
+	if link.usesGossip {
+		return cmp.Or(link.gossipAddress, link.address)
+	}
+	return cmp.Or(c.stated.byName[link.name], link.gossipAddress, link.address)
+}
+
+// alternateAddress follows a failed attempt to use link. Without an anchor, nothing could tell
+// whether gossip leads to this cluster, and only a process that is no voter takes that risk.
+func (c *Client) alternateAddress(link *voterLink) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasLostLeader := !c.forwarder.GetLeadership().HasQuorum && clock.Now().Sub(c.leaderSeenAt) >= gossipFallbackDelay
+	if hasLostLeader && (!c.config.IsVoter || c.getAnchorLocked().Index > 0) {
+		previous := link.address
+		link.usesGossip = !link.usesGossip
+		link.address = c.selectAddressLocked(link)
+		link.isForeign = link.isForeign && link.address == previous
+	}
+}
+
+// checkLeaderProcessLocked redials the leader's name if that process keeps denying that it leads.
+// Two processes can share a host name, and the connection may predate the change of its record.
+func (c *Client) checkLeaderProcessLocked(now clock.Instant, voter string, received announcement) {
+	term, leader := received.getLeaderTerm(), c.links[received.Leader]
+	switch {
+	case term == 0 || term < c.stated.term || leader == nil || leader.conn == nil:
+	case voter == leader.name:
+		leader.disputedTerm, leader.disputeDelay = 0, 0
+	case leader.admission.latest.Leader == leader.name && leader.admission.latest.Term >= term:
+	case leader.disputedTerm != term:
+		leader.disputedTerm, leader.disputedAt = term, now
+	case now.Sub(leader.disputedAt) >= max(leader.disputeDelay, minDisputeDelay):
+		leader.disputedAt, leader.disputeDelay = now, min(2*max(leader.disputeDelay, minDisputeDelay), maxDisputeDelay)
+		leader.disconnect(errLeadershipDisputed)
+	}
+}
+
+// getLeaderTerm returns the term of the leader that the announcement reports, or 0.
+func (a *announcement) getLeaderTerm() event.Term {
+	if a.Leader == "" || !a.HasQuorum {
+		return 0
+	}
+	return a.Term
+}

@@ -1,0 +1,109 @@
+package uplink
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func (c *testCluster) setCommit(commit event.Tip) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leadership.Commit = commit
+}
+
+func TestLeaderOfForkWithHigherTermIsNotUsed(t *testing.T) {
+	for name, forkIndex := range map[string]event.Index{"shorter": 1, "longer": 100} {
+		t.Run(name, func(t *testing.T) {
+			cluster, fork := newTestCluster(t), newTestCluster(t)
+			fork.setCommit(event.Tip{Index: forkIndex, EndOffset: event.Offset(forkIndex), Checksum: 7})
+			fork.checksum.Store(7)
+			fork.electLeader("c")
+			gateway := cluster.startGateway(t.Context())
+			requireOffset(t, startAppend(gateway, "second"), 1)
+			_, err := gateway.ConfirmCommit(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			// The voters of this cluster state no addresses, so gossip decides.
+			cluster.mutex.Lock()
+			cluster.endpoints[2] = fork.listVoters()[2]
+			cluster.mutex.Unlock()
+			gateway.RefreshVoters()
+			waitUntil(t, "the gateway warns", func() bool {
+				return slices.Contains(gateway.ListWarnings(), service.DescribeForeignMember(fork.listVoters()[2]))
+			})
+			requireOffset(t, startAppend(gateway, "third"), 2)
+			if leadership := gateway.GetLeadership(); leadership.Leader != "a" || fork.voters["c"].copyCount.Load() > 0 {
+				t.Errorf("the gateway follows %+v, and the fork has received %d appends", leadership, fork.voters["c"].copyCount.Load())
+			}
+		})
+	}
+}
+
+func TestStatedAddressesOverrideGossip(t *testing.T) {
+	cluster, duplicate := newTestCluster(t), newTestCluster(t)
+	voters := cluster.listVoters()
+	cluster.statedVoters.Store(&voters)
+	var isCaptured atomic.Bool
+	gateway := cluster.newClient("gateway")
+	gateway.config.ListVoters = func() []service.Endpoint {
+		if isCaptured.Load() {
+			return duplicate.listVoters()
+		}
+		return voters
+	}
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	requireOffset(t, startAppend(gateway, "first"), 0)
+	// The duplicate has the same log, so only its addresses tell it apart.
+	duplicate.setCommit(cluster.voters["a"].getLeadership().Commit)
+	duplicate.electLeader("b")
+	isCaptured.Store(true)
+	gateway.RefreshVoters()
+	waitUntil(t, "the gateway has read gossip", func() bool {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		return gateway.links["a"].gossipAddress == duplicate.listVoters()[0].Address
+	})
+	cluster.electLeader("c")
+	waitUntil(t, "the gateway follows c", func() bool { return gateway.GetLeadership().Leader == "c" })
+	requireOffset(t, startAppend(gateway, "second"), 1)
+	if listed := gateway.ListVoters(); !slices.Equal(listed, voters) {
+		t.Errorf("the gateway dials %v, expected %v", listed, voters)
+	}
+}
+
+func TestGossipLeadsToVotersThatHaveAllMoved(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	gateway := cluster.startGateway(t.Context())
+	for _, name := range []string{"a", "b", "c"} {
+		cluster.voters[name].stop()
+		cluster.startVoter(name, testClusterID)
+	}
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	cluster.electLeader("b")
+	gateway.RefreshVoters()
+	waitUntil(t, "the gateway dials the new addresses", func() bool {
+		return gateway.GetLeadership().Leader == "b" && slices.Equal(gateway.ListVoters(), cluster.listVoters())
+	})
+	requireOffset(t, startAppend(gateway, "second"), 1)
+}
+
+// Two processes share the address of b, as they do when its host name has moved to a new machine.
+func TestProcessThatDeniesItsLeadershipIsRedialed(t *testing.T) {
+	cluster := newTestCluster(t)
+	gateway := cluster.startGateway(t.Context())
+	b := cluster.voters["b"]
+	waitUntil(t, "the gateway is connected to b", func() bool { return b.gatewayConn.Load() != nil })
+	oldConn := b.gatewayConn.Load()
+	b.isOutdated.Store(true)
+	cluster.electLeader("b")
+	waitUntil(t, "the gateway redials b", func() bool { return b.gatewayConn.Load() != oldConn })
+	b.isOutdated.Store(false)
+	b.server.Announce()
+	requireOffset(t, startAppend(gateway, "second"), 1)
+}
