@@ -42,6 +42,9 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 		s.requiredBytes = required.countBytes()
 		return false
 	}
+	if page.NextOffset >= page.EndOffset {
+		s.owner.client.hasReachedEnd.Store(true)
+	}
 	page.SharedPayloads = required.getSharedPayloads()
 	return true
 }
@@ -119,7 +122,7 @@ func (s *pageSource) splitPage(page service.Page) (part, remainder service.Page)
 		return page, service.Page{}
 	}
 	maxBytes := maxPartBytes
-	if s.owner.hasPriority() {
+	if s.owner.isProvenToRead() {
 		maxBytes = maxPriorityPartBytes
 	}
 	return page.Split(len(event.LimitUncompressedBytes(page.Batches, maxBytes)))

@@ -7,6 +7,7 @@ package readbudget
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -20,11 +21,13 @@ import (
 const (
 	// prioritySentBytes exceeds the socket buffers of both ends, so a client that has taken it does read.
 	prioritySentBytes = 16 << 20
-	// maxPriorityBytes gives priority to the small pages of live tails, whatever the client has taken.
+	// maxPriorityBytes gives priority to small pages, whatever the client has taken.
 	maxPriorityBytes = 256 << 10
 	// A tail decompresses maxPartBytes at once, or maxPriorityPartBytes after prioritySentBytes.
 	// Its last batch may exceed that.
 	maxPartBytes, maxPriorityPartBytes = 256 << 10, 2 << 20
+	// minYieldBytes is the write size from which a reader is assumed to be replaying.
+	minYieldBytes = 64 << 10
 	// keepAliveInterval is the period of the empty pages of a tail that waits for memory.
 	keepAliveInterval = time.Second
 )
@@ -35,6 +38,8 @@ type Client struct {
 	// Evict closes the connection without blocking.
 	Evict     func()
 	sentBytes atomic.Int64
+	// hasReachedEnd is true once a page has ended with the log, so that the client is not replaying.
+	hasReachedEnd atomic.Bool
 }
 
 // Format describes what an API does with a page.
@@ -91,17 +96,20 @@ func (r *Reader) ReserveBytes(ctx context.Context, byteCount int) error {
 // RecordProgress states that the connection has accepted byteCount more bytes, which postpones its eviction.
 func (r *Reader) RecordProgress(byteCount int) {
 	r.client.sentBytes.Add(int64(byteCount))
-	r.memory.Renew()
+	// A replay whose socket has room never blocks. Live tails would wait for a time slice of each one.
+	if r.memory.Renew(); byteCount >= minYieldBytes {
+		runtime.Gosched()
+	}
 }
 
 // Release ends the charge. The Reader stays usable.
 func (r *Reader) Release() { r.memory.Release() }
 
-func (r *Reader) hasPriority() bool { return r.client.sentBytes.Load() >= prioritySentBytes }
+func (r *Reader) isProvenToRead() bool { return r.client.sentBytes.Load() >= prioritySentBytes }
 
-// selectClass keeps clients that never read from queueing ahead of those that do.
+// selectClass keeps a burst of new replays, which may never be read, from delaying all other readers.
 func (r *Reader) selectClass(byteCount int) budget.Class {
-	if byteCount <= maxPriorityBytes || r.hasPriority() {
+	if byteCount <= maxPriorityBytes || r.isProvenToRead() || r.client.hasReachedEnd.Load() {
 		return budget.ClassPriorityRead
 	}
 	return budget.ClassRead

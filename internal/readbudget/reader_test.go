@@ -120,6 +120,22 @@ func TestStalledTailsDelayNeitherActiveReadersNorUploads(t *testing.T) {
 	})
 }
 
+func TestStalledTailsDoNotDelayAReaderThatHasReachedTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, event.CodecZstd, 60, 1)
+		ctx, reader := f.newReader()
+		defer reader.Release()
+		if _, err := reader.Read(ctx, service.ReadRequest{From: f.endOffset, Limit: 1}); err != nil {
+			t.Fatal(err)
+		}
+		f.startStalledTails(50)
+		startTime := time.Now()
+		if _, err := reader.Read(ctx, service.ReadRequest{From: f.endOffset - 1, Limit: 1}); err != nil || time.Since(startTime) > 0 {
+			t.Fatalf("a large page took %s, with error %v", time.Since(startTime), err)
+		}
+	})
+}
+
 func TestWaitingTailKeepsItsPositionAndStaysAlive(t *testing.T) {
 	for _, filter := range []event.Filter{{}, keyFilter} {
 		synctest.Test(t, func(t *testing.T) {
