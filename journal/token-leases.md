@@ -24,6 +24,9 @@ A lease counts from when the request was sent, so a delayed reply cannot extend 
 channel polls. A timer would not do: after SIGCONT, requests can run before it. The leader answers from a heartbeat round that is up to 100 ms old,
 so 635 members cause about 340 small requests and 10 rounds a second. Renewing only while tokens are in use was dropped: every real gateway has producers.
 
+An idle secure cluster of 105 members used 0.32, 0.36 and 0.44 cores with renewals, and 0.32, 0.35 and 0.32 without (alternating runs of 15 s on a machine
+that was overloaded by other work, so the difference is within the noise). The cost at 635 members is not measured yet.
+
 ## No quorum
 
 Followers must serve what they have without a quorum, and no member can tell that from a partition behind which a revocation commits. Both
@@ -33,6 +36,7 @@ no voter can still be fed by another follower.
 
 Checking at the start of a request was not enough. On resumption, a tail races with the renewal that would close it, and so does the rest of an
 upload. Pages are therefore checked after they are read, bodies after each read, and writes of the replicated state before they are sent.
+With either of the first two checks removed, the test of a paused member delivered the new event or stored the line.
 
 ## Restore
 

@@ -69,8 +69,9 @@ func checkContentEncoding(header http.Header) error {
 }
 
 func newBodyError(cause error) *problem.Error {
-	if errors.Is(cause, budget.ErrMemoryExhausted) {
-		return budget.ErrMemoryExhausted
+	// The memory budget and authorizedBody give their own codes.
+	if refusal, ok := errors.AsType[*problem.Error](cause); ok {
+		return refusal
 	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		cause = fmt.Errorf("less than %d bytes arrived in %s", minReadProgressBytes, readTimeout)
