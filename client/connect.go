@@ -27,7 +27,7 @@ var errFollower = errors.New("is a follower; appends need the address of a runni
 
 // dialServer connects to address, whether or not that member has joined a cluster.
 func (s *serverSet) dialServer(ctx context.Context, address string) (*session, error) {
-	conn, err := transport.Dialer{Identity: &s.identity}.Dial(ctx, address, transport.ChannelClient)
+	conn, err := transport.Dialer{Identity: &s.identity, Resolver: &s.resolver}.Dial(ctx, address, transport.ChannelClient)
 	if errors.Is(err, transport.ErrClusterMismatch) {
 		return nil, fmt.Errorf("%w: %w", ErrHistoryMismatch, err)
 	}
@@ -103,9 +103,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 	defer cancel()
 	results := make(chan result)
 	connect := func(address string) {
-		attemptCtx, cancelAttempt := context.WithTimeout(ctx, max(connectTimeout, s.silenceTimeout))
-		defer cancelAttempt()
-		opened, err := open(attemptCtx, address)
+		opened, err := s.attemptConnection(ctx, address, open)
 		select {
 		case results <- result{address, opened, err}:
 		case <-ctx.Done():
@@ -159,6 +157,17 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 		failure = fmt.Errorf("%w; %w", failure, errNeverConnected)
 	}
 	return nil, failure
+}
+
+// attemptConnection keeps the first lookup out of connectTimeout, which is shorter than the system
+// resolver's wait for a dead name server.
+func (s *serverSet) attemptConnection(ctx context.Context, address string, open func(context.Context, string) (*session, error)) (*session, error) {
+	if err := s.resolver.WaitUntilResolved(ctx, address); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(connectTimeout, s.silenceTimeout))
+	defer cancel()
+	return open(ctx, address)
 }
 
 func newConnectTimeoutError(ctx context.Context) error {

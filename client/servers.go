@@ -17,6 +17,8 @@ const (
 	// failurePenalty is how long a server that failed ranks behind all others.
 	failurePenalty       = 30 * time.Second
 	maxDiscoveredServers = 48
+	// prefetchCount is how many discovered servers of each role are resolved before they are needed.
+	prefetchCount = 3
 )
 
 type server struct {
@@ -25,6 +27,8 @@ type server struct {
 	// role is empty while it is unknown.
 	role        Role
 	failureTime time.Time
+	// needsLookup is set in the result of listCandidates, for a discovered server without a known IP address.
+	needsLookup bool
 }
 
 // canSubstitute reports whether role serves the requests of preferredRole. Followers take no appends.
@@ -39,6 +43,8 @@ func (s *server) getRank(preferredRole Role) int {
 		return 0
 	case s.isConfigured:
 		return 1
+	case s.needsLookup:
+		return 5
 	case s.role == preferredRole:
 		return 2
 	case s.role == service.RoleGateway:
@@ -56,6 +62,7 @@ type serverSet struct {
 	hedgeSlots       chan struct{}
 	// identity pins the ID of the first cluster that the client exchanges data with.
 	identity transport.Identity
+	resolver transport.Resolver
 
 	mutex sync.Mutex
 	// servers holds the configured servers in order, then the discovered ones, newest first.
@@ -91,6 +98,7 @@ func (s *serverSet) listCandidates(preferredRole Role) []server {
 	candidates := slices.Clone(s.servers)
 	s.mutex.Unlock()
 	for i := range candidates {
+		candidates[i].needsLookup = !candidates[i].isConfigured && !s.resolver.IsResolved(candidates[i].address)
 		if time.Since(candidates[i].failureTime) > failurePenalty {
 			candidates[i].failureTime = time.Time{}
 		}
@@ -135,6 +143,20 @@ func (s *serverSet) recordDiscovery(source string, discovery native.Discovery) {
 		}
 	}
 	s.servers = s.servers[:min(len(s.servers), s.configuredCount+maxDiscoveredServers)]
+	s.prefetchAddressesLocked()
+}
+
+// prefetchAddressesLocked resolves the next candidates, so that the client can change servers during a DNS outage.
+func (s *serverSet) prefetchAddressesLocked() {
+	discoveredCounts := map[Role]int{}
+	for _, known := range s.servers {
+		if !known.isConfigured {
+			discoveredCounts[known.role]++
+		}
+		if (known.isConfigured || discoveredCounts[known.role] <= prefetchCount) && !s.resolver.IsResolved(known.address) {
+			s.resolver.Refresh(known.address)
+		}
+	}
 }
 
 func (s *serverSet) hasEverConnected() bool {

@@ -50,6 +50,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	// Gossip stops before the transport. Observers that found the port closed before they heard
 	// of the departure would declare this member dead.
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
+	defer h.startNamePrefetcher()()
 	defer StartComponent(h.Uplink.Run)()
 	defer StartComponent(h.runGossip)()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()

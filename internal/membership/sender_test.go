@@ -1,29 +1,30 @@
 package membership
 
 import (
-	"context"
-	"errors"
 	"log/slog"
-	"net/netip"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/swim"
+	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/transport/dnstest"
 )
 
 func TestSenderNeverWaitsForLookupAndSurvivesOutage(t *testing.T) {
+	const host = "receiver.quorlog.test"
 	receiver := bindMember(t, "receiver").config
 	socket, err := newPacketSocket(bindMember(t, "sender").config.Socket, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	lookupResults := make(chan error)
+	var nameServer dnstest.Server
+	nameServer.SetRecord(host, "127.0.0.1")
+	nameServer.SetFault(false, time.Second)
 	var goroutines sync.WaitGroup
-	sender := newSender(socket, func(context.Context, string, string) ([]netip.Addr, error) {
-		return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, <-lookupResults
-	}, &goroutines, slog.New(slog.DiscardHandler))
+	resolver := &transport.Resolver{System: nameServer.NewResolver()}
+	sender := newSender(socket, resolver, &goroutines, slog.New(slog.DiscardHandler))
 	sendText := func(address, text string) {
 		sender.sendPackets(t.Context(), []swim.Message{{Address: address, Payload: []byte(text)}})
 	}
@@ -35,22 +36,27 @@ func TestSenderNeverWaitsForLookupAndSurvivesOutage(t *testing.T) {
 			t.Fatalf("received %q with error %v, expected %q", buffer[:length], err, expected)
 		}
 	}
-	hostAddress := strings.Replace(receiver.Address, "127.0.0.1", "receiver.invalid", 1)
+	hostAddress := strings.Replace(receiver.Address, "127.0.0.1", host, 1)
 
 	sendText(hostAddress, "pending")
 	sendText(receiver.Address, "literal")
 	checkReceived("literal")
-	lookupResults <- nil
 	checkReceived("pending")
 	goroutines.Wait()
 
-	sender.resolutions[hostAddress].expiry = time.Time{}
-	sendText(hostAddress, "during refresh")
-	checkReceived("during refresh")
-	lookupResults <- errors.New("DNS outage")
-	goroutines.Wait()
-	close(lookupResults)
+	nameServer.SetFault(true, 0)
+	resolver.Refresh(hostAddress)
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := resolver.GetIPs(host); err != nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("no lookup failed within 30 s")
+		}
+	}
 	sendText(hostAddress, "after failed refresh")
 	checkReceived("after failed refresh")
-	goroutines.Wait()
+	nameServer.SetFault(true, time.Hour)
+	resolver.Refresh(hostAddress)
+	sendText(hostAddress, "during refresh")
+	checkReceived("during refresh")
 }

@@ -147,7 +147,7 @@ func (s *Service) runLoop(ctx context.Context) error {
 	if err = errors.Join(err, s.config.Validate()); err != nil {
 		return err
 	}
-	sender := newSender(socket, net.DefaultResolver.LookupNetIP, &s.goroutines, s.config.Logger)
+	sender := newSender(socket, s.config.Dialer.GetResolver(), &s.goroutines, s.config.Logger)
 	defer context.AfterFunc(ctx, func() { s.updateNode(func(clock.Instant) {}) })()
 	for {
 		s.performEffects(ctx, sender, s.advanceNode(socket.hasBacklog))

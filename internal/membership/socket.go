@@ -81,13 +81,7 @@ func (s *packetSocket) sendPacket(destination netip.AddrPort, payload []byte) {
 	})
 }
 
-// getIPNetwork names the address families that the socket can send to, for net.Resolver.
-func (s *packetSocket) getIPNetwork() string {
-	switch {
-	case s.localIP.Is4():
-		return "ip4"
-	case s.localIP.IsUnspecified():
-		return "ip"
-	}
-	return "ip6"
+// canReach reports whether the socket can send to the address family of ip.
+func (s *packetSocket) canReach(ip netip.Addr) bool {
+	return s.localIP.Is4() == ip.Is4() || s.localIP == netip.IPv6Unspecified()
 }

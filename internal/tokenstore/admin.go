@@ -45,6 +45,9 @@ func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []
 }
 
 func (a Admin) callVoter(ctx context.Context, address string, kind transport.Kind, payload []byte) ([]Record, error) {
+	if err := a.Dialer.GetResolver().WaitUntilResolved(ctx, address); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+time.Second)
 	defer cancel()
 	conn, err := sendRequest(ctx, a.Dialer, address, kind, payload)

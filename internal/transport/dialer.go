@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -10,6 +11,8 @@ import (
 // Dialer opens connections.
 type Dialer struct {
 	Identity *Identity
+	// Resolver keeps the addresses of host names. If it is nil, the Dialer uses one that the process shares.
+	Resolver *Resolver
 	// SourceIP, unless nil, is the local address of outgoing connections. A member that listens
 	// on one address also dials from it, so that firewall rules see one address for each member.
 	SourceIP net.IP
@@ -17,15 +20,19 @@ type Dialer struct {
 	ConnectTimeout time.Duration
 }
 
+var sharedResolver Resolver
+
+// GetResolver never returns nil.
+func (d Dialer) GetResolver() *Resolver { return cmp.Or(d.Resolver, &sharedResolver) }
+
 // Dial connects and completes the handshake. ctx bounds both, and has no effect afterwards.
 // The error for a refused connection matches syscall.ECONNREFUSED.
 func (d Dialer) Dial(ctx context.Context, address string, channel Channel) (*Conn, error) {
-	dialer := net.Dialer{Timeout: d.ConnectTimeout}
-	if d.SourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
-		dialer.Control = deferPortSelection
+	connect := d.connectAddress
+	if getHostName(address) != "" {
+		connect = d.connectHost
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}
