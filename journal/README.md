@@ -36,6 +36,8 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [archive](archive.md): The archive's format and upload protocol
 - [lagging-voters](lagging-voters.md): Recovery of a voter behind the local window, with space for one index
 - [restore](restore.md): A new cluster from an archive, and its readers
+- [restore-from-survivors](restore-from-survivors.md): Merging voters' directories and the archive; unproven events; forks
+- [archive-safeguards](archive-safeguards.md): Empty voters beside an archive, the upload at shutdown, and removal on a full disk
 
 ## Reads
 

@@ -22,12 +22,12 @@ type confirmation struct {
 // an error it is below limit, which is committed. Every removal that retention does not make needs
 // it: that another voter has removed a batch proves only that the archive had it then.
 func (a *Archiver) ConfirmPrefix(ctx context.Context, limit event.Index) (event.Index, error) {
-	confirmedIndex, err := a.checkPrefix(ctx, limit)
+	confirmedIndex, err := a.ConfirmRange(ctx, a.voter.GetBase().Index, limit, a.readLogRange)
 	if err != nil {
 		err = fmt.Errorf("this voter needs to remove its oldest events, and cannot confirm that they are archived: %w", err)
 	}
 	a.lastConfirmation.Store(&confirmation{err: err, time: time.Now()})
-	return min(confirmedIndex, limit), err
+	return confirmedIndex, err
 }
 
 func (a *Archiver) getConfirmationError() error {
@@ -37,27 +37,28 @@ func (a *Archiver) getConfirmationError() error {
 	return nil
 }
 
-func (a *Archiver) checkPrefix(ctx context.Context, limit event.Index) (checkedIndex event.Index, _ error) {
-	checkedIndex, catalog := a.voter.GetBase().Index, a.getRecord().Catalog
+// ConfirmRange is ConfirmPrefix for the batches after index after that read supplies. It writes damaged objects again.
+func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, read LogReader) (event.Index, error) {
+	catalog := a.getRecord().Catalog
 	// The record of a batch can be a whole outage later in the log.
-	if limit > max(checkedIndex, catalog.GetLast().End.Index) {
-		batches, err := a.readLog(ctx, nil, limit-1, limit, 1)
+	if limit > max(after, catalog.GetLast().End.Index) {
+		batches, err := read(ctx, limit-1, limit)
 		if err == nil {
 			catalog, err = a.listCatalog(ctx, batches[0].Tip())
 		}
 		if err != nil {
-			return checkedIndex, err
+			return after, err
 		}
 	}
-	for checkedIndex < limit {
-		found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(checkedIndex+1))
+	for after < limit {
+		found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(after+1))
 		if err == nil {
-			err = a.checkOrRepairObject(ctx, found, a.reader.probeObject)
+			err = a.checkOrRepairObject(ctx, found, a.reader.probeObject, read)
 		}
 		if err != nil {
-			return checkedIndex, err
+			return after, err
 		}
-		checkedIndex = found.last.End.Index
+		after = found.last.End.Index
 	}
-	return checkedIndex, nil
+	return limit, nil
 }

@@ -48,7 +48,10 @@ func (a *Archiver) listCatalog(ctx context.Context, tip event.Tip) (Catalog, err
 	for _, catalog := range histories.Catalogs {
 		isFound, readError := a.reader.containsTip(ctx, catalog, tip)
 		if err = cmp.Or(err, readError); isFound {
-			a.listedCatalog.Store(&catalog)
+			// Beyond tip, this history may be a copy's.
+			if tip.Index >= a.voter.GetBase().Index {
+				a.listedCatalog.Store(&catalog)
+			}
 			return catalog, nil
 		}
 	}

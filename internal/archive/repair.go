@@ -36,7 +36,7 @@ func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error
 		damaged, object = append(damaged, found), found.previous
 	}
 	for _, found := range slices.Backward(damaged) {
-		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject); err != nil {
+		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject, a.readLogRange); err != nil {
 			return err
 		}
 	}
@@ -97,14 +97,21 @@ func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) er
 	return a.newWriter(a.voter.GetClusterID()).checkStoreIdentity(ctx, Catalog{})
 }
 
+// LogReader returns all committed batches after index after, through index through.
+type LogReader func(ctx context.Context, after, through event.Index) ([]event.Batch, error)
+
+func (a *Archiver) readLogRange(ctx context.Context, after, through event.Index) ([]event.Batch, error) {
+	return a.readLog(ctx, nil, after, through, math.MaxInt)
+}
+
 // checkOrRepairObject writes found.last again from the log if it is damaged. As in any upload, the
 // store must have the preceding object, so a voter with the wrong store writes nothing.
-func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck) error {
+func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck, read LogReader) error {
 	damage := check(ctx, found.last)
 	if !errors.Is(damage, ErrDamaged) {
 		return damage
 	}
-	if err := a.rewriteObject(ctx, found); errors.Is(err, ErrDamaged) {
+	if err := a.rewriteObject(ctx, found, read); errors.Is(err, ErrDamaged) {
 		return damage
 	} else if err != nil {
 		return fmt.Errorf("%w, and writing it again failed: %w", damage, err)
@@ -113,7 +120,7 @@ func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check ob
 	return a.reader.probeObject(ctx, found.last)
 }
 
-func (a *Archiver) rewriteObject(ctx context.Context, found span) error {
+func (a *Archiver) rewriteObject(ctx context.Context, found span, read LogReader) error {
 	var earlier Catalog
 	if found.previous.Number > 0 {
 		index, err := a.reader.fetchIndex(ctx, found.previous)
@@ -127,7 +134,7 @@ func (a *Archiver) rewriteObject(ctx context.Context, found span) error {
 	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
 		return err
 	}
-	batches, err := a.readLog(ctx, nil, found.previous.End.Index, found.last.End.Index, math.MaxInt)
+	batches, err := read(ctx, found.previous.End.Index, found.last.End.Index)
 	if err == nil {
 		_, err = writer.AddObject(ctx, earlier, batches)
 	}

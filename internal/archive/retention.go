@@ -60,7 +60,7 @@ func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) erro
 			check = a.reader.verifyObject
 		}
 		if err == nil {
-			err = a.checkOrRepairObject(ctx, found, check)
+			err = a.checkOrRepairObject(ctx, found, check, a.readLogRange)
 		}
 		if err != nil {
 			return err

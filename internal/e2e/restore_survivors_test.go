@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/voterstore"
 )
 
 // restoreFromSurvivors kills the cluster, and starts the one that config describes from the named voters' directories.
@@ -98,11 +99,16 @@ func TestLaggingVoterKeepsEventsThatTheArchiveHasLost(t *testing.T) {
 
 	// voter-3 has the only copy of the first events, and no cache has what it lacks.
 	requireNoError(t, cluster.Restart(cluster.ListMembers().ListNames()...))
-	if status := cluster.waitForStatus(hasWarning("cannot confirm that they are archived"), "voter-3"); status.Archive.LocalStartOffset > 0 {
-		t.Fatalf("voter-3 has removed the events before offset %d", status.Archive.LocalStartOffset)
-	}
-	requireNoError(t, os.Rename(store.Location+".unmounted", store.Location))
-	cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && s.Archive.LocalStartOffset > 10 })
+	cluster.waitForStatus(func(s service.Status) bool {
+		return s.IsReady && s.Archive.LocalStartOffset > 10 && hasWarning("until it finds them in the archive")(s)
+	}, "voter-3")
+	survivor := cluster.GetMember("voter-3").DataDirectory
+	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.Rename(store.Location+".unmounted", store.Location)))
+	startProcess(t, []string{"quorlog", "restore", "--source", survivor, "--archive", store.Location, "--data-dir", t.TempDir()}).
+		waitForExit(0, fmt.Sprintf("The log ends at offset %d,", len(expected)))
+
+	requireNoError(t, cluster.Restart("voter-3"))
+	cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && len(voterstore.ListRetainedSegments(survivor)) == 0 })
 	if !reflect.DeepEqual(cluster.requireEqualLogs(), expected) {
 		t.Errorf("the log differs after the loss of %s", filepath.Base(first))
 	}

@@ -38,7 +38,13 @@ func (s *selection) close() {
 func (s *selection) addDirectories(config Config) error {
 	var choices []string
 	s.clusterID = config.ClusterID
+	directories := slices.Clone(config.SourceDirectories)
 	for _, directory := range config.SourceDirectories {
+		for _, retained := range voterstore.ListRetainedSegments(directory) {
+			directories = append(directories, retained.Directory)
+		}
+	}
+	for _, directory := range directories {
 		directory = filepath.Clean(directory)
 		if slices.ContainsFunc(s.opened, func(other *source) bool { return other.name == directory }) {
 			continue
@@ -99,7 +105,7 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 		return err
 	}
 	archived := newArchiveSource(ctx, reader, catalog)
-	if len(histories.Catalogs) <= 1 && histories.Damage != nil {
+	if histories.Damage != nil {
 		archived.syncedIndex, archived.endDamage = histories.EndIndex, histories.Damage
 	}
 	s.opened, s.sources = append(s.opened, archived), append(s.sources, archived)

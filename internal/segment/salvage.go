@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
+
+// IsLogSegment reports whether name is that of a Log's segment file.
+func IsLogSegment(name string) bool { return strings.HasSuffix(name, logSuffix) }
 
 // Salvager reads whatever is intact in the log of a stopped voter, and writes nothing.
 type Salvager struct {

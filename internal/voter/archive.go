@@ -29,6 +29,8 @@ type tieredLog struct {
 	archiver *archive.Archiver
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
+	// releaseFailure, unless nil, is why retained segments stay on the disk.
+	releaseFailure atomic.Pointer[error]
 	// checkpointProgress is nil unless this voter is copying a checkpoint.
 	checkpointProgress atomic.Pointer[service.CatchUpProgress]
 }
@@ -39,13 +41,20 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 		return t, nil
 	}
 	objects, err := objectstore.Open(options.Config)
-	t.archiver = archive.NewArchiver(archive.Config{Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, Logger: c.logger})
+	addresses := map[string]string{}
+	for _, voter := range host.Config.Voters {
+		addresses[voter.Name] = voter.Address
+	}
+	t.archiver = archive.NewArchiver(archive.Config{
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Logger: c.logger,
+	})
 	return t, err
 }
 
 // runArchiver calls fail if a write to the disk fails. A hung archive mount can keep it from returning.
 func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
 	if t.archiver != nil {
+		go t.releaseSegments(ctx)
 		if err := t.archiver.Run(ctx); err != nil {
 			fail(err)
 		}
@@ -58,6 +67,9 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 		status.Archive, warnings = t.archiver.GetStatus()
 	} else if len(t.ListState(archive.StateKey)) > 0 {
 		warnings = append(warnings, errNoArchive.Error())
+	}
+	if failure := t.releaseFailure.Load(); failure != nil {
+		warnings = append(warnings, (*failure).Error())
 	}
 	status.Warnings = append(status.Warnings, warnings...)
 	if progress := t.checkpointProgress.Load(); progress != nil {

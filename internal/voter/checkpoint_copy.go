@@ -61,9 +61,6 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		}
 		state := s.readCatchUpState(ctx)
 		isNeeded, sources := planner.planCheckpoint(state, copyDuration+planInterval)
-		if isNeeded && state.stagedSource == raft.NoVoter && !c.history.mayBeginCheckpointCopy(ctx, state.peers) {
-			isNeeded, sources = false, nil
-		}
 		if c.history.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
 			_ = s.store.DiscardCheckpointCopy() // The next decision repeats a failed removal.
 			c.pipeline.ResumeIndexing()
@@ -154,7 +151,7 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		}
 		download := checkpointDownload{
 			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
-			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex,
+			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex, retainSegments: c.history.retainSegments,
 		}
 		staged, err := download.copyCurrentCheckpoint(ctx)
 		if err != nil {

@@ -39,6 +39,8 @@ type checkpointDownload struct {
 	progress   *atomic.Pointer[service.CatchUpProgress]
 	// discardIndex frees the space of this voter's own index. The disk need not fit two.
 	discardIndex func()
+	// retainSegments precedes the removal of the stored batches through limit.
+	retainSegments func(limit event.Index) error
 }
 
 // copyCurrentCheckpoint returns a complete copy. If the source removes segments during the first
@@ -55,7 +57,11 @@ func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (staged 
 			return staged, err
 		}
 		d.discardIndex()
-		if staged, err = d.store.BeginCheckpointCopy(checkpoint, d.getSummary().StoredIndex); err != nil {
+		storedIndex := d.getSummary().StoredIndex
+		if err := d.retainSegments(min(checkpoint.Base.Index, storedIndex)); err != nil {
+			return nil, err
+		}
+		if staged, err = d.store.BeginCheckpointCopy(checkpoint, storedIndex); err != nil {
 			return nil, err
 		}
 		_, remainingBytes := staged.GetNextPosition()

@@ -80,7 +80,7 @@ func (s *scriptedSource) requireDownload(t *testing.T) {
 	defer store.Close()
 
 	download := checkpointDownload{
-		conn: conn, store: store, logger: slog.New(slog.DiscardHandler), discardIndex: func() {},
+		conn: conn, store: store, logger: slog.New(slog.DiscardHandler), discardIndex: func() {}, retainSegments: func(event.Index) error { return nil },
 		getSummary: func() raft.Summary { return raft.Summary{} }, progress: new(atomic.Pointer[service.CatchUpProgress]),
 	}
 	_, err = download.copyCurrentCheckpoint(t.Context())

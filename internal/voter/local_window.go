@@ -19,21 +19,11 @@ func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.Rem
 
 // confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.
 func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index) event.Index {
-	if t.archiver == nil {
-		return min(limit, t.Base().Index)
+	if base := t.Base().Index; t.archiver == nil || limit <= base {
+		return base
 	}
 	confirmedIndex, _ := t.archiver.ConfirmPrefix(ctx, limit)
 	return confirmedIndex
-}
-
-// mayBeginCheckpointCopy reports whether the archive has the stored batches that a peer's checkpoint would replace.
-func (t *tieredLog) mayBeginCheckpointCopy(ctx context.Context, peers []peerRange) bool {
-	var limit event.Index
-	for _, peer := range peers {
-		limit = max(limit, peer.baseIndex)
-	}
-	limit = min(limit, t.consensus.getSummary().StoredIndex)
-	return t.confirmArchivedPrefix(ctx, limit) == limit
 }
 
 func (t *tieredLog) describeWindow() archive.Window {

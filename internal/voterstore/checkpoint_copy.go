@@ -40,8 +40,8 @@ type CheckpointCopy struct {
 }
 
 // BeginCheckpointCopy keeps whatever an interrupted copy has staged of the same files. To free space, it
-// first removes the sealed segments that the source has already removed. The caller has found them in
-// the archive. The stored batches through storedIndex must be committed.
+// first removes the sealed segments that the source has already removed. RetainSegments keeps them until
+// they are found in the archive. The stored batches through storedIndex must be committed.
 func (s *Store) BeginCheckpointCopy(checkpoint Checkpoint, storedIndex event.Index) (*CheckpointCopy, error) {
 	if err := s.removeSegmentsThrough(min(checkpoint.Base.Index, storedIndex)); err != nil {
 		return nil, err
