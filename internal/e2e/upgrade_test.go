@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -168,22 +167,17 @@ func (c mixedCluster) requireReleasedMembersAreRefused() {
 	c.requireReleasedVoterRefusesItsData(replicas[0])
 	oldNames := []string{"follower-1", "gateway-2", replicas[0]}
 	for _, name := range oldNames {
-		linkBinary(c.t, c.releasedBinary, c.GetMember(name))
-	}
-	requireNoError(c.t, c.Wipe(oldNames...))
-	// Each read takes the member's whole timeout, so they overlap.
-	var reads sync.WaitGroup
-	defer reads.Wait()
-	for _, name := range oldNames {
+		member, restart := c.GetMember(name), c.Restart
+		if member.Role == service.RoleVoter {
+			restart = c.Wipe
+		}
+		linkBinary(c.t, c.releasedBinary, member)
+		requireNoError(c.t, restart(name))
 		c.waitForLog(name, fmt.Sprintf("too old for the cluster, which has feature level %d", wire.MaxFeatureLevel))
 		c.waitForStatus(func(s service.Status) bool { return !s.IsReady && s.EndOffset == 0 }, name)
-		reads.Go(func() {
-			if body, err := c.GetMember(name).SendRequest(c.t.Context(), http.MethodGet, "/v1/events?from=0", nil); err == nil {
-				c.t.Errorf("%s answered a read with %q, expected an error", name, body)
-			}
-		})
+		requireStatusCode(c.t, sendHTTP(c.t, http.MethodGet, member.HTTPURL+"/v1/events?from=0", "", ""), http.StatusServiceUnavailable)
 	}
-	reads.Wait()
+	requireStatusCode(c.t, postEvent(c.t, c.GetMember("gateway-2"), "refused"), http.StatusServiceUnavailable)
 	c.waitForStatus(hasWarning(fmt.Sprintf("%q, are refused", oldNames)), leader)
 	c.appendFiller(1)
 
