@@ -83,6 +83,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [local-cluster](local-cluster.md): 635 processes from `quorlog dev`
 - [dashboard](dashboard.md): The dashboard and metrics
+- [upgrades](upgrades.md): Wire versions and the feature level, beside a release that has neither
 - [operations](operations.md): A run of the operations guide on virtual machines
 
 ## Measurement
