@@ -35,6 +35,11 @@ func startCluster(r *run) (err error) {
 			return err
 		}
 	}
+	if r.scenario.hasForeignDirectories {
+		if err := buildForeignDirectories(r); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, 2*progressTimeout)
 	defer cancel()
 	r.cluster, err = localcluster.Start(ctx, r.planCluster())
@@ -74,7 +79,7 @@ func (r *run) planCluster() localcluster.Config {
 		if member.Role == service.RoleGateway {
 			return member.Command
 		}
-		if err := errors.Join(r.prepareDisk(member), r.installHistory(member, config.ListVoterAddresses())); err != nil {
+		if err := errors.Join(r.prepareDisk(member), r.installCommonHistory(member), r.installHistory(member, config.ListVoterAddresses())); err != nil {
 			r.abort(err)
 			return member.Command
 		}
@@ -115,9 +120,11 @@ func (r *run) watchExits() {
 	for {
 		select {
 		case exit := <-r.cluster.UnexpectedExits():
+			r.exitMutex.Lock()
 			if _, isPermitted := r.permittedExitPIDs.Load(exit.Member.PID); !isPermitted {
 				r.abort(exit)
 			}
+			r.exitMutex.Unlock()
 		case <-r.ctx.Done():
 			return
 		}

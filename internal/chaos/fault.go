@@ -28,6 +28,8 @@ type fault struct {
 	endsProcess bool
 	// keepsMembersAlive means that gossip would be wrong to list an affected member as dead.
 	keepsMembersAlive bool
+	// stepsClock means that an affected member's wall clock is wrong.
+	stepsClock bool
 	// onsetDelay is how long after its injection the fault may take to have its full effect.
 	onsetDelay time.Duration
 }
@@ -126,7 +128,7 @@ func (r *run) hasFault(name string, isMatch func(fault) bool) bool {
 func (r *run) updateOutage() {
 	var disabledSet uint
 	for bit, name := range slices.Sorted(slices.Values(r.voterNames)) {
-		if name != r.replacedName && r.hasFault(name, func(f fault) bool { return f.isDisabling }) {
+		if r.secondMachines[name] == nil && r.hasFault(name, func(f fault) bool { return f.isDisabling }) {
 			disabledSet |= 1 << bit
 		}
 	}

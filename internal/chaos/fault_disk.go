@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +22,8 @@ type disk struct {
 	corruptions    []corruption
 	// isLost is true from a wipe, a rollback or a corruption until the member is seen to have recovered.
 	isLost bool
+	// hasMistake keeps isLost true from an operator's mistake until expectUndoneMistakes.
+	hasMistake bool
 }
 
 var (
@@ -64,15 +65,12 @@ func newDiskLossFault(name string, damage func(r *run, lost *disk, directory str
 // saveImages copies the members' data directories. It pauses each member meanwhile, so that the
 // copy is a state that a crash could have left.
 func saveImages(members selector) step {
-	const stopDelay = 50 * time.Millisecond
 	saveImage := applyToEach(func(r *run, member localcluster.Member) error {
-		time.Sleep(stopDelay)
 		directory := filepath.Join(r.directory, "images", member.Name)
 		r.disks[member.Name].imageDirectory = directory
-		return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(member.DataDirectory)))
+		return errors.Join(os.RemoveAll(directory), r.runWhilePaused(member.Name, func() error { return copyDirectory(directory, member.DataDirectory) }))
 	})
-	pauseAndSave := fault{name: "save image", start: chainActions(pause.start, saveImage), stop: pause.stop}
-	return repeatForEach(members, func(member selector) step { return injectFor(0, pauseAndSave, member) })
+	return repeatForEach(members, func(member selector) step { return injectFor(0, fault{name: "save image", start: saveImage}, member) })
 }
 
 func mountMemoryDisk(directory string, flags uintptr, sizeOption string) error {

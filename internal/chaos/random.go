@@ -16,23 +16,25 @@ const (
 	maxLostDisks = voterCount / 2
 	// maxFaultSpacing bounds the uniformly distributed time between two injections.
 	maxFaultSpacing = 1200 * time.Millisecond
+	// One injection in mistakePeriod is an operator's mistake.
+	mistakePeriod = 5
 )
 
 // faultDurations lie on both sides of the failure detectors' timeouts.
 var faultDurations = []time.Duration{0, 200 * time.Millisecond, 500 * time.Millisecond, 900 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second, 7 * time.Second}
 
-var randomScenarios = []Scenario{{
+var randomScenarios = []Scenario{addForeignDirectories(Scenario{
 	Name:            "random",
-	Description:     "Overlapping faults of every kind on all roles, for --duration, with data in memory.",
+	Description:     "Overlapping faults and operators' mistakes of every kind on all roles, for --duration, with data in memory.",
 	appendsToVoters: true,
 	hasMemoryDisks:  true,
 	steps:           []step{saveImages(allVoters), appendSegment, injectRandomFaults},
-}, {
+}), addForeignDirectories(Scenario{
 	Name:            "random-on-disk",
 	Description:     "The same with data on the real disk, and so without full disks.",
 	appendsToVoters: true,
 	steps:           []step{saveImages(allVoters), appendSegment, injectRandomFaults},
-}}
+})}
 
 func injectRandomFaults(r *run) error {
 	for roundIndex, end := uint64(0), time.Now().Add(r.config.Duration); time.Now().Before(end); roundIndex++ {
@@ -48,7 +50,7 @@ func injectRandomRound(roundIndex uint64, duration time.Duration) step {
 	return chainSteps(func(r *run) error {
 		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(duration)}
 		return round.injectFaults()
-	}, healMembers(selectAllMembers), expectProgress)
+	}, healMembers(selectAllMembers), expectProgress, expectUndoneMistakes(allVoters))
 }
 
 // randomRound injects overlapping faults until end.
@@ -99,6 +101,9 @@ func (r *randomRound) injectOneFault() error {
 	names := r.drawMembers(role)
 	// A member has one fault of its process or disk at a time, since healing one may restart it.
 	available := filterNames(names, func(name string) bool { return !r.hasLocalFault(name) })
+	if r.scenario.hasForeignDirectories && r.random.IntN(mistakePeriod) == 0 {
+		return r.injectMistake(role, available)
+	}
 	var faults []fault
 	switch category := r.random.IntN(10); {
 	case category < 3:
@@ -190,7 +195,7 @@ func limitDiskLosses(names, lostNames []string) []string {
 func (r *randomRound) updateLostDisks() []string {
 	return filterNames(r.voterNames, func(name string) bool {
 		current := r.disks[name]
-		if current.isLost && !r.hasLocalFault(name) && !slices.ContainsFunc(current.corruptions, corruption.isPresent) {
+		if current.isLost && !current.hasMistake && !r.hasLocalFault(name) && !slices.ContainsFunc(current.corruptions, corruption.isPresent) {
 			current.isLost = isRecovered.checkMember(r.ctx, r.cluster.GetMember(name)) != nil
 		}
 		return current.isLost

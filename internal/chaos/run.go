@@ -81,13 +81,18 @@ type run struct {
 	outages      []history.Outage
 	// openOutageIndexes maps a bit set of disabled voters to its element of outages.
 	openOutageIndexes map[uint]int
+	// exitMutex is held from the start of a process that may exit at once until permittedExitPIDs has it.
+	exitMutex         sync.Mutex
 	permittedExitPIDs sync.Map
 	// linkBytesPerSecond is the cap that chooseLinkRate set.
 	linkBytesPerSecond float64
 	// removedNames are the members that are never restarted.
 	removedNames []string
-	// replacedName is the voter whose name a new machine has taken, if any.
-	replacedName string
+	// secondMachines holds the running ones, by the name of their voter.
+	secondMachines     map[string]*secondMachine
+	secondMachineCount int
+	// replacement is the second machine of startReplacement, or nil.
+	replacement *secondMachine
 }
 
 // Run executes a scenario on a new cluster, deletes the cluster's data and writes the output
@@ -105,7 +110,10 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 		}
 		scenario, config.History, cleanups = scenario.AddFillerLog(), filler, append(cleanups, filler.Remove)
 	}
-	r := &run{cleanups: cleanups, config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)), disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}}
+	r := &run{
+		cleanups: cleanups, config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)),
+		disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}, secondMachines: map[string]*secondMachine{},
+	}
 	r.result = Result{
 		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
 		Figures: map[string]Figure{},

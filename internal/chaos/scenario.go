@@ -38,6 +38,8 @@ type Scenario struct {
 	indexedIDCount int
 	// hasLaggingVoter gives one voter none of that history, and leaves it to startDeferredMembers.
 	hasLaggingVoter bool
+	// hasForeignDirectories builds those of other clusters first. Random faults then include operators' mistakes.
+	hasForeignDirectories bool
 	// appendsToVoters connects producers to the voters too, and so to any deposed leader.
 	appendsToVoters bool
 	// usesRelays makes the gateways use relays, which they otherwise do only across hosts.
@@ -54,7 +56,7 @@ type Scenario struct {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

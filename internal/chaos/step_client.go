@@ -51,11 +51,16 @@ func (r *run) appendBytes(byteCount int) error {
 func runCommand(arguments ...string) step {
 	return func(r *run) error {
 		r.logf("run    quorlog %v", arguments)
-		command := exec.CommandContext(r.ctx, r.config.Executable, arguments...)
-		command.Env = append(localcluster.FilterEnvironment(os.Environ()), "QUORLOG_CLUSTER_FILE="+r.cluster.ManifestPath())
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("quorlog %v: %w:\n%s", arguments, err, output)
-		}
-		return nil
+		return r.runQuorlog([]string{"QUORLOG_CLUSTER_FILE=" + r.cluster.ManifestPath()}, arguments...)
 	}
+}
+
+// runQuorlog runs the binary under test, with variables added to its environment.
+func (r *run) runQuorlog(variables []string, arguments ...string) error {
+	command := exec.CommandContext(r.ctx, r.config.Executable, arguments...)
+	command.Env = append(localcluster.FilterEnvironment(os.Environ()), variables...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("quorlog %v: %w:\n%s", arguments, err, output)
+	}
+	return nil
 }
