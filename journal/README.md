@@ -73,6 +73,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 ## Security
 
 - [tls-transport](tls-transport.md): TLS on non-blocking sockets
+- [name-resolution](name-resolution.md): Host names that keep working without DNS
 - [tls-latency](tls-latency.md): The p99 with TLS at peak load
 - [tls-storm](tls-storm.md): The reconnect storm with TLS
 - [gossip-authentication](gossip-authentication.md): Forged and replayed gossip

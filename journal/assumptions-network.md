@@ -35,7 +35,7 @@ at the versions in `go.mod`, Linux man-pages 6.03, or an experiment with loopbac
 | A delayed acknowledgement is not silence | include/net/tcp.h, `tcp_send_delayed_ack` | The delay is 40 to 200 ms, and a gateway waits 220 ms. The witness may wait only 150 ms; see below. |
 | A full listen backlog is no refusal | listen(2), tcp(7); experiment | The dial times out. Go takes the backlog from `somaxconn`. |
 | A DNS server's refusal is no refusal by a member | `net.newDNSError` | It wraps only context errors. |
-| A changed DNS name is followed | `net.Dialer` | Each dial resolves the name, and gossip does every 10 s. |
+| A changed DNS name is followed | `transport.Resolver` | Each dial starts a lookup, and gossip does every 10 s; see `name-resolution.md`. |
 | A redial on loopback does not connect to itself | net/tcpsock_posix.go | Go detects that and dials again. |
 | ICMP errors do not fail gossip's reads | Experiment | An unconnected socket got none for a closed port, although udp(7) says otherwise. |
 | Idle connections to a lost host end | net/dial.go | Keepalive starts after 15 s, with 9 probes 15 s apart. |
