@@ -60,10 +60,11 @@ var crashScenarios = []Scenario{{
 	},
 }, {
 	Name:        "takeover-of-running-voter",
-	Description: "A new machine takes the name of a running voter, which retires and releases the name in gossip too.",
+	Description: "A new machine waits for the name of a running voter until an operator takes it over. The old one retires and releases the name in gossip too.",
 	Targets:     []Target{noFailedAppend, noElection},
 	steps: []step{
-		startReplacement(selectVoters("B")), expectReadyReplacement, expectStatus(needsOperator, selectVoters("B")),
+		startReplacement(selectVoters("B")), sleepFor(5 * time.Second), expectWaitingReplacement, expectStatus(isRecovered, selectVoters("B")),
+		attestReplacement(selectVoters("B")), expectReadyReplacement, expectStatus(needsOperator, selectVoters("B")),
 		expectListedReplacement, killPermanently(selectVoters("B")), expectProgress,
 	},
 }}

@@ -20,6 +20,16 @@ func startReplacement(voter selector) step {
 
 func expectReadyReplacement(r *run) error { return r.waitForStatus(r.replacement.Member, isRecovered) }
 
+func expectWaitingReplacement(r *run) error {
+	return r.waitForStatus(r.replacement.Member, needsAttestation)
+}
+
+func attestReplacement(voter selector) step {
+	return func(r *run) error {
+		return runCommand("recover", "--servers", r.replacement.Address, "--take-over", voter(r)[0])(r)
+	}
+}
+
 // expectListedReplacement waits until a gateway has the new machine's address.
 func expectListedReplacement(r *run) error {
 	replacementURL := r.replacement.HTTPURL

@@ -17,8 +17,9 @@ import (
 var attestationRisks = map[service.Attestation]string{
 	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup,
 and that none lost or damaged its last writes. Otherwise acknowledged events can be lost and their offsets reused.`,
-	service.AttestTakeover: `This states that the previous machine with this voter's name is permanently lost, so its disk
-counts as lost. If it held the last copy of an acknowledged event, that event is lost.`,
+	service.AttestTakeover: `This states that every other data directory with this voter's name is permanently lost, and that
+no running voter's directory comes from a copy of the cluster. If another directory held the last copy
+of an acknowledged event, that event is lost.`,
 }
 
 type recoverOptions struct {
@@ -66,6 +67,11 @@ func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ [
 		return sendAttestation(ctx, output, cluster, service.AttestNotRestored, voters)
 	case command.Flags().Changed("take-over"):
 		voters := slices.DeleteFunc(listAcceptingVoters(report, service.AttestTakeover), func(voter voterReport) bool { return voter.Name != o.takeOverName })
+		// The report has only one process for each name, so one that waits beside a running voter is named by --servers.
+		if named := (voterReport{Name: o.takeOverName}); len(voters) == 0 {
+			named.fetchStatus(ctx, cluster)
+			voters = listAcceptingVoters(clusterReport{Voters: []voterReport{named}}, service.AttestTakeover)
+		}
 		if len(voters) == 0 {
 			return fmt.Errorf("--take-over is %q, but no reachable voter of that name waits for a takeover; nothing was sent", o.takeOverName)
 		}

@@ -30,8 +30,10 @@ type bootstrap struct {
 	// previous nonce arrived. A delayed message thus cannot bring back an earlier proposal, which
 	// others may have overwritten on the strength of the later one.
 	sentChallenges, receivedChallenges [MaxVoters]Nonce
-	written                            barrier
-	resendAt                           clock.Instant
+	// establishedIDs has the cluster of each peer that has one.
+	establishedIDs [MaxVoters]event.ClusterID
+	written        barrier
+	resendAt       clock.Instant
 }
 
 func (r *Replica) startBootstrap() {
@@ -55,10 +57,6 @@ func (r *Replica) admitCluster(message *Message) bool {
 	if r.state.IsEstablished || message.ClusterID.IsZero() {
 		return r.state.IsEstablished && message.ClusterID == r.state.ClusterID
 	}
-	// A restored log has left its source's chain, so a surviving voter must not draw it back.
-	if message.ClusterID == r.bootstrap.restoredFrom {
-		return false
-	}
 	// Any other message under the proposed ID proves that its sender saw all voters sync that ID.
 	isFounder := message.ClusterID == r.bootstrap.proposals[r.config.Self]
 	if isFounder && r.phase == PhaseBootstrapping {
@@ -66,6 +64,10 @@ func (r *Replica) admitCluster(message *Message) bool {
 	}
 	if !message.Flags.Has(FlagEstablished) {
 		return isFounder
+	}
+	r.bootstrap.establishedIDs[message.From] = message.ClusterID
+	if !isFounder && !r.mayJoin(message.ClusterID) {
+		return false
 	}
 	r.state.IsEstablished = true
 	if isFounder {
@@ -85,9 +87,30 @@ func (r *Replica) admitCluster(message *Message) bool {
 	return true
 }
 
+// mayJoin reports whether a voter that founded no cluster adopts the ID of one. The first peer to state
+// an ID may have another cluster's directory, so the ID needs a majority, or else no dissent from any voter.
+func (r *Replica) mayJoin(clusterID event.ClusterID) bool {
+	b := &r.bootstrap
+	isUndisputed := func(id VoterID) bool {
+		return b.establishedIDs[id] == clusterID || b.establishedIDs[id].IsZero() && b.founders[id].Nonce != 0
+	}
+	return !r.isForeignTo(clusterID) && (clusterID == r.state.ClusterID || r.countPeers(isUndisputed) == len(r.peerIDs) ||
+		r.countPeers(func(id VoterID) bool { return b.establishedIDs[id] == clusterID }) >= r.majority)
+}
+
+// isForeignTo reports whether this directory is the result of a restore from which clusterID did not start.
+// A restored log has left its source's chain too, so a surviving voter must not draw it back.
+func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
+	source := r.bootstrap.restoredFrom
+	if source.IsZero() || clusterID.IsZero() {
+		return false
+	}
+	return clusterID == source || !r.state.HasLostData && clusterID != source.DeriveSuccessor(clusterID, r.log.getLast())
+}
+
 func (r *Replica) handleBootstrap(message *Message) {
 	b, from := &r.bootstrap, message.From
-	b.receivedChallenges[from] = Nonce(message.Round)
+	b.receivedChallenges[from], b.establishedIDs[from] = Nonce(message.Round), event.ClusterID{}
 	if b.founders[from] != message.Vector[from] {
 		if b.sentChallenges[from] != 0 && message.RequesterNonce != b.sentChallenges[from] {
 			return

@@ -11,7 +11,8 @@ func TestProvisionalIDIsALossOnlyBesideAClusterWithBatches(t *testing.T) {
 	config := Config{VoterCount: 5, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
 	for lastIndex, expected := range []Phase{PhaseFencing, PhaseAsking} {
 		replica := NewReplica(config, 0, DiskImage{State: HardState{ClusterID: event.ClusterID{1}, Vector: Vector{{Number: 1, Nonce: 1, Address: "a:1"}}}})
-		for from := VoterID(1); from < MaxVoters; from++ {
+		for turn := range VoterID(2 * (MaxVoters - 1)) {
+			from := 1 + turn%(MaxVoters-1)
 			reply := Message{
 				Kind: KindAskReply, From: from, Nonce: 1, Round: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2},
 				Flags: FlagEstablished | FlagProvisional, Vector: Vector{{Number: 1, Nonce: 3, Address: "a:1"}},
@@ -31,7 +32,12 @@ func TestAdoptingAClusterIDIsALossOnlyForAnEmptyDisk(t *testing.T) {
 	config := Config{VoterCount: 5, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
 	for storedID, expected := range map[event.ClusterID]bool{{}: true, {1}: false} {
 		replica := NewReplica(config, 0, DiskImage{State: HardState{ClusterID: storedID}})
-		replica.Step(0, &Message{Kind: KindPresence, From: 1, Nonce: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2}, Flags: FlagEstablished})
+		for from := VoterID(1); from <= 3; from++ {
+			if replica.state.IsEstablished {
+				t.Errorf("the voter adopted an ID that only %d of 5 voters stated", from-1)
+			}
+			replica.Step(0, &Message{Kind: KindPresence, From: from, Nonce: 1, RequesterNonce: replica.nonce, ClusterID: event.ClusterID{2}, Flags: FlagEstablished})
+		}
 		if replica.state.ClusterID != (event.ClusterID{2}) || replica.state.HasLostData != expected {
 			t.Errorf("with the stored ID %s the state becomes %+v, expected the sender's ID and HasLostData = %t", storedID, replica.state, expected)
 		}

@@ -36,7 +36,9 @@ func (r *Replica) issueWrite(write DiskWrite) barrier {
 }
 
 // persistState returns a barrier that covers the current state and every accepted batch.
-func (r *Replica) persistState() barrier { return r.issueWrite(DiskWrite{State: new(r.state)}) }
+func (r *Replica) persistState() barrier {
+	return r.issueWrite(DiskWrite{State: new(r.getDurableState())})
+}
 
 // storeBatches replaces the log from the first batch's index on.
 func (r *Replica) storeBatches(batches []event.Batch) {

@@ -125,15 +125,16 @@ func (r *Replica) replyToLeader(kind MessageKind, round uint64) {
 // getCatchUp decides whether the driver should pull committed batches from other members.
 func (r *Replica) getCatchUp() CatchUp {
 	f := &r.following
-	isPeerAhead := func(id VoterID) bool { return r.isInContact(id) && r.contacts[id].commit.Index > r.log.commitIndex }
 	switch {
+	case r.isCopyingFirst() && r.GetCatchUpTarget().Index > r.log.commitIndex:
+		return CatchUpPaced
 	case !r.isFenced() || r.leading != nil:
 		return CatchUpNone
 	case f.leader != NoVoter && f.heartbeatFlags.Has(FlagUrgent):
 		return CatchUpUrgent
 	case f.leader != NoVoter && f.heartbeatFlags.Has(FlagLagging):
 		return CatchUpPaced
-	case f.leader != NoVoter || r.countPeers(isPeerAhead) == 0:
+	case f.leader != NoVoter || r.GetCatchUpTarget().Index == r.log.commitIndex:
 		return CatchUpNone
 	case r.phase == PhaseRestoring:
 		return CatchUpUrgent

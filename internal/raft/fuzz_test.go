@@ -13,7 +13,7 @@ var (
 	sampleVector = Vector{{Number: 1, Nonce: 3, Address: "a:7400"}, 4: {Number: 300, Nonce: 5, Address: "e:7400"}}
 	sampleState  = HardState{
 		ClusterID: event.ClusterID{1}, IsEstablished: true, Term: 7, HasVoted: true, VotedFor: NoVoter,
-		Vector: sampleVector, HasLostData: true, IsRetired: true,
+		Vector: sampleVector, HasLostData: true, IsSuperseded: true,
 	}
 )
 

@@ -19,8 +19,9 @@ type HardState struct {
 	Vector   Vector
 	// HasLostData is true from the discovery of a loss until recovery completes.
 	HasLostData bool
-	// IsRetired is true once another machine has taken over this voter's name.
-	IsRetired bool
+	// IsSuperseded is true from the discovery that another data directory, or a later state of this one, has
+	// a higher incarnation and may have acknowledged batches, until recovery completes.
+	IsSuperseded bool
 }
 
 // Encode writes the fields in declaration order. The file that holds them has the format version.
@@ -32,7 +33,7 @@ func (s *HardState) Encode(encoder *wire.Encoder) {
 	encoder.PutUint8(uint8(s.VotedFor))
 	s.Vector.encode(encoder)
 	encoder.PutBool(s.HasLostData)
-	encoder.PutBool(s.IsRetired)
+	encoder.PutBool(s.IsSuperseded)
 }
 
 // DecodeHardState reads what HardState.Encode wrote.
@@ -45,6 +46,6 @@ func DecodeHardState(decoder *wire.Decoder) HardState {
 		VotedFor:      VoterID(decoder.ReadUint8()),
 		Vector:        decodeVector(decoder),
 		HasLostData:   decoder.ReadBool(),
-		IsRetired:     decoder.ReadBool(),
+		IsSuperseded:  decoder.ReadBool(),
 	}
 }

@@ -36,6 +36,9 @@ const (
 	KindResign
 )
 
+// requiresFence reports whether only fenced voters send and process this kind.
+func (k MessageKind) requiresFence() bool { return k >= KindCopyReply }
+
 // Flags is a set of boolean message fields.
 type Flags uint16
 
@@ -64,6 +67,10 @@ const (
 	FlagUnanswered
 	// FlagCommitStalled, on KindHeartbeat, is the leader's Summary.IsCommitStalled.
 	FlagCommitStalled
+	// FlagOwner, on every message, means that the sender has announced an incarnation of its own.
+	FlagOwner
+	// FlagNameInUse, on KindAskReply, means that the sender hears another process that owns the receiver's name.
+	FlagNameInUse
 )
 
 // Has reports whether flag is set.

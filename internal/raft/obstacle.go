@@ -20,10 +20,16 @@ const (
 	ObstacleLostMajority
 	// ObstacleNoMajority means that too few verified voters are reachable to elect a leader.
 	ObstacleNoMajority
-	// ObstacleRetired means that another machine has this voter's name.
+	// ObstacleRetired can be removed by a restart or by AttestTakeover.
 	ObstacleRetired
 	// ObstacleFounderLogs means that the voters of a new cluster were not all restored to the same batch.
 	ObstacleFounderLogs
+	// ObstacleNameInUse can be removed by stopping the owner of this voter's name, or by AttestTakeover.
+	ObstacleNameInUse
+	// ObstacleForeignDirectory means that this voter's directory was restored, and the running cluster did not start from it.
+	ObstacleForeignDirectory
+	// ObstacleUnconfirmedLog means that this voter's log is ahead of a trusted majority's.
+	ObstacleUnconfirmedLog
 )
 
 // FindObstacle returns the current obstacle and the voters whose absence causes it.
@@ -36,18 +42,21 @@ func (r *Replica) FindObstacle() (obstacle Obstacle, missing []VoterID) {
 	case r.phase == PhaseRetired:
 		return ObstacleRetired, nil
 	case r.phase == PhaseBootstrapping:
-		obstacle, isMissing = ObstacleFounders, func(id VoterID) bool { return r.bootstrap.founders[id].Nonce == 0 }
-		if r.state.HasLostData {
-			obstacle = ObstacleNoEstablishedPeer
-		} else if hasOtherLog := func(id VoterID) bool { return r.bootstrap.hasOtherLog[id] }; r.countPeers(hasOtherLog) > 0 {
-			obstacle, isMissing = ObstacleFounderLogs, hasOtherLog
-		}
-	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
-		obstacle = ObstacleLostMajority
+		obstacle, isMissing = r.findBootstrapObstacle()
+	case r.isDisplaced() || r.countPeers(r.reportsNameInUse) > 0:
+		return ObstacleNameInUse, nil
+	case r.phase == PhaseAsking && r.isAheadOfTrustedPeers(&r.recovery.asked) && r.getCatchUp() == CatchUpNone:
+		return ObstacleUnconfirmedLog, nil
+	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
+		return ObstacleNone, nil
 	case r.isUnattestedTakeover():
 		obstacle = ObstacleTakeover
+	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
+		if obstacle = ObstacleLostMajority; r.countsAsLost() && !r.state.HasLostData {
+			obstacle = ObstacleTakeover
+		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
-		if obstacle = ObstacleUnprovenDisk; r.state.HasLostData {
+		if obstacle = ObstacleUnprovenDisk; r.state.HasLostData || r.state.IsSuperseded {
 			obstacle = ObstacleLostDisk
 		}
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
@@ -61,4 +70,22 @@ func (r *Replica) FindObstacle() (obstacle Obstacle, missing []VoterID) {
 		}
 	}
 	return obstacle, missing
+}
+
+func (r *Replica) findBootstrapObstacle() (obstacle Obstacle, isMissing func(VoterID) bool) {
+	b := &r.bootstrap
+	isEstablished := func(id VoterID) bool { return !b.establishedIDs[id].IsZero() && !r.isForeignTo(b.establishedIDs[id]) }
+	isMissing = func(id VoterID) bool { return b.founders[id].Nonce == 0 && !isEstablished(id) }
+	hasOtherLog := func(id VoterID) bool { return b.hasOtherLog[id] }
+	switch {
+	case r.countPeers(func(id VoterID) bool { return r.isForeignTo(b.establishedIDs[id]) }) >= r.majority:
+		return ObstacleForeignDirectory, func(VoterID) bool { return false }
+	case r.countPeers(isEstablished) > 0:
+		return ObstacleLostDisk, isMissing
+	case r.state.HasLostData:
+		return ObstacleNoEstablishedPeer, isMissing
+	case r.countPeers(hasOtherLog) > 0:
+		return ObstacleFounderLogs, hasOtherLog
+	}
+	return ObstacleFounders, isMissing
 }

@@ -18,13 +18,16 @@ import (
 // A sufficient set intersects every quorum that counted the earlier incarnation in a voter that
 // lost no state. If that voter answered the quorum before the fence, its report covers the vote
 // or batch. If afterwards, its answer carried the new incarnation, which cancelled the old answer.
+//
+// A trusted majority of other voters suffices for an empty disk. The voter then relies on nothing
+// that only its own disk states, because that may come from a copy of the cluster.
 type recovery struct {
 	attempt  uint64
 	resendAt clock.Instant
 	// isIntact is true when a marker or an operator attests that the disk lost nothing.
 	isIntact bool
-	// isTakeoverAttested is true when an operator attests that the previous machine is gone.
-	isTakeoverAttested bool
+	// vouched holds the highest incarnations that trusted peers, or their owners, have stated to this process.
+	vouched Vector
 
 	asked, fenced      [MaxVoters]report
 	incarnationWritten barrier
@@ -37,14 +40,20 @@ type recovery struct {
 
 // report is one process's reply to an ask or a fence. The zero value is no reply.
 type report struct {
-	nonce Nonce
-	flags Flags
-	term  event.Term
-	last  event.Tip
+	nonce        Nonce
+	flags        Flags
+	term         event.Term
+	last, commit event.Tip
+	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
+	isDisputed bool
+	receivedAt clock.Instant
 }
 
-func newReport(message *Message) report {
-	return report{nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last}
+func (r *Replica) newReport(message *Message) report {
+	return report{
+		nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last, commit: message.Commit, receivedAt: r.now,
+		isDisputed: message.Vector[message.From].isBefore(r.state.Vector[message.From]),
+	}
 }
 
 const (
@@ -57,67 +66,8 @@ const (
 // A majority of intact voters then suffices.
 func (r *Replica) AttestIntact() { r.recovery.isIntact = true }
 
-// AttestTakeover records an operator's statement that the machine which had this voter's name
-// is permanently lost, with whatever only it stored.
-func (r *Replica) AttestTakeover() { r.recovery.isTakeoverAttested = true }
-
 func (r *Replica) isTrusted() bool {
-	return r.phase == PhaseVerified || r.recovery.isIntact && !r.state.HasLostData
-}
-
-// isUnattestedTakeover reports whether this voter's latest incarnation belongs to another
-// machine. That machine may only be partitioned, with the last copy of a committed batch, so this
-// one must not substitute for it in a set of all voters.
-func (r *Replica) isUnattestedTakeover() bool {
-	return r.phase == PhaseAsking && !r.recovery.isTakeoverAttested &&
-		r.announced != r.state.Vector[r.config.Self] && r.announced.Address != r.config.Address
-}
-
-// mergeVector adopts higher incarnations, and erases what was counted from the superseded ones.
-func (r *Replica) mergeVector(vector *Vector) {
-	hasChanged := false
-	for _, id := range r.peerIDs {
-		if !r.state.Vector[id].isBefore(vector[id]) {
-			continue
-		}
-		r.state.Vector[id], hasChanged = vector[id], true
-		r.contacts[id], r.election.ballots[id], r.recovery.fenced[id], r.recovery.fenceRequests[id] = contact{}, ballot{}, report{}, 0
-		if r.phase == PhaseAsking {
-			r.recovery.asked[id] = report{}
-		}
-		if r.leading != nil {
-			r.resetProgress(id)
-		}
-	}
-	if hasChanged {
-		r.persistState()
-	}
-	if own := vector[r.config.Self]; r.announced.isBefore(own) {
-		r.handleSupersession(own)
-	}
-}
-
-// handleSupersession reacts to an incarnation of this voter that this disk never recorded.
-func (r *Replica) handleSupersession(higher Incarnation) {
-	stored := r.state.Vector[r.config.Self]
-	r.announced = higher
-	switch {
-	case !stored.isBefore(higher):
-		// The incarnation that is being written is higher still.
-	case stored.Address == r.config.Address && higher.Address != r.config.Address:
-		// Fencing in return would let two machines supersede each other indefinitely.
-		r.leaveRoles()
-		r.phase, r.state.IsRetired = PhaseRetired, true
-		r.persistState()
-	case r.phase == PhaseAsking:
-		// An equal number proves no loss: an earlier process may have abandoned it before this disk
-		// recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
-		r.state.HasLostData = r.state.HasLostData || higher.Number > stored.Number
-		r.persistState()
-	default:
-		r.recovery.isIntact = false
-		r.startAsking()
-	}
+	return r.phase == PhaseVerified || r.recovery.isIntact && !r.state.HasLostData && !r.state.IsSuperseded
 }
 
 func (r *Replica) startAsking() {
@@ -125,6 +75,7 @@ func (r *Replica) startAsking() {
 	r.phase = PhaseAsking
 	r.recovery.attempt++
 	r.recovery.asked, r.recovery.fenced = [MaxVoters]report{}, [MaxVoters]report{}
+	r.takeover.inUseSince = clock.Never
 	r.persistState()
 	r.sendRecoveryRequests()
 	r.finishAsking()
@@ -137,6 +88,7 @@ func (r *Replica) tickRecovery() {
 	case r.now >= r.recovery.resendAt:
 		r.sendRecoveryRequests()
 	}
+	r.tickTakeover()
 }
 
 func (r *Replica) sendRecoveryRequests() {
@@ -148,6 +100,11 @@ func (r *Replica) sendRecoveryRequests() {
 	}
 }
 
+// hasTrustedPeers reports whether the other voters that have replied and lost no state are a majority of all.
+func (r *Replica) hasTrustedPeers(reports *[MaxVoters]report) bool {
+	return r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagTrusted) }) >= r.majority
+}
+
 // hasTrustedMajority reports whether a majority of all voters has replied and lost no state.
 func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagTrusted) })
@@ -157,6 +114,12 @@ func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
 	return count >= r.majority
 }
 
+// countsAsLost is true for a superseded disk too, which may be an old image. It may as well be intact
+// beside a replacement that stored nothing, so an operator can attest that.
+func (r *Replica) countsAsLost() bool {
+	return r.state.HasLostData || r.state.IsSuperseded && !r.takeover.isAttested
+}
+
 func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].Nonce == 0 }
 
 // hasLostMajority counts a provisional ID as a loss if the cluster has a batch: it has then had
@@ -164,7 +127,7 @@ func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].N
 func (r *Replica) hasLostMajority(reports *[MaxVoters]report) bool {
 	hasBatch := r.log.getLastIndex() > 0 || r.countPeers(func(id VoterID) bool { return reports[id].last.Index > 0 }) > 0
 	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagLostData | flagIf(hasBatch, FlagProvisional)) })
-	if r.state.HasLostData || hasBatch && r.wasProvisional() {
+	if r.countsAsLost() || hasBatch && r.wasProvisional() {
 		count++
 	}
 	return count >= r.majority
@@ -172,31 +135,55 @@ func (r *Replica) hasLostMajority(reports *[MaxVoters]report) bool {
 
 // isSufficient accepts a trusted majority, or all voters: while only a minority of disks is
 // lost, every earlier quorum then includes an intact one.
-func (r *Replica) isSufficient(reports *[MaxVoters]report) bool {
-	isComplete := r.countPeers(func(id VoterID) bool { return reports[id].nonce == 0 }) == 0
-	return r.hasTrustedMajority(reports) || isComplete && !r.hasLostMajority(reports) && !r.isUnattestedTakeover()
+func (r *Replica) isSufficient(reports [MaxVoters]report) bool {
+	if r.hasTrustedPeers(&reports) {
+		return true
+	}
+	r.discardReports(&reports, func(id VoterID) bool { return reports[id].isDisputed })
+	isComplete := r.countPeers(func(id VoterID) bool { return reports[id].nonce == 0 || !r.isInContact(id) }) == 0
+	return r.hasTrustedMajority(&reports) || isComplete && !r.hasLostMajority(&reports) && r.mayReport()
 }
 
-func (r *Replica) handleAsk(message *Message) {
-	if !r.isUnattestedTakeover() {
-		r.replyToProcess(message, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce})
+func (r *Replica) discardReports(reports *[MaxVoters]report, isDiscarded func(VoterID) bool) {
+	for _, id := range r.peerIDs {
+		if isDiscarded(id) {
+			reports[id] = report{}
+		}
+	}
+}
+
+// mayReport reports whether this voter may be part of a set of all voters. Beside a peer with
+// another history it may not: an empty voter could not tell which of the two to copy.
+func (r *Replica) mayReport() bool {
+	return !r.isUnattestedTakeover() && (r.isTrusted() || !r.health.HasDivergedPeer && r.countPeers(r.isContradicted) == 0)
+}
+
+func (r *Replica) handleAsk(message *Message, flags Flags) {
+	if r.mayReport() {
+		r.replyToProcess(message, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
 	}
 }
 
 func (r *Replica) handleAskReply(message *Message) {
 	if r.phase == PhaseAsking && message.RequesterNonce == r.nonce && message.Round == r.recovery.attempt {
-		r.recovery.asked[message.From] = newReport(message)
+		r.recovery.asked[message.From] = r.newReport(message)
 		r.finishAsking()
 	}
 }
 
 func (r *Replica) finishAsking() {
-	if r.isSufficient(&r.recovery.asked) {
-		r.phase = PhaseFencing
-		number := max(r.announced.Number, r.state.Vector[r.config.Self].Number) + 1
-		r.state.Vector[r.config.Self] = Incarnation{Number: number, Nonce: r.nonce, Address: r.config.Address}
-		r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
+	replies := r.recovery.asked
+	if r.discardReports(&replies, r.reportsNameInUse); !r.isSufficient(replies) {
+		r.takeover.copyIndex = 0
+		return
 	}
+	if r.deferClaim() || r.isAheadOfTrustedPeers(&replies) {
+		return
+	}
+	r.phase = PhaseFencing
+	number := max(r.announced.Number, r.state.Vector[r.config.Self].Number) + 1
+	r.state.Vector[r.config.Self] = Incarnation{Number: number, Nonce: r.nonce, Address: r.config.Address}
+	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
 }
 
 // announceIncarnation starts the fence once the new incarnation is durable here. Announced
@@ -211,8 +198,10 @@ func (r *Replica) announceIncarnation() {
 }
 
 // handleFence answers once the merged vector and every batch accepted so far are durable.
+// An untrusted reply counts only in a set of all voters, so it can wait until each had a chance to contradict it.
 func (r *Replica) handleFence(message *Message) {
-	if !r.isUnattestedTakeover() && r.recovery.fenceRequests[message.From] == 0 {
+	if r.mayReport() && (r.isTrusted() || r.countPeers(r.isInContact) == len(r.peerIDs)) && r.recovery.fenceRequests[message.From] == 0 {
+		r.provenance.isSettled = true
 		r.recovery.fenceRequests[message.From] = r.persistState()
 	}
 }
@@ -231,18 +220,29 @@ func (r *Replica) releaseFenceReplies() {
 func (r *Replica) handleFenceReply(message *Message) {
 	self := r.config.Self
 	if r.phase == PhaseFencing && message.Vector[self] == r.state.Vector[self] && message.Nonce == r.recovery.asked[message.From].nonce {
-		r.recovery.fenced[message.From] = newReport(message)
+		r.recovery.fenced[message.From] = r.newReport(message)
 		r.finishFencing()
 	}
 }
 
 func (r *Replica) finishFencing() {
-	if !r.isSufficient(&r.recovery.fenced) {
+	if !r.isSufficient(r.recovery.fenced) {
 		return
 	}
-	target := r.log.getLast()
-	term := max(r.state.Term, target.Term)
-	for _, reply := range r.recovery.fenced {
+	if r.isAheadOfTrustedPeers(&r.recovery.fenced) {
+		r.startAsking()
+		return
+	}
+	replies, own := r.recovery.fenced, r.log.getLast()
+	target, ignoresOwnDisk := own, r.hasTrustedPeers(&replies)
+	if ignoresOwnDisk {
+		r.discardReports(&replies, func(id VoterID) bool { return !replies[id].flags.Has(FlagTrusted) })
+		for _, id := range r.peerIDs {
+			r.state.Vector[id] = r.recovery.vouched[id]
+		}
+	}
+	term := max(r.state.Term, own.Term)
+	for _, reply := range replies {
 		term = max(term, reply.term)
 		if target.IsBehind(reply.last) {
 			target = reply.last
@@ -251,5 +251,8 @@ func (r *Replica) finishFencing() {
 	r.enterTerm(term)
 	r.state.HasVoted, r.state.VotedFor = true, NoVoter
 	r.phase = PhaseRestoring
-	r.recovery.restore = restore{target: target, termWritten: r.persistState(), cursor: r.log.getLast(), sourceSeenAt: r.now}
+	r.recovery.restore = restore{
+		target: target, termWritten: r.persistState(), cursor: own, sourceSeenAt: r.now,
+		isTargetTrusted: ignoresOwnDisk,
+	}
 }

@@ -27,7 +27,7 @@ const (
 	PhaseRestoring
 	// PhaseVerified is an ordinary Raft voter.
 	PhaseVerified
-	// PhaseRetired ignores all input, because another machine has this voter's name.
+	// PhaseRetired ignores all messages, because another process took this voter's name. A restart ends it.
 	PhaseRetired
 )
 
@@ -41,6 +41,8 @@ type Health struct {
 	// campaigns, and a leader transfers if it lasts.
 	IsUnfitToLead bool
 	IsStorageFull bool
+	// HasDivergedPeer means that a running voter has committed other batches; see HasDiverged.
+	HasDivergedPeer bool
 }
 
 // Replica is one voter's protocol state. It is not safe for concurrent use.
@@ -65,10 +67,12 @@ type Replica struct {
 	contacts   [MaxVoters]contact
 	presenceAt clock.Instant
 
-	bootstrap bootstrap
-	recovery  recovery
-	following following
-	election  election
+	bootstrap  bootstrap
+	recovery   recovery
+	takeover   takeover
+	provenance provenance
+	following  following
+	election   election
 	// leading is nil unless this voter leads state.Term.
 	leading *leading
 	// resignedTerm is the last term in which this process resigned leadership.
@@ -82,6 +86,8 @@ type Replica struct {
 // contact is the latest message from a peer. It guides timing decisions and is never counted.
 type contact struct {
 	expiresAt    clock.Instant
+	nonce        Nonce
+	term         event.Term
 	flags        Flags
 	last, commit event.Tip
 }
@@ -95,6 +101,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 	}
 	r.nonce = r.drawNonce()
 	r.bootstrap.restoredFrom = image.RestoredFrom
+	r.provenance = provenance{stored: image.State.Vector, isSettled: !image.State.IsEstablished}
 	for id := range VoterID(config.VoterCount) {
 		if id != config.Self {
 			r.peerIDs = append(r.peerIDs, id)
@@ -102,12 +109,10 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 	}
 	r.state.HasLostData = r.state.HasLostData || image.Freshness == FreshnessLost
 	switch {
-	case r.state.IsRetired:
-		r.phase = PhaseRetired
 	case !r.state.IsEstablished:
 		r.startBootstrap()
 	case image.Freshness == FreshnessProven && r.announced.Address == config.Address:
-		r.phase = PhaseVerified
+		r.phase, r.provenance.isSettled = PhaseVerified, true
 		r.awaitLeader(startupDelay)
 	default:
 		r.recovery.isIntact = image.Freshness == FreshnessProven
@@ -156,20 +161,30 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) || !r.admitCluster(message) {
 		return
 	}
-	if r.mergeVector(&message.Vector); r.phase == PhaseRetired {
+	if r.isQuarantined(message) {
+		r.takeover.disputedUntil = now.Add(PauseAllowance)
 		return
 	}
-	if message.Kind != KindAsk && message.Vector[message.From].isBefore(r.state.Vector[message.From]) {
-		r.replyToProcess(message, Message{Kind: KindPresence})
+	if message.Vector[message.From] == r.provenance.stored[message.From] {
+		r.provenance.isRecognized[message.From] = true
+	}
+	if r.isNameInUse(message) {
+		if message.Kind == KindAsk {
+			r.handleAsk(message, FlagNameInUse)
+		}
 		return
 	}
-	if message.Kind != KindAsk {
-		r.contacts[message.From] = contact{expiresAt: now.Add(PauseAllowance), flags: message.Flags, last: message.Last, commit: message.Commit}
+	if r.mergeVector(message); message.Kind != KindAsk {
+		if r.isOutdated(message) {
+			r.replyToProcess(message, Message{Kind: KindPresence})
+			return
+		}
+		r.contacts[message.From] = contact{expiresAt: now.Add(PauseAllowance), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}
 	}
 	switch message.Kind {
 	case KindPresence:
 	case KindAsk:
-		r.handleAsk(message)
+		r.handleAsk(message, 0)
 	case KindAskReply:
 		r.handleAskReply(message)
 	case KindFence:

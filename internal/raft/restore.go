@@ -10,6 +10,8 @@ import (
 type restore struct {
 	target      event.Tip
 	termWritten barrier
+	// isTargetTrusted is true if trusted peers alone gave the target. Others then supply no other log.
+	isTargetTrusted bool
 	// cursor is where the next copy request starts.
 	cursor       event.Tip
 	sourceSeenAt clock.Instant
@@ -18,10 +20,15 @@ type restore struct {
 func (r *Replica) finishRestore() {
 	s := &r.recovery.restore
 	if r.isPassed(s.termWritten) && !r.log.getTip(r.log.durableIndex).IsBehind(s.target) {
-		r.phase, r.state.HasLostData = PhaseVerified, false
+		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.takeover = PhaseVerified, false, false, takeover{}
 		r.persistState()
 		r.awaitLeader(resendInterval)
 	}
+}
+
+// isSource reports whether this voter may copy from a peer with the given flags, whose log ends at last.
+func (s *restore) isSource(flags Flags, last event.Tip) bool {
+	return last == s.target || !last.IsBehind(s.target) && (flags.Has(FlagTrusted) || !s.isTargetTrusted)
 }
 
 // tickRestore copies from a peer while no leader supplies batches.
@@ -39,7 +46,7 @@ func (r *Replica) tickRestore() {
 	for _, id := range r.peerIDs {
 		if r.isInContact(id) {
 			reachable[id] = report{nonce: 1, flags: r.contacts[id].flags}
-			if !r.contacts[id].last.IsBehind(s.target) {
+			if s.isSource(r.contacts[id].flags, r.contacts[id].last) {
 				sources = append(sources, id)
 			}
 		}
@@ -47,7 +54,7 @@ func (r *Replica) tickRestore() {
 	switch {
 	case len(sources) > 0:
 		r.requestCopy(sources[r.config.Random.IntN(len(sources))])
-	case r.lacksRestoreSource() && r.isSufficient(&reachable):
+	case r.lacksRestoreSource() && r.isSufficient(reachable):
 		// The target vanished with its holder. A new fence proves whether it was committed.
 		r.startAsking()
 	}
@@ -84,7 +91,7 @@ func (r *Replica) handleCopy(message *Message) {
 func (r *Replica) handleCopyReply(message *Message) {
 	s := &r.recovery.restore
 	if r.phase != PhaseRestoring || r.following.leader != NoVoter || r.isBacklogged() ||
-		!r.log.getLast().IsBehind(s.target) || message.Last.IsBehind(s.target) {
+		!r.log.getLast().IsBehind(s.target) || !s.isSource(message.Flags, message.Last) {
 		return
 	}
 	if end, ok := r.mergeBatches(message.Previous, message.Batches); ok && end != s.cursor {
@@ -106,7 +113,7 @@ func (r *Replica) InstallCommitted(now clock.Instant, batches []event.Batch) boo
 	if len(batches) == 0 {
 		return true
 	}
-	if !r.isFenced() || r.leading != nil || r.election.isCandidate || !batches[0].Follows(commit) {
+	if !r.isFenced() && !r.isCopyingFirst() || r.leading != nil || r.election.isCandidate || !batches[0].Follows(commit) {
 		return false
 	}
 	end, _ := r.mergeBatches(commit, batches)

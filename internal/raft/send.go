@@ -10,7 +10,8 @@ func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 	message.Last, message.Commit = r.log.getLast(), r.log.getCommit()
 	message.Flags |= flagIf(r.state.IsEstablished, FlagEstablished) |
 		flagIf(r.isTrusted(), FlagTrusted) |
-		flagIf(r.state.HasLostData, FlagLostData) |
+		flagIf(r.isOwner(), FlagOwner) |
+		flagIf(r.countsAsLost(), FlagLostData) |
 		flagIf(r.wasProvisional(), FlagProvisional) |
 		flagIf(r.canLead() && !r.health.IsStorageFull, FlagCanLead) |
 		flagIf(r.isBacklogged(), FlagBacklogged) |

@@ -21,6 +21,8 @@ type Summary struct {
 	// Leader may be this voter, or NoVoter.
 	Leader      VoterID
 	IsCandidate bool
+	// IsDisplaced is true while another running process owns this voter's name.
+	IsDisplaced bool
 	Commit      event.Tip
 	// StoredIndex ends the prefix that is both committed and durable here.
 	StoredIndex  event.Index
@@ -42,7 +44,7 @@ type Summary struct {
 // GetSummary returns the current Summary.
 func (r *Replica) GetSummary() Summary {
 	summary := Summary{
-		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader,
+		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader, IsDisplaced: r.isDisplaced(),
 		IsCandidate: r.election.isCandidate || r.election.isPreVoting,
 		Commit:      r.log.getCommit(), StoredIndex: min(r.log.commitIndex, r.log.durableIndex),
 		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(), IsCommitStalled: r.isCommitStalled(),

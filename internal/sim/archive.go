@@ -29,7 +29,7 @@ func (c *cluster) readArchive(from event.Index) []event.Batch {
 // removeArchivedPrefix keeps one sealed segment.
 func (v *voter) removeArchivedPrefix() {
 	model, store := &v.cluster.archive, v.disk.store
-	if model.isDown || v.disk.isStalled {
+	if model.isDown || v.disk.isStalled || v.disk.isDiverged {
 		return
 	}
 	model.endIndex = max(model.endIndex, v.summary.Commit.Index)
@@ -48,7 +48,7 @@ func (v *voter) fetchCheckpoint() {
 	c, commitIndex := v.cluster, v.summary.Commit.Index
 	source := drawElement(c.random, c.voters...)
 	c.network.sendRequest(v.host, source.host, func() func() {
-		if source.disk.store.Log().Base().Index <= commitIndex {
+		if source.disk.isDiverged || source.disk.store.Log().Base().Index <= commitIndex {
 			return func() {}
 		}
 		copied, err := source.readCheckpoint()

@@ -19,6 +19,11 @@ const (
 // runBackgroundWork does one step of what a voter's goroutines do beside the protocol loop.
 func (v *voter) runBackgroundWork() {
 	c, d := v.cluster, &v.disk
+	hasDivergedPeer := c.countVoters(func(peer *voter) bool { return peer.isRunning && areDiverged(v, peer) }) > 0
+	if d.isDiverged {
+		v.replica.SetHealth(raft.Health{HasDivergedPeer: hasDivergedPeer})
+		return
+	}
 	v.updateIndex()
 	v.updateState()
 	v.advanceSequencer()
@@ -48,7 +53,7 @@ func (v *voter) runBackgroundWork() {
 	}
 	hasFreeSpace, err := d.store.HasFreeSpace()
 	c.checker.requireSuccess(err)
-	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace})
+	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer})
 }
 
 // fetchHistory asks a random other voter for committed batches.
@@ -69,6 +74,9 @@ func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
 
 // readCommitted returns batches from memory or the disk, or nil if the voter cannot supply them.
 func (v *voter) readCommitted(from event.Index) []event.Batch {
+	if v.disk.isDiverged {
+		return nil // Package feed tests that the receiver rejects them.
+	}
 	batches := v.view.ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes))
 	if batches == nil && from <= v.disk.store.Log().Base().Index {
 		batches = v.cluster.readArchive(from)

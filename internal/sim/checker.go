@@ -20,10 +20,12 @@ type checker struct {
 	// commitTerm is the term of the leader that committed the end of log.
 	commitTerm event.Term
 	leaders    map[event.Term]string
-	votes      map[voteKey]raft.VoterID
-	stored     map[string]event.DirectoryEntry
-	appends    map[appendKey]*appendRecord
-	state      stateHistory
+	// fenced has each name's highest incarnation that completed its fence.
+	fenced  raft.Vector
+	votes   map[voteKey]raft.VoterID
+	stored  map[string]event.DirectoryEntry
+	appends map[appendKey]*appendRecord
+	state   stateHistory
 }
 
 // voteKey names one vote. A later incarnation may vote again, because it cancels the earlier vote.
@@ -65,8 +67,12 @@ func (k *checker) getBatchAt(offset event.Offset) (event.Batch, error) {
 	return k.log[index], nil
 }
 
+func (k *checker) isCommitted(tip event.Tip) bool {
+	return tip.Index == 0 || int(tip.Index) <= len(k.log) && k.log[tip.Index-1].Tip() == tip
+}
+
 func (k *checker) requireCommitted(name string, tip event.Tip) {
-	if tip.Index > 0 && (int(tip.Index) > len(k.log) || k.log[tip.Index-1].Tip() != tip) {
+	if !k.isCommitted(tip) {
 		k.failf("P1, P2: %s treats batch %d of term %d as committed, and the committed log does not have it", name, tip.Index, tip.Term)
 	}
 }
@@ -96,6 +102,19 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 	}
 }
 
+func (k *checker) observePhase(v *voter) {
+	if v.summary.Phase == raft.PhaseRestoring && v.hasHighestIncarnation() {
+		k.fenced[v.id] = v.disk.state.Vector[v.id]
+		for _, other := range k.cluster.machines {
+			other.disk.isLost = other.disk.isLost || other != v && other.id == v.id
+		}
+	}
+	if v.isVerified() && v.disk.isDiverged {
+		k.failf("P2: %s is verified with committed batches of another history", v.name)
+	}
+	k.checkDurability()
+}
+
 // checkDurability fails as soon as a majority could elect a leader without the last committed
 // batch, whether or not the run goes on to do so.
 func (k *checker) checkDurability() {
@@ -104,7 +123,7 @@ func (k *checker) checkDurability() {
 	}
 	last := k.log[len(k.log)-1]
 	lackingCount := k.cluster.countVoters(func(v *voter) bool {
-		return !v.disk.containsBatch(last) && (v.isVerified() || !v.hasLostDisk()) && (!v.isContested() || !v.predecessor.disk.containsBatch(last))
+		return !v.disk.containsBatch(last) && (v.isVerified() && v.hasHighestIncarnation() || !v.hasLostDisk()) && (!v.isContested() || !v.rival.disk.containsBatch(last))
 	})
 	if lackingCount >= k.cluster.getMajority() {
 		k.failf("P1: %d voters that may vote lack committed batch %d on their disks", lackingCount, last.Index())
@@ -135,7 +154,9 @@ func (k *checker) observeVote(sender *voter, message *raft.Message, candidate ra
 }
 
 func (k *checker) observeRestart(v *voter, image raft.DiskImage) {
-	k.requireCommitted(v.name, image.Committed)
+	if !v.disk.isDiverged {
+		k.requireCommitted(v.name, image.Committed)
+	}
 	if !v.hasLostDisk() && (image.Freshness == raft.FreshnessLost || v.disk.hasMarker && image.Freshness != raft.FreshnessProven) {
 		k.failf("%s lost nothing, and its disk has freshness %d", v.name, image.Freshness)
 	}

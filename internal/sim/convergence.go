@@ -15,6 +15,7 @@ func (c *cluster) healFaults() {
 	c.network.networkConditions = healthyNetwork
 	for _, v := range c.machines {
 		v.disk.isStalled, v.disk.isRepairStalled, v.disk.isCatchUpStalled = false, false, false
+		v.restoreOwnDirectory()
 		v.disk.data.SetCapacity(-1)
 	}
 	for _, current := range c.hosts {

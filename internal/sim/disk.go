@@ -20,8 +20,13 @@ type disk struct {
 	data, runtime *vfs.Memory
 	bootCount     int
 	// images are earlier copies of data, for rollbacks.
-	images    []*vfs.Memory
-	isStalled bool
+	images []*vfs.Memory
+	// setAside is the voter's own directory while data is a forked or foreign one that has not recovered.
+	setAside *vfs.Memory
+	// isDiverged is true if data has committed batches that the cluster did not.
+	isDiverged       bool
+	previousLocation *location
+	isStalled        bool
 	// isRepairStalled keeps damage unrepaired, and so the voter unfit to lead.
 	isRepairStalled bool
 	// isCatchUpStalled keeps a lagging voter from copying batches or a checkpoint.
@@ -59,9 +64,14 @@ func (v *voter) openStore() raft.DiskImage {
 	store, image, err := voterstore.Open(v.getStoreConfig())
 	c.checker.requireSuccess(err)
 	c.tracef("%s has term %d, commit index %d, %d more batches, freshness %d", v.name, image.State.Term, image.Committed.Index, len(image.Tail), image.Freshness)
+	d.isDiverged = d.setAside != nil && !c.checker.isCommitted(image.Committed)
 	c.checker.observeRestart(v, image)
 	d.store, d.queued, d.isWriting, d.state, d.checksums = store, nil, false, image.State, nil
-	d.recordBatches(c.checker.log[:image.Committed.Index])
+	if d.isDiverged {
+		d.checksums = make([]event.Checksum, image.Committed.Index)
+	} else {
+		d.recordBatches(c.checker.log[:image.Committed.Index])
+	}
 	d.recordBatches(image.Tail)
 	return image
 }
@@ -105,9 +115,18 @@ func (v *voter) applyWrites(count int) {
 			d.state = *write.State
 		}
 		d.recordBatches(write.Batches)
-		d.hasMarker, d.isLost = write.IsVerified, d.isLost && !write.IsVerified
+		d.hasMarker, d.isLost = write.IsVerified, d.isLost && (!write.IsVerified || !v.hasHighestIncarnation())
+		if !d.isLost {
+			d.setAside = nil
+		}
 	}
 	c.checker.checkDurability()
 	d.queued, d.isWriting = d.queued[count:], false
 	v.applyReplicaInput(func(now clock.Instant) { v.replica.ReportSynced(now, writes[count-1].Sequence) })
+}
+
+// hasHighestIncarnation is false for a voter that another machine may have fenced without its knowledge.
+func (v *voter) hasHighestIncarnation() bool {
+	fenced, own := v.cluster.checker.fenced[v.id], v.disk.state.Vector[v.id]
+	return fenced.Number < own.Number || fenced.Number == own.Number && fenced.Nonce <= own.Nonce
 }

@@ -31,6 +31,11 @@ func (v *voter) killAfter(operationCount int) {
 	d.data.Kill()
 	d.runtime.Kill()
 	v.stop()
+	for _, peer := range c.machines {
+		if nonce := v.nonce; peer != v && peer.id != v.id {
+			c.network.sendOnce(v.host, peer.host, func() { peer.replica.ReportDisconnect(v.id, nonce) })
+		}
+	}
 }
 
 // interruptAfter fails all but the first operationCount file operations of write.
@@ -60,7 +65,7 @@ func (v *voter) cutPower() {
 
 func (v *voter) replaceDisk(replacement *vfs.Memory) {
 	v.kill()
-	v.disk.data, v.disk.isLost, v.disk.hasMarker = replacement, true, false
+	v.disk.data, v.disk.isLost, v.disk.hasMarker, v.disk.setAside = replacement, true, false, nil
 }
 
 func (v *voter) wipeDisk() {
@@ -69,7 +74,7 @@ func (v *voter) wipeDisk() {
 }
 
 func (v *voter) saveDiskImage() {
-	if v.disk.pendingScrubCount == 0 {
+	if v.disk.pendingScrubCount == 0 && v.disk.setAside == nil {
 		image := v.disk.data.Clone()
 		image.SetCapacity(-1)
 		v.disk.images = append(v.disk.images, image)

@@ -21,7 +21,7 @@ func (c *cluster) startFaults() *faultInjector {
 	for _, inject := range []func(){
 		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
 		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
-		f.replaceVoter, f.attestIntactDisks, f.loseQuorumOverlap,
+		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap,
 	} {
 		for range drawElement(c.random, 0, 0, 1, 1, 4) {
 			enabled = append(enabled, inject)
@@ -155,13 +155,6 @@ func (c *cluster) mayLoseDisk(target *voter) bool {
 	return c.countVoters(func(v *voter) bool { return v == target || v.hasLostDisk() || v.isContested() }) < c.getMajority()
 }
 
-// replaceVoter leaves the previous machine as it is: running, cut off, or about to restart.
-func (f *faultInjector) replaceVoter() {
-	if target := f.drawVoter(); f.mayLoseDisk(target) && len(f.checker.log) > 0 && target.predecessor == nil {
-		f.scheduleUndo(target.replaceMachine().start)
-	}
-}
-
 // attestIntactDisks is an operator who knows which disks lost nothing.
 func (f *faultInjector) attestIntactDisks() {
 	for _, target := range f.voters {
@@ -211,7 +204,7 @@ func (f *faultInjector) loseDiskOf(target *voter) {
 }
 
 func (f *faultInjector) corruptDisk() {
-	if target := f.drawVoter(); f.mayLoseDisk(target) && len(f.checker.log) > 0 {
+	if target := f.drawVoter(); f.mayLoseDisk(target) && len(f.checker.log) > 0 && target.disk.setAside == nil {
 		drawElement(f.random, target.kill, target.cutPower, func() {})()
 		target.corruptDisk()
 		f.scheduleUndo(target.start)

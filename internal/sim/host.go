@@ -16,6 +16,8 @@ type host struct {
 	processID int
 	isRunning bool
 	isPaused  bool
+	// isRemoved is true for a machine that never starts again.
+	isRemoved bool
 	// deferred are the actions that became due during a pause.
 	deferred []func()
 	// clockJump is how far this host's monotonic clock has jumped ahead.
@@ -29,7 +31,7 @@ type host struct {
 func (h *host) getTime() clock.Instant { return h.cluster.now.Add(h.clockJump) }
 
 func (h *host) start() {
-	if !h.isRunning {
+	if !h.isRunning && !h.isRemoved {
 		h.cluster.tracef("%s starts", h.name)
 		h.processID, h.isRunning = h.processID+1, true
 		h.boot()

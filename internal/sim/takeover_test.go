@@ -22,6 +22,7 @@ func TestReplacedMachineStaysRetired(t *testing.T) {
 				s.waitUntil("the previous machine retires", s.e.isRetired)
 				s.runFor(settleDelay)
 				restart(s.e)
+				s.waitUntil("the previous machine retires again", s.e.isRetired)
 				s.expectObstacle(s.e, raft.ObstacleRetired)
 				s.expectNoElection()
 				s.expectTrue(replacement.isVerified() && s.a.disk.state.Vector[replacement.id] == incarnation, "the replacement keeps its incarnation")
@@ -40,7 +41,10 @@ func TestReplacementDoesNotStandInForMachineWithTheOnlyCopy(t *testing.T) {
 		s.expectObstacle(s.a, raft.ObstacleUnprovenDisk, s.e)
 
 		s.network.healCuts()
-		s.waitForVerification(s.voters...)
+		s.waitForVerification(s.a, s.b, s.c, s.d)
+		s.runFor(observationPeriod)
+		replacement.removeRival()
+		s.waitForVerification(replacement)
 		s.expectTrue(replacement.storesEvent("on-a-b-e"), "the replacement has the event")
 	})
 }
@@ -70,9 +74,11 @@ func TestReplacingTheLeaderAmidPartitionsAndKillsLosesNothing(t *testing.T) {
 			applyToEach((*voter).restartProcess, replacement, s.c)
 			// The previous machine now reaches a majority, of which only C knows the fence.
 			s.partitionVoters(s.a, s.b, s.c)
-			s.waitUntil("the previous machine retires", s.a.isRetired)
-			s.partitionVoters(s.d)
+			s.waitUntil("the previous machine stops voting", func() bool { return !s.a.isVerified() })
+			s.partitionVoters(s.a, s.d)
 			s.waitForVerification(replacement)
+			s.partitionVoters(s.d)
+			s.waitUntil("the previous machine retires", s.a.isRetired)
 		})
 	})
 }
@@ -82,7 +88,7 @@ func TestMixedFaultsLeaveOneHistory(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.runUnderLoad(func() {
 			faults := &faultInjector{cluster: s.cluster}
-			faults.injectFaults(200*time.Millisecond, faults.pauseHost, faults.killVoter, faults.partitionHosts, faults.replaceVoter)
+			faults.injectFaults(200*time.Millisecond, faults.pauseHost, faults.killVoter, faults.partitionHosts, faults.duplicateVoter)
 			s.runFor(faultDuration)
 			faults.isStopped = true
 		})

@@ -20,11 +20,12 @@ type voter struct {
 	id      raft.VoterID
 	address string
 	disk    disk
-	// predecessor is the machine whose name this one took over, or nil.
-	predecessor *voter
+	// rival is the other machine with this one's name, or nil. Only the configured machine has one.
+	rival *voter
 
 	// The fields below belong to the running process.
 	replica *raft.Replica
+	nonce   raft.Nonce
 	summary raft.Summary
 	view    *feedplan.View
 	intake  intake
@@ -88,7 +89,7 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	}
 	if v.summary.Phase != previous.Phase {
 		c.tracef("%s is %s in term %d", v.name, v.summary.Phase, v.summary.Term)
-		c.checker.checkDurability()
+		c.checker.observePhase(v)
 	}
 	if v.summary.Term != previous.Term || v.summary.Leader != previous.Leader || v.summary.IsServing != previous.IsServing || v.summary.IsCommitStalled != previous.IsCommitStalled {
 		for _, member := range c.uplinks {
@@ -109,6 +110,7 @@ const codecRatio = 0.05
 
 func (v *voter) sendMessage(to *voter, message *raft.Message) {
 	c := v.cluster
+	v.nonce = message.Nonce
 	c.checker.observeMessage(v, message)
 	if c.interceptMessage != nil && c.interceptMessage(envelope{Message: message, sender: v, receiver: to}) {
 		return
@@ -129,7 +131,9 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 }
 
 func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
-	v.stepForPeer(sender, func(now clock.Instant) { v.replica.Step(now, message) })
+	if !areDiverged(v, sender) {
+		v.stepForPeer(sender, func(now clock.Instant) { v.replica.Step(now, message) })
+	}
 }
 
 func (v *voter) isVerified() bool { return v.isRunning && v.summary.Phase == raft.PhaseVerified }

@@ -141,6 +141,12 @@ func (c *consensus) applySummary(current raft.Summary) {
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
+	// Members find voters' addresses through gossip, where a process must not keep another's name.
+	if current.IsDisplaced && !previous.IsDisplaced {
+		c.links.host.LeaveGossip()
+	} else if previous.IsDisplaced && !current.IsDisplaced {
+		c.links.host.RejoinGossip()
+	}
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}

@@ -30,10 +30,11 @@ const (
 	fallbackLifetime = 2 * time.Second
 )
 
-var errVoterSetMismatch = errors.New("--voters differs")
-
 func (l *links) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, minDialInterval) {
+		if l.isRetired() {
+			continue
+		}
 		if dialed, ok := l.dialUntilConnected(ctx, id, lane); ok {
 			l.useOutbound(ctx, id, lane, dialed)
 		}
@@ -79,7 +80,10 @@ func (l *links) updateLink(id raft.VoterID, lane lane, update func(*link)) {
 func (l *links) getIncarnationAddress(id raft.VoterID) string {
 	l.consensus.mutex.Lock()
 	defer l.consensus.mutex.Unlock()
-	return l.consensus.replica.GetAddress(id)
+	if address := l.consensus.replica.GetAddress(id); address != l.inherited[id].Address {
+		return address
+	}
+	return ""
 }
 
 // listAddresses puts the address of the voter's incarnation first. It is outdated only while
@@ -104,7 +108,7 @@ func (l *links) dialUntilConnected(ctx context.Context, id raft.VoterID, lane la
 		addresses := l.listAddresses(id)
 		go func(address string) {
 			conn, err := l.dialVoter(ctx, id, address)
-			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, transport.ErrClusterMismatch) {
+			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch) {
 				l.updateLink(id, lane, func(route *link) { route.mismatch = err })
 			}
 			if err == nil {
@@ -135,7 +139,8 @@ func (l *links) dialVoter(ctx context.Context, id raft.VoterID, address string) 
 	}
 	if name := conn.Peer().Name; name != l.consensus.names[id] {
 		err = fmt.Errorf("%w: the member at %s is %q", errVoterSetMismatch, address, name)
-	} else if err = l.compareVoterSets(conn, id); err == nil {
+	} else if address, err = l.admitVoter(conn); err == nil {
+		l.recordAdmission(id, conn, address)
 		err = transport.SetSocketOption(conn.SyscallConn(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	}
 	if err != nil {

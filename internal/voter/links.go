@@ -2,12 +2,13 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -22,6 +23,10 @@ const (
 	frameVoterSet transport.Kind = iota + 1
 	// frameMessage is a raft.Message followed by its batches.
 	frameMessage
+	// frameCommit follows frameVoterSet from wire.Version2 on, and is the sender's commit position.
+	frameCommit
+	// frameVerdict follows frameCommit. It is empty unless the sender's log contradicts the receiver's position.
+	frameVerdict
 )
 
 // lane separates batches from heartbeats and votes, which must not queue behind them.
@@ -39,6 +44,9 @@ type links struct {
 	host      *member.Host
 	consensus *consensus
 	voterSet  string
+	// inherited has the incarnations of a data directory that was last used at another address. It may
+	// be a copy, whose voters must not contact the original's.
+	inherited raft.Vector
 	peers     [raft.MaxVoters][laneCount]link
 
 	// requestConn carried the message that the replica processed last.
@@ -61,8 +69,11 @@ type link struct {
 	mismatch error
 }
 
-func newLinks(host *member.Host, c *consensus) *links {
+func newLinks(host *member.Host, c *consensus, stored raft.Vector) *links {
 	l := &links{host: host, consensus: c, voterSet: strings.Join(c.names, ",")}
+	if stored[c.self].Address != host.Config.AdvertiseAddress {
+		l.inherited = stored
+	}
 	for id := range l.peers {
 		for lane := range laneCount {
 			l.peers[id][lane].redial = notify.NewSignal()
@@ -132,43 +143,34 @@ func (l *links) queueMessage(conns []*transport.Conn, conn *transport.Conn, mess
 
 // serveConn is the handler of transport.ChannelRaft.
 func (l *links) serveConn(conn *transport.Conn) {
+	if l.isRetired() {
+		return
+	}
+	// The dialing side reports errors, and redials. It gets the voter set even if its name is not in it.
+	address, err := l.admitVoter(conn)
 	id := raft.VoterID(slices.Index(l.consensus.names, conn.Peer().Name))
-	if id == raft.NoVoter || l.consensus.getSummary().Phase == raft.PhaseRetired {
+	if err != nil || id == raft.NoVoter {
 		return
 	}
 	for lane := range laneCount {
 		l.peers[id][lane].redial.Notify()
 	}
-	// The dialing side reports errors, and redials.
-	if l.compareVoterSets(conn, id) == nil {
-		_ = l.receiveMessages(conn, id)
-	}
+	l.recordAdmission(id, conn, address)
+	_ = l.receiveMessages(conn, id)
 }
 
-func (l *links) compareVoterSets(conn *transport.Conn, id raft.VoterID) error {
-	if err := conn.Send(frameVoterSet, []byte(l.voterSet+" "+l.host.Config.AdvertiseAddress)); err != nil {
-		return err
-	}
-	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
-	defer conn.SetReceiveDeadline(time.Time{})
-	frame, err := conn.Receive()
-	if err != nil {
-		return err
-	}
-	voterSet, address, _ := strings.Cut(string(frame.Payload), " ")
-	if frame.Kind != frameVoterSet || voterSet != l.voterSet {
-		return fmt.Errorf("%w: it has %.400q, and this voter has %q", errVoterSetMismatch, voterSet, l.voterSet)
-	}
-	l.updateLink(id, laneControl, func(route *link) {
-		route.statedAddress = address
-		l.consensus.features.observeVoter(id, conn.Version())
-	})
-	l.consensus.wallClocks.sendReading(conn)
-	return nil
+// isRetired is true for a process that keeps no connection, so that the others reach the owner of its name.
+func (l *links) isRetired() bool { return l.consensus.getSummary().Phase == raft.PhaseRetired }
+
+// hasDivergedPeerLocked reports whether the last attempt to connect to some voter found another history.
+func (l *links) hasDivergedPeerLocked() bool {
+	return slices.ContainsFunc(l.peers[:], func(lanes [laneCount]link) bool { return errors.Is(lanes[laneControl].mismatch, errDiverged) })
 }
 
 // receiveMessages receives from voter id until the connection fails.
 func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
+	var nonce raft.Nonce
+	defer l.consensus.applyInput(func(clock.Instant) { l.consensus.replica.ReportDisconnect(id, nonce) })
 	for {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -187,6 +189,9 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if frame.Kind != frameMessage || message.From != id {
 			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
 		}
-		l.consensus.handleMessage(conn, &message)
+		nonce = message.Nonce
+		if l.consensus.handleMessage(conn, &message); message.Kind == raft.KindPresence && l.isRetired() {
+			return errors.New("this voter has retired")
+		}
 	}
 }

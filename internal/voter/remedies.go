@@ -27,14 +27,25 @@ var remedies = map[raft.Obstacle]remedy{
 	},
 	raft.ObstacleLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
 	raft.ObstacleTakeover: {
-		text: "this voter takes over the name of another machine, which may hold the last copy of acknowledged events; " +
-			"start that machine or the missing voters, or attest with `quorlog recover` that it is permanently lost",
+		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
+			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",
 		attestation: service.AttestTakeover,
 	},
 	raft.ObstacleLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
-		"put the original data directory of one of them back and restart it"},
+		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
 	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
-	raft.ObstacleRetired:    {text: "another machine has taken over this voter's name; stop this process"},
+	raft.ObstacleRetired: {
+		text:        "another process has taken over this voter's name; stop this one, or stop the other and restart this one, which then recovers",
+		attestation: service.AttestTakeover,
+	},
+	raft.ObstacleNameInUse: {
+		text:        "another running process has this voter's name; stop this one, or stop the other, after which this one takes over",
+		attestation: service.AttestTakeover,
+	},
+	raft.ObstacleUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
+		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
+	raft.ObstacleForeignDirectory: {text: "this data directory is the result of a `quorlog restore` from which the running cluster did not start; " +
+		"restart this voter with its own data directory, or with an empty one"},
 }
 
 // Attest implements service.Recoverer.

@@ -39,7 +39,7 @@ func (r *statusReporter) getStatus() service.Status {
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.
 	isWarmingUp := c.pipeline.IsLoadingFilters() || c.pipeline.IsRebuildingIndex() || ballast.IsPrefaultingPeak()
-	status.IsReady = status.IsReady && status.HasQuorum && status.State != service.StateRecovering && !isWarmingUp
+	status.IsReady = status.IsReady && status.HasQuorum && leadership.Commit.Index > 0 && status.State != service.StateRecovering && !isWarmingUp
 	if isWarmingUp {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
@@ -78,12 +78,16 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.State = service.StateReplica
 	}
 	obstacle, missing := c.replica.FindObstacle()
+	var absentNames []string
 	for _, id := range missing {
-		status.WaitingFor = append(status.WaitingFor, c.names[id])
+		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.links.peers[id][laneControl].mismatch == nil {
+			absentNames = append(absentNames, c.names[id])
+		}
 	}
-	if remedy, exists := remedies[obstacle]; exists {
+	// A voter with a mismatch is running already, and has its own warning below.
+	if remedy, exists := remedies[obstacle]; exists && (len(absentNames) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
-		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(status.WaitingFor, ", ")))
+		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
 	}
 	c.addCommitBlockersLocked(status)
 	for id, name := range c.names {

@@ -99,7 +99,10 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		}
 		s.isFull.Store(!hasFreeSpace)
 		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
-		c.applyInput(func(clock.Instant) { c.replica.SetHealth(health) })
+		c.applyInput(func(clock.Instant) {
+			health.HasDivergedPeer = c.links.hasDivergedPeerLocked()
+			c.replica.SetHealth(health)
+		})
 	}
 	return nil
 }

@@ -66,15 +66,6 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		c.transferBeforeStop(serving)
 		stopServing(nil)
 	})()
-	// Members find the leader's address through gossip, so a retired voter must not keep the name.
-	go func() {
-		if _, err := c.waitUntil(serving, func(s *raft.Summary) bool { return s.Phase == raft.PhaseRetired }); err == nil {
-			host.LeaveGossip()
-		}
-	}()
-	if image.State.IsRetired {
-		host.LeaveGossip()
-	}
 	storage := &storage{store: store, consensus: c, fail: stopServing}
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
@@ -145,7 +136,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	})
 	c.state = openState(host, c.log)
 	c.features = newFeatureLevel(c, image.Committed.Index)
-	c.links = newLinks(host, c)
+	c.links = newLinks(host, c, image.State.Vector)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
 	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)
 	c.announcer = uplink.NewServer(uplink.ServerConfig{

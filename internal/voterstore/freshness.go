@@ -27,13 +27,24 @@ func (s *Store) describeDisk() marker {
 	state, tip := &s.state.current, s.log.Tip()
 	identity := s.hashIdentity(&state.hardState)
 	return marker{
-		identity:     identity,
-		nextIdentity: identity,
-		stateCounter: state.stateCounter,
-		logCounter:   state.logCounterBase + uint64(tip.Index),
-		tipIndex:     tip.Index,
-		tipChecksum:  tip.Checksum,
+		clusterHash:       xxh3.Hash(state.hardState.ClusterID[:]),
+		incarnationNumber: state.hardState.Vector[s.voterIndex].Number,
+		identity:          identity,
+		nextIdentity:      identity,
+		stateCounter:      state.stateCounter,
+		logCounter:        state.logCounterBase + uint64(tip.Index),
+		tipIndex:          tip.Index,
+		tipChecksum:       tip.Checksum,
 	}
+}
+
+// isMarkerStale reports whether stored describes another cluster's directory, or this one before it
+// took a new incarnation on another host. Neither is a sign of loss.
+func (s *Store) isMarkerStale(stored marker) bool {
+	state := &s.state.current.hardState
+	identity := s.hashIdentity(state)
+	return state.IsEstablished && identity != stored.identity && identity != stored.nextIdentity &&
+		(stored.clusterHash != xxh3.Hash(state.ClusterID[:]) || state.Vector[s.voterIndex].Number >= stored.incarnationNumber)
 }
 
 func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
@@ -51,6 +62,11 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	// Batches lost beyond the marker do not matter: they were never acknowledged, or an earlier
 	// process reported their loss and completed its recovery.
 	isCovered, err := s.isMarkerCovered(s.marker.current)
+	// A disk with later state has copied batches on another host, which may have replaced the marker's tip.
+	if err == nil && !isCovered && !recovery.HasMissingSegment && s.describeDisk().identity == s.marker.current.identity &&
+		s.state.current.stateCounter > s.marker.current.stateCounter {
+		return raft.FreshnessUnknown, nil
+	}
 	if err != nil || !isCovered || recovery.HasMissingSegment {
 		return raft.FreshnessLost, err
 	}

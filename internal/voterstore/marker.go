@@ -1,6 +1,7 @@
 package voterstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +22,9 @@ const markerVersion = 1
 type marker struct {
 	// bootHash hashes the boot ID. A marker from another boot may be stale, and is ignored.
 	bootHash uint64
+	// directoryHash hashes the data directory's path, and clusterHash its cluster ID.
+	// These fields are 0 in a marker of release v0.1.0.
+	directoryHash, clusterHash, incarnationNumber uint64
 	// identity hashes the cluster ID, the name and the incarnation. nextIdentity differs from it
 	// only while a write that changes it is in progress.
 	identity, nextIdentity   uint64
@@ -32,11 +36,11 @@ type marker struct {
 // encode returns the payload of the marker file, which vfs.EncodeChecksummed frames:
 //
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
-//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64
+//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 | directory hash u64 | cluster hash u64 | incarnation number u64
 func (m *marker) encode() []byte {
-	encoder := wire.Encoder{Buffer: make([]byte, 0, 64)}
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 88)}
 	encoder.PutUint8(markerVersion)
-	for _, value := range [...]uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum)} {
+	for _, value := range [...]uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum), m.directoryHash, m.clusterHash, m.incarnationNumber} {
 		encoder.PutUint64(value)
 	}
 	return encoder.Buffer
@@ -54,16 +58,19 @@ func decodeMarker(payload []byte) (marker, error) {
 		tipIndex:     event.Index(decoder.ReadUint64()),
 		tipChecksum:  event.Checksum(decoder.ReadUint64()),
 	}
+	if decoder.Len() > 0 {
+		decoded.directoryHash, decoded.clusterHash, decoded.incarnationNumber = decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64()
+	}
 	return decoded, decoder.Finish()
 }
 
 // markerFile stores the freshness marker. It is never synced, because it need not outlive the
 // kernel. An update is one pwrite within one page, which SIGKILL cannot interrupt.
 type markerFile struct {
-	fileSystem vfs.FS
-	path       string
-	bootHash   uint64
-	file       vfs.File // nil until the first write
+	fileSystem              vfs.FS
+	path                    string
+	bootHash, directoryHash uint64
+	file                    vfs.File // nil until the first write
 	// current is the stored marker if isValid, and otherwise zero.
 	current marker
 	isValid bool
@@ -73,14 +80,16 @@ type markerFile struct {
 
 func newMarkerFile(config *Config) *markerFile {
 	return &markerFile{
-		fileSystem: config.RuntimeFS,
-		path:       filepath.Join(config.RuntimeDirectory, url.PathEscape(config.Name)+".marker"),
-		bootHash:   xxh3.HashString(config.BootID),
+		fileSystem:    config.RuntimeFS,
+		path:          filepath.Join(config.RuntimeDirectory, url.PathEscape(config.Name)+".marker"),
+		bootHash:      xxh3.HashString(config.BootID),
+		directoryHash: xxh3.HashString(config.DataDirectory),
 	}
 }
 
-// load reads the marker. One that is damaged, or from another boot or version, proves nothing.
-func (f *markerFile) load() error {
+// load reads the marker. One that is damaged, from another boot or version, or stale, proves nothing.
+// One for another path proves nothing either, because it may have been copied with an old data directory.
+func (f *markerFile) load(isStale func(marker) bool) error {
 	if err := f.fileSystem.MkdirAll(filepath.Dir(f.path)); err != nil {
 		return fmt.Errorf("create the runtime directory: %w; check --runtime-dir", err)
 	}
@@ -90,7 +99,8 @@ func (f *markerFile) load() error {
 	} else if err != nil {
 		return err
 	}
-	if stored, err := decodeMarker(payload); err == nil && stored.bootHash == f.bootHash {
+	if stored, err := decodeMarker(payload); err == nil && stored.bootHash == f.bootHash &&
+		cmp.Or(stored.directoryHash, f.directoryHash) == f.directoryHash && !isStale(stored) {
 		f.current, f.isValid = stored, true
 	}
 	return nil
@@ -99,7 +109,7 @@ func (f *markerFile) load() error {
 // write replaces the marker. If there is no space to create the file, it stays blank: that
 // claims nothing, and the voter can still vote on a full disk.
 func (f *markerFile) write(updated marker) error {
-	updated.bootHash = f.bootHash
+	updated.bootHash, updated.directoryHash = f.bootHash, f.directoryHash
 	if f.isValid && updated == f.current {
 		return nil
 	}

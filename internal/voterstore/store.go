@@ -104,7 +104,7 @@ func (s *Store) loadImage() (raft.DiskImage, error) {
 	if err != nil {
 		return raft.DiskImage{}, err
 	}
-	if err := s.marker.load(); err != nil {
+	if err := s.marker.load(s.isMarkerStale); err != nil {
 		return raft.DiskImage{}, err
 	}
 	if s.origin, err = loadOrigin(s.config.FS, s.config.DataDirectory, &s.state.current); err != nil {

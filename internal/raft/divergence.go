@@ -1,0 +1,96 @@
+package raft
+
+import "github.com/quorlog/quorlog/internal/event"
+
+// HasDiverged reports whether two voters have committed different batches, as far as the one whose
+// commit position is own can tell. findTip describes that voter's log through an index, unless it cannot be read.
+//
+// A copy of a cluster keeps its ID, so the drivers of both voters call this before they exchange a message.
+func HasDiverged(own, peer event.Tip, findTip func(event.Index) (tip event.Tip, isFound bool)) bool {
+	if peer.Index == 0 || peer.Index > own.Index {
+		return false
+	}
+	if peer.Index == own.Index {
+		return peer != own
+	}
+	tip, isFound := findTip(peer.Index)
+	return isFound && tip != peer
+}
+
+// FindRecentTip describes the committed log through index, if that batch is in memory.
+func (r *Replica) FindRecentTip(index event.Index) (tip event.Tip, isFound bool) {
+	if index < r.log.base.Index || index > r.log.commitIndex {
+		return event.Tip{}, false
+	}
+	return r.log.getTip(index), true
+}
+
+// isAheadOfTrustedPeers reports whether this log ends beyond those of a trusted majority, so in batches that
+// are not committed. If a copy of the cluster wrote them in a later term, they would win an election against
+// batches that are. The voter therefore waits until the cluster's log has overtaken or replaced them.
+func (r *Replica) isAheadOfTrustedPeers(reports *[MaxVoters]report) bool {
+	own := r.log.getLast()
+	return !r.isTrusted() && r.hasTrustedPeers(reports) && r.countPeers(func(id VoterID) bool {
+		return reports[id].flags.Has(FlagTrusted) && (own == reports[id].last || own.IsBehind(reports[id].last))
+	}) == 0
+}
+
+// isContradicted reports whether a peer has committed a batch that this log lacks, although the
+// leader that wrote its end must have had that batch.
+func (r *Replica) isContradicted(id VoterID) bool {
+	peer, own := &r.contacts[id], r.log.getLast()
+	return r.isInContact(id) && own.Term >= peer.term && peer.commit.Index >= r.log.base.Index &&
+		!own.IsBehind(peer.commit) && !r.log.contains(peer.commit)
+}
+
+// provenance is the evidence that a directory last ran with these voters, and not in a copy of the
+// cluster, where they all had other incarnations.
+type provenance struct {
+	// stored is the vector that this process found on its disk. Its peers' entries stay there until
+	// isSettled, so that a restart does not erase the evidence.
+	stored Vector
+	// isRecognized is true for a peer that has spoken under its incarnation in stored.
+	isRecognized [MaxVoters]bool
+	// isSettled is true once this process has been trusted, or has taken part in a fence.
+	isSettled bool
+}
+
+// lacksProvenance reports whether a majority has both a shorter log and incarnations that this directory
+// never saw. In a set of all voters, its log would then replace theirs.
+func (r *Replica) lacksProvenance() bool {
+	p, own := &r.provenance, r.log.getLast()
+	return !p.isSettled && !r.isTrusted() &&
+		r.countPeers(func(id VoterID) bool {
+			return r.isInContact(id) && !p.isRecognized[id] && r.contacts[id].last.IsBehind(own)
+		}) >= r.majority
+}
+
+// getDurableState returns the state to write.
+func (r *Replica) getDurableState() HardState {
+	state, p := r.state, &r.provenance
+	if p.isSettled = p.isSettled || r.phase != PhaseAsking || r.isTrusted(); !p.isSettled {
+		for _, id := range r.peerIDs {
+			state.Vector[id] = p.stored[id]
+		}
+	}
+	return state
+}
+
+// isQuarantined reports whether a voter that has not fenced yet ignores message, because either its own
+// directory or the sender's comes from a copy of the cluster, and nothing proves which. It stores nothing,
+// so the cluster resumes when the copy is gone. An attested takeover declares this voter's directory the old one.
+func (r *Replica) isQuarantined(message *Message) bool {
+	if r.isFenced() || r.takeover.isAttested {
+		return false
+	}
+	conflictCount := 0
+	for id, stated := range message.Vector {
+		if stored := r.state.Vector[id]; stored.Number == stated.Number && stored.Nonce != stated.Nonce && min(stored.Nonce, stated.Nonce) != 0 {
+			conflictCount++
+		}
+	}
+	stored, stated := r.state.Vector[r.config.Self], message.Vector[r.config.Self]
+	isUnknownIncarnation := stored.Nonce != 0 && stored.isBefore(stated) && r.announced.isBefore(stated) && stated.Address != r.config.Address
+	// One conflict is ordinary: a disk was lost after its incarnation had reached only a minority.
+	return !message.Flags.Has(FlagTrusted) && (isUnknownIncarnation || conflictCount > 1)
+}

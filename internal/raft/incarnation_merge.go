@@ -1,0 +1,84 @@
+package raft
+
+// isCredible reports whether this voter adopts the incarnations that message states.
+//
+// A directory from a copy of the cluster has incarnations that never existed in this one, and they
+// would supersede every voter at once. A fenced voter counts nothing from a sender that is not
+// fenced, so it may ignore what that sender knows. It must not once the untrusted voters are a
+// majority, because they can then recover only with a current reply from every voter.
+func (r *Replica) isCredible(message *Message) bool {
+	isUntrusted := func(id VoterID) bool { return r.isInContact(id) && !r.contacts[id].flags.Has(FlagTrusted) }
+	if !r.isFenced() || message.Flags.Has(FlagTrusted) || message.Kind.requiresFence() {
+		return true
+	}
+	untrustedCount := r.countPeers(isUntrusted)
+	if !r.isTrusted() {
+		untrustedCount++
+	}
+	return untrustedCount >= r.majority
+}
+
+// mergeVector adopts higher incarnations, and erases what was counted from the superseded ones.
+func (r *Replica) mergeVector(message *Message) {
+	isCredible, hasChanged := r.isCredible(message), false
+	for _, id := range r.peerIDs {
+		stated, isClaim := message.Vector[id], id == message.From && (message.Kind == KindFence || message.Flags.Has(FlagOwner))
+		if (isClaim || message.Flags.Has(FlagTrusted)) && r.recovery.vouched[id].isBefore(stated) {
+			r.recovery.vouched[id] = stated
+			if stated.isBefore(r.state.Vector[id]) {
+				r.cancelReports(id)
+			}
+		}
+		if (isClaim || isCredible) && r.state.Vector[id].isBefore(stated) {
+			r.state.Vector[id], hasChanged = stated, true
+			r.cancelReports(id)
+			r.election.ballots[id] = ballot{}
+			if r.leading != nil {
+				r.resetProgress(id)
+			}
+		}
+	}
+	if hasChanged {
+		r.persistState()
+	}
+	if own := message.Vector[r.config.Self]; isCredible && r.announced.isBefore(own) {
+		r.handleSupersession(own)
+	}
+}
+
+func (r *Replica) cancelReports(id VoterID) {
+	r.contacts[id], r.recovery.fenced[id], r.recovery.fenceRequests[id] = contact{}, report{}, 0
+	if r.phase == PhaseAsking {
+		r.recovery.asked[id] = report{}
+	}
+}
+
+// isOutdated reports whether the sender's incarnation is superseded. Until its own fence is complete,
+// a voter prefers the word of trusted peers to that of its disk.
+func (r *Replica) isOutdated(message *Message) bool {
+	known := &r.state.Vector
+	if !r.isFenced() && message.Flags.Has(FlagTrusted) && message.Kind != KindFence {
+		known = &r.recovery.vouched
+	}
+	return message.Vector[message.From].isBefore(known[message.From])
+}
+
+// handleSupersession reacts to an incarnation of this voter that this disk never recorded.
+func (r *Replica) handleSupersession(higher Incarnation) {
+	stored := r.state.Vector[r.config.Self]
+	r.announced = higher
+	if !stored.isBefore(higher) {
+		return // The incarnation that is being written is higher still.
+	}
+	// An equal number at this address proves nothing: an earlier process may have abandoned it before this
+	// disk recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
+	if higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
+		r.state.IsSuperseded = true
+	}
+	if r.phase == PhaseAsking {
+		r.persistState()
+		return
+	}
+	r.recovery.isIntact = false
+	r.startAsking()
+}
