@@ -1,0 +1,52 @@
+# Two processes with one name, and directories from another history
+
+## Problem
+
+Random faults never broke v0.1.0, but operators' mistakes did. Each of these was reproduced with real processes:
+
+- An empty process under a healthy voter's name retired that voter for good, and so did a cold copy of a `dev` directory on other ports.
+- Three replacements that started together retired three voters before any had data. Five intact disks then formed no quorum.
+- Two pods with one DNS name superseded each other for ever.
+- A volume that moved to another host and back met its old marker, and was recorded as a lost disk. Three of those stopped the cluster.
+- A directory that was restored from another cluster's archive adopted this cluster's ID, and other members read its events.
+
+## Who owns a name
+
+| Option | Verdict |
+|---|---|
+| The newest process wins, and the old one retires durably (v0.1.0) | Cannot tell a planned replacement from a mistake |
+| The newest wins once it has copied the log | An old host that returns with an empty disk still displaces its healthy replacement |
+| **The running owner wins; a newcomer at another address copies first** | Chosen. Replacing a voter that cannot be stopped now needs `recover --take-over`. |
+| No retirement, only waiting | The two would swap at each restart of the owner. A superseded process therefore retires, but only until it is restarted. |
+
+The rules only delay a fence, so the safety argument does not use them. The first version made every wiped restart wait 1.1 s for its own
+predecessor's last message to expire, which three scripted schedules noticed. A closed connection now frees the name at once.
+
+A voter at the same address does not copy first. If it did, and two more voters crashed during the copy, it could no longer fence, where today it completes the quorum.
+
+A higher incarnation at the same address used to be recorded as a lost disk. With pods that share a name it is no proof, and 4 of 4,000 seeds ended with intact
+disks and no way out. It still counts as a loss, but an attested takeover lifts it.
+
+## Forks
+
+A copy of the cluster keeps its ID. Comparing commit positions when voters connect catches a copy that committed something. The hard case is a copy that only started:
+its directory knows of no new commit, and has one batch of a later term and a new incarnation of every voter. That batch wins elections, and those incarnations supersede everyone.
+
+| Step | What the simulator found next |
+|---|---|
+| Compare commit positions; fenced voters ignore the vectors of untrusted senders | |
+| Let the forked voter fence, and vote only after a leader has matched its log | It had by then forgotten the copy's incarnations, so after a reboot of all voters its log became the target. 7 of 6,000 seeds verified a fork, by this route or the next two. |
+| Instead, wait before the fence while its log is ahead of a trusted majority's, and pull over it | Replaces the rule above, and is simpler |
+| Without a trusted majority, ignore a peer that states an unknown incarnation of this voter, or two equal numbers with other nonces | 1 of 12,000: repeated failed recoveries had raised the real incarnations above the copy's, with no commit on record |
+| A voter that a majority never saw under their incarnations, and whose log is longer than theirs, does not report | None in 12,000 |
+
+Rejected by reasoning:
+
+- A history of each voter's own nonces. The forked voter merges the real incarnations before anyone can disown it, so the evidence is gone after one message.
+- Comparing addresses. Pods change all of them in one restart.
+- Excluding the logs of lost disks from the target. A false loss would then lose data, where now it only stops the cluster.
+
+## Markers
+
+A marker now names the data directory's path, the cluster and the incarnation's number. One for another path, another cluster or an earlier
+incarnation proves nothing, and is no sign of loss. Comparing the state counter was the first attempt: a wiped disk starts that counter again.
