@@ -11,13 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// sampleWeight makes the estimates follow about the last 64 intervals.
-	sampleWeight = 1.0 / 64
-	// asymptoticScore is the standard score above which the tail probability would underflow.
-	asymptoticScore = 30
-)
-
 // Config holds a detector's parameters. With regular heartbeats, phi reaches a Threshold of 8
 // after a silence of Interval + AcceptablePause + 5.61 * MinStandardDeviation.
 type Config struct {
@@ -74,11 +67,7 @@ func (d *Detector) ResetSilence(now clock.Instant) { d.silenceStart = max(d.sile
 
 // Phi returns the suspicion level at now. It is finite and not negative.
 func (d *Detector) Phi(now clock.Instant) float64 {
-	score := (float64(now.Sub(d.silenceStart)) - d.getExpectedSilence()) / d.getStandardDeviation()
-	if score > asymptoticScore {
-		return (score*score/2 + math.Log(score*math.Sqrt(2*math.Pi))) / math.Ln10
-	}
-	return max(0, -math.Log10(math.Erfc(score/math.Sqrt2)/2))
+	return computePhi((float64(now.Sub(d.silenceStart)) - d.getExpectedSilence()) / d.getStandardDeviation())
 }
 
 // Deadline returns the instant at which phi reaches the threshold if the silence continues.

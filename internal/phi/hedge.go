@@ -1,0 +1,29 @@
+package phi
+
+import "time"
+
+const (
+	// hedgeRatio is the share of requests that may be hedged in the long run.
+	hedgeRatio = 0.02
+	// maxHedgeBurst is how many hedges a caller may send at once after a healthy period.
+	maxHedgeBurst = 10
+)
+
+// HedgeBudget decides whether a request gets a second copy through another peer. The zero value is a
+// full budget. It is not safe for concurrent use.
+type HedgeBudget struct {
+	// spent is at most maxHedgeBurst.
+	spent float64
+}
+
+// RecordRequest adds the share of one first copy to the budget.
+func (b *HedgeBudget) RecordRequest() { b.spent = max(0, b.spent-hedgeRatio) }
+
+// TryHedge reports whether to hedge a request that has waited for wait at a peer with the given model.
+func (b *HedgeBudget) TryHedge(model *Model, wait time.Duration) bool {
+	if wait < model.GetTimeout() || b.spent+1 > maxHedgeBurst {
+		return false
+	}
+	b.spent++
+	return true
+}
