@@ -16,4 +16,5 @@ func addArchiveFlags(flags *pflag.FlagSet, options *archive.Options) {
 	addArchiveStoreFlags(flags, &options.Config)
 	flags.Var((*byteSize)(&options.WindowBytes), "local-window", "how much of the newest log a voter keeps although it is archived (default 64GiB)")
 	flags.DurationVar(&options.Interval, "archive-interval", 0, "longest wait of a committed event for its upload (default 1m)")
+	flags.StringVar(&options.AbandonedClusters, "abandon-clusters", "", "`ID,...` of earlier clusters of these voters in the archive, which an empty log may replace")
 }

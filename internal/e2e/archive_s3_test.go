@@ -150,8 +150,9 @@ func TestS3UploadSurvivesTheLossOfTheLeaderAndOfTheUploader(t *testing.T) {
 func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
 	t.Parallel()
 	proxy, secret := startS3Proxy(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	proxy.writeSecret(t, secret+"-wrong")
 	cluster := startPlannedCluster(t, planArchiveCluster(t, proxy.Config))
+	proxy.writeSecret(t, secret+"-wrong")
+	cluster.restartAll()
 	refused := cluster.waitForStatus(hasWarning("signature"))
 	proxy.writeSecret(t, secret)
 	store, err := objectstore.Open(proxy.Config)

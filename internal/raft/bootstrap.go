@@ -23,6 +23,7 @@ type bootstrap struct {
 	restoredFrom event.ClusterID
 	founders     Vector
 	proposals    [MaxVoters]event.ClusterID
+	isHeld       bool
 	isSynced     [MaxVoters]bool
 	// hasOtherLog is true for a founder whose log ends differently from this voter's.
 	hasOtherLog [MaxVoters]bool
@@ -142,10 +143,17 @@ func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
 	return b.restoredFrom.DeriveSuccessor([16]byte(digest[:]), start)
 }
 
+// HoldBootstrap keeps a new cluster from forming while isHeld. This voter can still join an established one.
+func (r *Replica) HoldBootstrap(now clock.Instant, isHeld bool) {
+	r.advanceTime(now)
+	r.bootstrap.isHeld = isHeld
+	r.advanceBootstrap()
+}
+
 func (r *Replica) advanceBootstrap() {
 	b, self := &r.bootstrap, r.config.Self
 	proposal := b.proposals[self]
-	if r.phase != PhaseBootstrapping || proposal.IsZero() || r.countPeers(func(id VoterID) bool { return b.proposals[id] != proposal }) > 0 {
+	if r.phase != PhaseBootstrapping || b.isHeld || proposal.IsZero() || r.countPeers(func(id VoterID) bool { return b.proposals[id] != proposal }) > 0 {
 		return
 	}
 	if b.written == 0 {

@@ -43,3 +43,22 @@ func TestAdoptingAClusterIDIsALossOnlyForAnEmptyDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldBootstrapStoresNoClusterID(t *testing.T) {
+	config := Config{VoterCount: 3, Address: "a:1", Limits: DefaultLimits, Random: rand.New(rand.NewPCG(1, 1))}
+	replica := NewReplica(config, 0, DiskImage{})
+	replica.HoldBootstrap(0, true)
+	founders := Vector{1: {Number: 1, Nonce: 3, Address: "b:1"}, 2: {Number: 1, Nonce: 5, Address: "c:1"}}
+	// The first round supplies the nonces, and the second agrees with the resulting proposal.
+	for range 2 {
+		for from := VoterID(1); from < 3; from++ {
+			replica.Step(0, &Message{Kind: KindBootstrap, From: from, Vector: founders, ClusterID: replica.bootstrap.proposals[0]})
+		}
+	}
+	if !replica.state.ClusterID.IsZero() {
+		t.Fatalf("the held replica stores cluster ID %s", replica.state.ClusterID)
+	}
+	if replica.HoldBootstrap(0, false); replica.state.ClusterID.IsZero() {
+		t.Error("the released replica stores no cluster ID")
+	}
+}

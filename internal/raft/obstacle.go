@@ -86,6 +86,8 @@ func (r *Replica) findBootstrapObstacle() (obstacle Obstacle, isMissing func(Vot
 		return ObstacleNoEstablishedPeer, isMissing
 	case r.countPeers(hasOtherLog) > 0:
 		return ObstacleFounderLogs, hasOtherLog
+	case b.isHeld && r.countPeers(isMissing) == 0:
+		return ObstacleNone, isMissing // The driver reports why it holds the bootstrap.
 	}
 	return ObstacleFounders, isMissing
 }

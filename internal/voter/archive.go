@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/archive"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/voterstore"
@@ -27,6 +29,9 @@ type tieredLog struct {
 	consensus *consensus
 	// archiver is nil without --archive.
 	archiver *archive.Archiver
+	// bootstrapObstacle, unless nil, is why this voter may not form a new cluster.
+	bootstrapObstacle atomic.Pointer[error]
+	logObstacleOnce   sync.Once
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
 	// releaseFailure, unless nil, is why retained segments stay on the disk.
@@ -35,7 +40,7 @@ type tieredLog struct {
 	checkpointProgress atomic.Pointer[service.CatchUpProgress]
 }
 
-func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*tieredLog, error) {
+func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, image raft.DiskImage) (*tieredLog, error) {
 	t, options := &tieredLog{Log: store.Log(), host: host, store: store, consensus: c}, host.Config.Archive
 	if !options.IsEnabled() {
 		return t, nil
@@ -48,12 +53,14 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus) (*ti
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Logger: c.logger,
 	})
+	t.holdBootstrap(image)
 	return t, err
 }
 
 // runArchiver calls fail if a write to the disk fails. A hung archive mount can keep it from returning.
 func (t *tieredLog) runArchiver(ctx context.Context, fail func(error)) {
 	if t.archiver != nil {
+		go t.releaseBootstrap(ctx)
 		go t.releaseSegments(ctx)
 		if err := t.archiver.Run(ctx); err != nil {
 			fail(err)
@@ -70,6 +77,9 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	}
 	if failure := t.releaseFailure.Load(); failure != nil {
 		warnings = append(warnings, (*failure).Error())
+	}
+	if obstacle := t.bootstrapObstacle.Load(); obstacle != nil && t.GetClusterID().IsZero() {
+		warnings = append(warnings, (*obstacle).Error())
 	}
 	status.Warnings = append(status.Warnings, warnings...)
 	if progress := t.checkpointProgress.Load(); progress != nil {

@@ -64,6 +64,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	defer stopServing(nil)
 	defer context.AfterFunc(ctx, func() {
 		c.transferBeforeStop(serving)
+		c.history.waitForSuccessor(serving)
 		stopServing(nil)
 	})()
 	storage := &storage{store: store, consensus: c, fail: stopServing}
@@ -93,6 +94,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
 		return cause
 	}
+	c.history.uploadBeforeExit()
 	return err
 }
 
@@ -124,7 +126,7 @@ func openStore(ctx context.Context, config member.Config, names []string) (store
 func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
 	config := host.Config
 	c = newConsensus(host, names, image)
-	if c.history, err = newTieredLog(host, store, c); err != nil {
+	if c.history, err = newTieredLog(host, store, c, image); err != nil {
 		return nil, err
 	}
 	c.log = host.NewFeed(c.history, image.Committed)

@@ -3,7 +3,8 @@
 //	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
 //	DATA/log/                    the segments of a segment.Log
 //	DATA/checkpoint/             the files of a CheckpointCopy
-//	DATA/restored                marks a directory that was built from an archive
+//	DATA/restored                marks a directory that a restore built
+//	DATA/retained/               the RetainedSegments
 //	RUNTIME/NAME.marker          the freshness marker
 //
 // The package starts no goroutine, reads no clock and is deterministic.
