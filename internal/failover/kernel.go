@@ -60,6 +60,14 @@ func (m *Monitor) ObserveDisconnection() { m.kernel.connectionCount-- }
 // ObserveRefusal reports that the leader's port refused a witness connection.
 func (m *Monitor) ObserveRefusal(now clock.Instant) { m.recordExit(now, KernelRefusing) }
 
+// ObserveEndOfMessages reports the end of a Raft connection to the voter called name. Messages that
+// an exited leader left in a socket withdraw the suspicion of it, and this follows the last of them.
+func (m *Monitor) ObserveEndOfMessages(now clock.Instant, name string) {
+	if name == m.leader && m.kernel.processID != 0 && m.kernel.exitState != "" {
+		m.checkAt = min(m.checkAt, now)
+	}
+}
+
 // ObserveAcknowledgement reports that a witness connection has received a TCP segment since the
 // previous probe. The driver checks for that before each Tick.
 func (m *Monitor) ObserveAcknowledgement(now clock.Instant) {

@@ -58,7 +58,7 @@ type Monitor struct {
 	checkAt   clock.Instant
 	kernel    kernelView
 	allowance allowancePolicy
-	// suspicion has a Reason from ActionSuspect until the next heartbeat.
+	// suspicion has a Reason from ActionSuspect until the next WatchLeader.
 	suspicion Evidence
 }
 
@@ -67,33 +67,41 @@ func NewMonitor() *Monitor {
 	return &Monitor{allowance: allowancePolicy{processNonces: map[string]uint64{}, raisedUntil: math.MinInt64}}
 }
 
-// ObserveHeartbeat records a heartbeat from the leader of term. If it returns true, the monitor
-// has begun to watch that leader: the driver replaces its witness connections, and reports
-// nothing more of the old ones. isUnanswered is the heartbeat's raft.FlagUnanswered.
+// ObserveHeartbeat is WatchLeader for a heartbeat, which is also a sample for phi. isUnanswered is its raft.FlagUnanswered.
 func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader string, isUnanswered bool) (isNewLeader bool) {
 	if term < m.term {
 		return false
 	}
+	unansweredDuration := m.unansweredDuration + now.Sub(m.silenceStart)
+	isNewLeader = m.WatchLeader(now, term, leader)
+	m.detector.ObserveHeartbeat(now)
+	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
+	if isUnanswered && !isNewLeader {
+		m.unansweredDuration = unansweredDuration
+	}
+	return isNewLeader
+}
+
+// WatchLeader starts a new silence of the leader of term, the highest so far, and ends a suspicion of
+// it. If it returns true, that leader is new: the driver replaces its witness connections, and
+// reports nothing more of the old ones.
+func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string) (isNewLeader bool) {
 	if isNewLeader = term != m.term || leader != m.leader; isNewLeader {
 		m.ClearLeader()
 		m.term, m.leader, m.detector = term, leader, phi.New(phiConfig, now)
 	}
-	m.detector.ObserveHeartbeat(now)
+	m.detector.ResetSilence(now)
 	m.allowance.recordHeartbeat(term)
-	m.unansweredDuration += now.Sub(m.silenceStart)
-	if !isUnanswered || isNewLeader {
-		m.unansweredDuration = 0
-	}
-	m.silenceStart, m.suspicion = now, Evidence{}
+	m.silenceStart, m.suspicion, m.unansweredDuration = now, Evidence{}, 0
 	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
 	m.kernel.probeCount, m.kernel.unacknowledgedCount = 0, 0
 	return isNewLeader
 }
 
-// ClearLeader stops watching until the next heartbeat. The driver closes its witness connections.
+// ClearLeader stops watching until the next WatchLeader. The driver closes its witness connections.
 func (m *Monitor) ClearLeader() {
 	// The other voters can depose a silent leader just before this one would suspect it.
-	if m.isWatching() && m.kernel.getState() == KernelSilent {
+	if m.IsWatching() && m.kernel.getState() == KernelSilent {
 		m.allowance.recordSilence(m.leader, m.term)
 	}
 	m.leader, m.kernel = "", kernelView{}
@@ -120,7 +128,7 @@ func (m *Monitor) ObserveOwnDeposition(now clock.Instant) {
 
 // NextDeadline returns when Tick next has work, or clock.Never. Any input may change it.
 func (m *Monitor) NextDeadline() clock.Instant {
-	if !m.isWatching() {
+	if !m.IsWatching() {
 		return clock.Never
 	}
 	return m.checkAt
@@ -182,4 +190,5 @@ func (m *Monitor) GetEvidence(now clock.Instant) Evidence {
 	return evidence
 }
 
-func (m *Monitor) isWatching() bool { return m.leader != "" && m.suspicion.Reason == ReasonNone }
+// IsWatching reports whether the monitor has a leader that it does not yet suspect.
+func (m *Monitor) IsWatching() bool { return m.leader != "" && m.suspicion.Reason == ReasonNone }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
@@ -37,12 +38,12 @@ func BenchmarkAppend(b *testing.B) {
 	var pipeline *Pipeline
 	pipeline, _ = runPipeline(b, Config{FS: vfs.OS, IndexDirectory: b.TempDir(), Log: log, Propose: func(batch event.Batch) bool {
 		log <- batch
-		pipeline.Commit(batch.Tip())
+		pipeline.ApplyControl(node.Control{Kind: node.ControlCommit, Tip: batch.Tip()})
 		return true
 	}})
 	first := event.BuildBatch(event.Tip{}, 1, 0, 0, nil)
 	log <- first
-	pipeline.Lead(first.Tip())
+	pipeline.ApplyControl(node.Control{Kind: node.ControlLead, Tip: first.Tip()})
 	payload := make([]byte, 522)
 	b.ReportAllocs()
 	b.ResetTimer()

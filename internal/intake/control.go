@@ -3,7 +3,6 @@ package intake
 import (
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -34,13 +33,8 @@ func (p *Pipeline) SubmitFeatureLevel(term event.Term, level wire.FeatureLevel) 
 	p.records.queue.RequestFeatureLevel(term, level)
 }
 
-// buildBatch returns the next batch of control records or else of appends, or nil.
-func (d *driver) buildBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
+func (d *driver) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.Draft {
 	d.records.mutex.Lock()
-	batch := d.current.NextControlBatch(&d.records.queue, timestamp)
-	d.records.mutex.Unlock()
-	if batch != nil {
-		return batch
-	}
-	return d.current.NextBatch(now, timestamp)
+	defer d.records.mutex.Unlock()
+	return current.NextControlBatch(&d.records.queue, timestamp)
 }

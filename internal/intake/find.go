@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
@@ -47,10 +48,10 @@ func (p *Pipeline) runLookup(ctx context.Context, requestID string) (dedup.Resul
 	if err := p.findSlots.Acquire(ctx, 1); err != nil {
 		return dedup.Result{}, newLookupError(err)
 	}
-	var lookup completedLookup
+	var lookup node.Lookup
 	done := make(chan struct{})
 	complete := func(result dedup.Result, err error) {
-		lookup.result, lookup.err = result, err
+		lookup.Result, lookup.Err = result, err
 		p.findSlots.Release(1)
 		close(done)
 	}
@@ -60,10 +61,10 @@ func (p *Pipeline) runLookup(ctx context.Context, requestID string) (dedup.Resul
 	if err := p.receiveFrom(ctx, done); err != nil {
 		return dedup.Result{}, err
 	}
-	if lookup.err != nil {
-		return dedup.Result{}, newLookupError(lookup.err)
+	if lookup.Err != nil {
+		return dedup.Result{}, newLookupError(lookup.Err)
 	}
-	return lookup.result, nil
+	return lookup.Result, nil
 }
 
 // receiveFrom waits for channel, and fails when ctx ends or the Pipeline stops.

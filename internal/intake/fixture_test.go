@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -126,17 +127,17 @@ func (v *fakeVoter) proposeBatch(batch event.Batch) bool {
 		v.batches = append(v.batches, batch)
 	default:
 		v.commitLocked(batch)
-		v.Commit(v.committed)
+		v.ApplyControl(node.Control{Kind: node.ControlCommit, Tip: v.committed})
 	}
 	return true
 }
 
 func (v *fakeVoter) becomeLeader() {
 	v.runLocked(func() {
-		v.StepDown()
+		v.ApplyControl(node.Control{Kind: node.ControlStepDown})
 		v.leaderTerm, v.hasLostQuorum = v.committed.Term+1, false
 		v.commitLocked(event.BuildBatch(v.committed, v.leaderTerm, 0, 0, nil))
-		v.Lead(v.committed)
+		v.ApplyControl(node.Control{Kind: node.ControlLead, Tip: v.committed})
 	})
 }
 

@@ -4,57 +4,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quorlog/quorlog/internal/chain"
-	"github.com/quorlog/quorlog/internal/dedup"
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-// maxRefusedLinks bounds inputs.refusedLinks. Beyond it, successors are refused at their deadlines.
+// maxRefusedLinks bounds node.Inputs.RefusedLinks. Beyond it, successors are refused at their deadlines.
 const maxRefusedLinks = 16 << 10
-
-type controlKind uint8
-
-const (
-	controlLead controlKind = iota
-	controlCommit
-	controlStepDown
-	controlAdmission
-	controlStop
-)
-
-// control is one call from the voter.
-type control struct {
-	kind      controlKind
-	tip       event.Tip
-	admission Admission
-}
-
-// completedLookup is a worker's result for the sequencer that asked, whose term may be over.
-type completedLookup struct {
-	requester *sequencer.Sequencer
-	requestID string
-	result    dedup.Result
-	err       error
-}
-
-// inputs is what arrived during one step of the driver.
-type inputs struct {
-	controls []control
-	lookups  []completedLookup
-	requests []sequencer.Request
-	// refusedLinks belong to the appends for which the inbox had no capacity.
-	refusedLinks []chain.Link
-}
-
-// reset keeps the slices' capacity.
-func (i *inputs) reset() {
-	clear(i.lookups)
-	clear(i.requests)
-	i.controls, i.lookups, i.requests = i.controls[:0], i.lookups[:0], i.requests[:0]
-	i.refusedLinks = nil
-}
 
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to swap
 // slices, so that neither connection goroutines nor the Raft mutex wait for sequencing.
@@ -64,7 +20,7 @@ type inbox struct {
 	isTrimDue       atomic.Bool
 
 	mutex        sync.Mutex
-	queued       inputs
+	queued       node.Inputs
 	requestBytes int
 	isLeading    bool
 	isStopped    bool
@@ -83,12 +39,12 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 		err = sequencer.ErrNotLeader
 	case b.requestBytes >= b.maxRequestBytes:
 		err = sequencer.ErrQueueFull
-		if !request.Link.IsZero() && len(b.queued.refusedLinks) < maxRefusedLinks {
-			b.queued.refusedLinks = append(b.queued.refusedLinks, request.Link)
+		if !request.Link.IsZero() && len(b.queued.RefusedLinks) < maxRefusedLinks {
+			b.queued.RefusedLinks = append(b.queued.RefusedLinks, request.Link)
 		}
 	default:
-		isFirst = len(b.queued.requests) == 0
-		b.queued.requests = append(b.queued.requests, *request)
+		isFirst = len(b.queued.Requests) == 0
+		b.queued.Requests = append(b.queued.Requests, *request)
 		b.requestBytes += sequencer.GetQueuedBytes(&request.Append)
 	}
 	b.mutex.Unlock()
@@ -98,40 +54,41 @@ func (b *inbox) addRequest(request *sequencer.Request) (err error) {
 	return err
 }
 
-// addControl lets a control supersede a directly preceding one of the same kind.
-func (b *inbox) addControl(added control) {
+// addControl lets a control supersede a directly preceding one of the same kind. No control follows one that isFinal.
+func (b *inbox) addControl(added node.Control, isFinal bool) {
 	defer b.wakeup.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isStopped {
 		return
 	}
-	if added.kind != controlCommit && added.kind != controlAdmission {
-		b.isLeading, b.isStopped = added.kind == controlLead, added.kind == controlStop
+	if added.Kind == node.ControlLead || added.Kind == node.ControlStepDown {
+		b.isLeading, b.isStopped = added.Kind == node.ControlLead, isFinal
 	}
-	if last := len(b.queued.controls) - 1; last >= 0 && b.queued.controls[last].kind == added.kind {
-		b.queued.controls = b.queued.controls[:last]
+	if last := len(b.queued.Controls) - 1; last >= 0 && b.queued.Controls[last].Kind == added.Kind {
+		b.queued.Controls = b.queued.Controls[:last]
 	}
-	b.queued.controls = append(b.queued.controls, added)
+	b.queued.Controls = append(b.queued.Controls, added)
 }
 
-func (b *inbox) addLookup(added completedLookup) {
+func (b *inbox) addLookup(added node.Lookup) {
 	b.mutex.Lock()
-	b.queued.lookups = append(b.queued.lookups, added)
+	b.queued.Lookups = append(b.queued.Lookups, added)
 	b.mutex.Unlock()
 	b.wakeup.Notify()
 }
 
 // swapInputs exchanges the queued inputs with the empty ones in target.
-func (b *inbox) swapInputs(target *inputs, includesRequests bool) {
+func (b *inbox) swapInputs(target *node.Inputs, includesRequests bool) (isStopped bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	target.controls, b.queued.controls = b.queued.controls, target.controls
-	target.lookups, b.queued.lookups = b.queued.lookups, target.lookups
+	target.Controls, b.queued.Controls = b.queued.Controls, target.Controls
+	target.Lookups, b.queued.Lookups = b.queued.Lookups, target.Lookups
 	if includesRequests {
-		target.requests, b.queued.requests, b.requestBytes = b.queued.requests, target.requests, 0
-		target.refusedLinks, b.queued.refusedLinks = b.queued.refusedLinks, nil
+		target.Requests, b.queued.Requests, b.requestBytes = b.queued.Requests, target.Requests, 0
+		target.RefusedLinks, b.queued.RefusedLinks = b.queued.RefusedLinks, nil
 	}
+	return b.isStopped
 }
 
 func (b *inbox) isLeader() bool {

@@ -1,8 +1,8 @@
 // Package intake runs a voter's exactly-once path. On every voter it keeps the request ID index
-// current. On the leader it drives the sequencer:
+// current. On the leader it drives node.Sequencing:
 //
 //	Append (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
-//	Commit                    -> inbox -> sequencing goroutine -> delivery goroutines -> callbacks
+//	ApplyControl              -> inbox -> sequencing goroutine -> delivery goroutines -> callbacks
 //
 // Lookups that need the disk or the log leave that path for a pool of workers.
 package intake
@@ -22,20 +22,11 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
-)
-
-// Admission tells the Pipeline whether the log can take new batches.
-type Admission = sequencer.Admission
-
-// The admission states.
-const (
-	AdmissionOpen        = sequencer.AdmissionOpen
-	AdmissionPaused      = sequencer.AdmissionPaused
-	AdmissionStorageFull = sequencer.AdmissionStorageFull
 )
 
 // Distances between the log and the index, for IsIndexCurrent.
@@ -76,9 +67,6 @@ type Config struct {
 }
 
 // Pipeline implements service.Appender and service.RequestFinder for a voter.
-//
-// Lead, Commit, StepDown and SetAdmission must be called in the order of their causes. They
-// never block, and call neither Propose nor a callback.
 type Pipeline struct {
 	config  Config
 	index   *dedup.Index
@@ -133,7 +121,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	}
 	group.Go((&driver{Pipeline: p}).run)
 	<-ctx.Done()
-	p.inbox.addControl(control{kind: controlStop})
+	p.inbox.addControl(node.Control{Kind: node.ControlStepDown}, true)
 	close(p.stopped)
 	group.Wait()
 	return nil
@@ -160,22 +148,9 @@ func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline 
 	}
 }
 
-// Lead starts ordering appends in tip.Term. tip is the term's first batch; it is committed,
-// is published to Log, and ends the log.
-func (p *Pipeline) Lead(tip event.Tip) { p.inbox.addControl(control{kind: controlLead, tip: tip}) }
-
-// Commit acknowledges the proposed batches through tip, which is already published to Log.
-func (p *Pipeline) Commit(tip event.Tip) { p.inbox.addControl(control{kind: controlCommit, tip: tip}) }
-
-// StepDown ends proposed, uncommitted appends as problem.OutcomeUnknown, and the others as
-// problem.NotLeader.
-func (p *Pipeline) StepDown() { p.inbox.addControl(control{kind: controlStepDown}) }
-
-// SetAdmission sets the admission state, which persists across terms. Batches that are being
-// built during the call may still be proposed.
-func (p *Pipeline) SetAdmission(admission Admission) {
-	p.inbox.addControl(control{kind: controlAdmission, admission: admission})
-}
+// ApplyControl takes the controls of node.Consensus in order. The batches through control.Tip are
+// already published to Log. It never blocks, and calls neither Propose nor a callback.
+func (p *Pipeline) ApplyControl(control node.Control) { p.inbox.addControl(control, false) }
 
 // IsIndexCurrent reports whether this voter could order appends without a long wait for its
 // index. A voter for which it is false should not campaign, and a leader should transfer.

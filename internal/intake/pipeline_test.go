@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
@@ -23,19 +24,19 @@ func TestOutcomesAcrossLeadershipChanges(t *testing.T) {
 		voter.runLocked(func() { voter.hasLostQuorum = true })
 		proposed := voter.startAppend("truncated", "")
 		synctest.Wait()
-		voter.SetAdmission(AdmissionPaused)
+		voter.ApplyControl(node.Control{Kind: node.ControlAdmission, Admission: sequencer.AdmissionPaused})
 		queued := voter.startAppend("queued", "")
 		synctest.Wait()
-		voter.StepDown()
+		voter.ApplyControl(node.Control{Kind: node.ControlStepDown})
 		voter.requireError(proposed, problem.OutcomeUnknown)
 		voter.requireError(queued, problem.NotLeader)
 		voter.requireError(voter.startAppend("late", ""), problem.NotLeader)
 
-		voter.SetAdmission(AdmissionStorageFull)
+		voter.ApplyControl(node.Control{Kind: node.ControlAdmission, Admission: sequencer.AdmissionStorageFull})
 		voter.becomeLeader()
 		voter.requireError(voter.startAppend("truncated", ""), problem.StorageFull)
 		voter.requireReceipt("committed", 0, true)
-		voter.SetAdmission(AdmissionOpen)
+		voter.ApplyControl(node.Control{Kind: node.ControlAdmission, Admission: sequencer.AdmissionOpen})
 		voter.requireReceipt("truncated", 1, false)
 
 		voter.runLocked(func() { voter.leaderTerm = 0 })
@@ -70,7 +71,7 @@ func TestBlockedProposeBoundsInbox(t *testing.T) {
 			return false
 		}})
 		voter := &fakeVoter{t: t, Pipeline: pipeline}
-		voter.Lead(event.Tip{Index: 1, Term: 1})
+		voter.ApplyControl(node.Control{Kind: node.ControlLead, Tip: event.Tip{Index: 1, Term: 1}})
 		voter.startAppend("blocked", "")
 		synctest.Wait()
 		var unanswered sync.WaitGroup
@@ -122,7 +123,7 @@ func TestFindRequest(t *testing.T) {
 		synctest.Wait()
 		requireResult("uncommitted", event.Receipt{}, problem.NotFound)
 		requireResult("uncached", event.Receipt{}, problem.Lagging)
-		voter.StepDown()
+		voter.ApplyControl(node.Control{Kind: node.ControlStepDown})
 		requireResult("0", event.Receipt{}, problem.NotLeader)
 	})
 }

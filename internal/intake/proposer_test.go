@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -46,7 +47,7 @@ func TestChainLearnsOfAnEndedTermAfterItsAcknowledgements(t *testing.T) {
 		results <- appendResult{err: err}
 	})
 	<-committed
-	voter.StepDown()
+	voter.ApplyControl(node.Control{Kind: node.ControlStepDown})
 	voter.AppendLinked(newAppend("b", "a"), chain.Link{ChainID: 1, Sequence: 1}, deadline, func(_ event.Receipt, err error) {
 		results <- appendResult{err: err}
 	})

@@ -13,8 +13,8 @@ func (p *Pipeline) TrimQueues() {
 // capacity. The inbox's slices alternate with these, and are trimmed by a later call.
 func (d *driver) trimQueues() {
 	d.inbox.isTrimDue.Store(false)
-	d.arrived.requests, d.arrived.lookups = capacity.Trim(d.arrived.requests), capacity.Trim(d.arrived.lookups)
-	if d.current != nil {
-		d.current.TrimQueues()
+	d.arrived.Requests, d.arrived.Lookups = capacity.Trim(d.arrived.Requests), capacity.Trim(d.arrived.Lookups)
+	if current := d.sequencing.GetSequencer(); current != nil {
+		current.TrimQueues()
 	}
 }

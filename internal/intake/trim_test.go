@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/node"
+	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -15,7 +17,7 @@ func TestLeaderReleasesTheMemoryOfItsBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		voter := newLeader(t, vfs.NewMemory())
 		voter.requireReceipt("first", 0, false)
-		voter.SetAdmission(AdmissionPaused)
+		voter.ApplyControl(node.Control{Kind: node.ControlAdmission, Admission: sequencer.AdmissionPaused})
 		synctest.Wait()
 		measureGrowthBytes := servicetest.TrackHeap(t)
 		for number := range 50_000 {
@@ -29,7 +31,7 @@ func TestLeaderReleasesTheMemoryOfItsBacklog(t *testing.T) {
 		if growth := measureGrowthBytes(); growth > 256<<10 {
 			t.Errorf("the heap grew by %d bytes, expected at most 256 KiB", growth)
 		}
-		voter.SetAdmission(AdmissionOpen)
+		voter.ApplyControl(node.Control{Kind: node.ControlAdmission, Admission: sequencer.AdmissionOpen})
 		voter.requireReceipt("first", 0, true)
 		voter.requireReceipt("second", 1, false)
 	})

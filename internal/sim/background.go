@@ -24,9 +24,10 @@ func (v *voter) runBackgroundWork() {
 		v.replica.SetHealth(raft.Health{HasDivergedPeer: hasDivergedPeer})
 		return
 	}
+	v.checkExitDetection()
 	v.updateIndex()
 	v.updateState()
-	v.advanceSequencer()
+	v.intake.runStep()
 	isCatchingUp := v.summary.CatchUp != raft.CatchUpNone && !d.isCatchUpStalled
 	if isCatchingUp {
 		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {

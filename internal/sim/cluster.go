@@ -1,7 +1,7 @@
 // Package sim runs quorlog's production protocol and storage code on a virtual clock, network and
 // disk. One seed chooses the cluster, its limits, the workload and the faults.
 //
-// It composes raft, voterstore, segment, dedup, sequencer, forward and feedplan as the roles do,
+// It composes node, voterstore, segment, dedup, forward and feedplan as the roles do,
 // without their goroutines. Safety is checked at each step, and progress after healing.
 package sim
 
@@ -25,6 +25,8 @@ type settings struct {
 	// indexHashMask below all ones makes request IDs collide in the index.
 	indexHashMask uint64
 	maxDiskDelay  time.Duration
+	// maxWakeupDelay bounds the hand-off between two goroutines of a voter.
+	maxWakeupDelay time.Duration
 }
 
 type cluster struct {
@@ -86,6 +88,13 @@ func (c *cluster) startAll() {
 	for _, current := range c.hosts {
 		current.start()
 	}
+}
+
+func (c *cluster) listVoterNames() (names []string) {
+	for _, v := range c.voters {
+		names = append(names, v.name)
+	}
+	return names
 }
 
 func (c *cluster) getMajority() int { return c.voterCount/2 + 1 }

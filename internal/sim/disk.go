@@ -49,13 +49,9 @@ type disk struct {
 
 func (v *voter) getStoreConfig() voterstore.Config {
 	c, d := v.cluster, &v.disk
-	var names []string
-	for _, peer := range c.voters {
-		names = append(names, peer.name)
-	}
 	return voterstore.Config{
 		FS: d.data, RuntimeFS: d.runtime, DataDirectory: dataDirectory, RuntimeDirectory: "/run",
-		BootID: fmt.Sprint(d.bootCount), Name: v.name, VoterNames: names, SegmentBytes: c.segmentBytes,
+		BootID: fmt.Sprint(d.bootCount), Name: v.name, VoterNames: c.listVoterNames(), SegmentBytes: c.segmentBytes,
 	}
 }
 

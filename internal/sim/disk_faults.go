@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -31,9 +32,13 @@ func (v *voter) killAfter(operationCount int) {
 	d.data.Kill()
 	d.runtime.Kill()
 	v.stop()
+	v.witness = nil
+	v.resetWitnessConns()
 	for _, peer := range c.machines {
 		if nonce := v.nonce; peer != v && peer.id != v.id {
-			c.network.sendOnce(v.host, peer.host, func() { peer.replica.ReportDisconnect(v.id, nonce) })
+			c.network.sendOnce(v.host, peer.host, func() {
+				peer.applyReplicaInput(func(now clock.Instant) { peer.node.ReportDisconnect(now, v.id, nonce) })
+			})
 		}
 	}
 }
@@ -57,6 +62,7 @@ func (d *disk) setFaultHook(hook vfs.FaultHook) {
 
 // cutPower drops or tears unsynced writes, and invalidates the freshness marker.
 func (v *voter) cutPower() {
+	v.isPoweredOff = true
 	v.kill()
 	v.cluster.tracef("%s loses power", v.name)
 	v.disk.data.Crash(v.cluster.random)

@@ -19,6 +19,7 @@ func (s *script) expectDuplicate(requestID string, original event.Receipt) {
 func TestIndexFollowsTruncationAcrossCrash(t *testing.T) {
 	runScript(t, func(s *script) {
 		count := 2 * s.indexTableEntries
+		s.allowCandidates()
 		s.partitionVoters(s.a)
 		s.proposeAppends(s.a, "truncated", count)
 		s.electLeader(s.b)

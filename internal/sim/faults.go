@@ -69,9 +69,7 @@ func (f *faultInjector) drawHost() *host {
 
 func (f *faultInjector) killVoter() {
 	target := f.drawVoter()
-	if target.kill(); target.summary.Leader == target.id {
-		f.accuseLeader()
-	}
+	target.kill()
 	f.scheduleUndo(target.start)
 }
 
@@ -211,7 +209,7 @@ func (f *faultInjector) corruptDisk() {
 	}
 }
 
-// accuseLeader is failure detection, right or wrong.
+// accuseLeader is a verdict of every monitor without any evidence. No promise may depend on their being right.
 func (c *cluster) accuseLeader() {
 	for _, observer := range c.voters {
 		observer.schedule(c.drawDuration(0, 3*time.Millisecond), observer.suspectLeader)

@@ -92,6 +92,7 @@ func TestDelayedAcknowledgementOfWipedVoterIsNotCounted(t *testing.T) {
 // acknowledgeAroundWipe lets B acknowledge an entry, lose it and recover from three voters that
 // lack it. One of them, C, then acknowledges it.
 func acknowledgeAroundWipe(s *script) {
+	s.allowCandidates() // The others find the host of A silent.
 	s.partitionVoters(s.a, s.b)
 	s.proposeAppend(s.a, "entry")
 	s.partitionVoters(s.a)

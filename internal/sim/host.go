@@ -16,6 +16,8 @@ type host struct {
 	processID int
 	isRunning bool
 	isPaused  bool
+	// isPoweredOff is true while the kernel answers nothing either.
+	isPoweredOff bool
 	// isRemoved is true for a machine that never starts again.
 	isRemoved bool
 	// deferred are the actions that became due during a pause.
@@ -33,7 +35,7 @@ func (h *host) getTime() clock.Instant { return h.cluster.now.Add(h.clockJump) }
 func (h *host) start() {
 	if !h.isRunning && !h.isRemoved {
 		h.cluster.tracef("%s starts", h.name)
-		h.processID, h.isRunning = h.processID+1, true
+		h.processID, h.isRunning, h.isPoweredOff = h.processID+1, true, false
 		h.boot()
 	}
 }

@@ -3,31 +3,32 @@ package sim
 import (
 	"path"
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-var notLeaderOutcome = forward.Outcome{Problem: problem.Convert(sequencer.ErrNotLeader, problem.NotLeader)}
-
-// intake is a voter process's request ID index, and its work as the leader.
+// intake is a voter process's request ID index, and its node.SequencingDriver.
 type intake struct {
-	index *dedup.Index
-	// sequencer is nil unless the voter is serving in tip.Term.
-	sequencer *sequencer.Sequencer
-	// tip is the last batch that the sequencer built.
-	tip   event.Tip
-	reads []pendingRead
+	voter      *voter
+	index      *dedup.Index
+	sequencing *node.Sequencing
+	// queued are the inputs of the next step, which stepTimer runs.
+	queued    node.Inputs
+	stepTimer *timer
+	// encoding holds the drafts that are not yet proposed, and tip is the batch before them.
+	encoding      []*event.Draft
+	tip           event.Tip
+	rejectedCount int
 }
 
 type pendingRead struct {
-	round raft.ReadRound
+	node.Read
 	reply func(forward.Outcome)
 }
 
@@ -39,7 +40,8 @@ func (v *voter) openIndex() {
 		MemoryBytes: 64 << 10, MaxTableEntries: c.indexTableEntries,
 	})
 	c.checker.requireSuccess(err)
-	v.intake = intake{index: index}
+	v.intake = &intake{voter: v, index: index}
+	v.intake.sequencing, v.intake.stepTimer = node.NewSequencing(v.intake, c.sequencerLimits), v.newTimer(v.intake.runStep)
 }
 
 // updateIndex lags behind the commit index by a random amount, as the indexing goroutine does.
@@ -65,101 +67,122 @@ func (v *voter) maintainIndex() {
 	}
 }
 
-// updateIntake follows a change of the replica's summary.
-func (v *voter) updateIntake() {
-	in, summary := &v.intake, &v.summary
-	if in.sequencer != nil && summary.Commit.Term == in.tip.Term {
-		in.sequencer.Commit(summary.Commit)
+func (in *intake) addControls(controls []node.Control) {
+	if len(controls) > 0 {
+		in.queued.Controls = append(in.queued.Controls, controls...)
+		in.scheduleStep()
 	}
-	switch {
-	case in.sequencer != nil && !summary.IsServing:
-		in.sequencer.StepDown(0)
-		in.sequencer.TakeReplies().Deliver()
-		in.sequencer = nil
-	case in.sequencer == nil && summary.IsServing:
-		in.sequencer, in.tip = sequencer.New(v.cluster.sequencerLimits, summary.Commit), summary.Commit
-		in.index.CheckLeaderTip(summary.Commit)
-	case in.sequencer != nil:
-		v.schedule(0, v.advanceSequencer)
+}
+
+// scheduleStep lets the sequencing goroutine lag behind its inputs.
+func (in *intake) scheduleStep() {
+	in.stepTimer.requestCall(in.voter.getTime().Add(in.voter.cluster.drawDuration(0, in.voter.cluster.maxWakeupDelay)))
+}
+
+func (in *intake) runStep() {
+	inputs := in.queued
+	in.queued = node.Inputs{}
+	in.sequencing.ApplyInputs(in.voter.getTime(), &inputs)
+	for hasProposed := true; hasProposed; {
+		hasProposed = in.sequencing.ProposeBatch(in.voter.getTime(), in.index.GetIndexedOffset())
 	}
-	in.reads = slices.DeleteFunc(in.reads, func(read pendingRead) bool {
-		switch {
-		case summary.ConfirmedRound >= read.round:
-			read.reply(forward.Outcome{Commit: summary.Commit})
-		case summary.Leader != v.id:
-			read.reply(notLeaderOutcome)
-		default:
-			return false
+}
+
+func (in *intake) StartTerm(tip event.Tip) {
+	in.tip, in.rejectedCount = tip, 0
+	in.index.CheckLeaderTip(tip)
+}
+
+func (in *intake) StartProposal(draft *event.Draft) {
+	if in.encoding = append(in.encoding, draft); len(in.encoding) == 1 {
+		in.voter.schedule(in.voter.cluster.drawDuration(0, in.voter.cluster.maxWakeupDelay), in.proposeDrafts)
+	}
+}
+
+func (in *intake) proposeDrafts() {
+	drafts := in.encoding
+	in.encoding = nil
+	for _, draft := range drafts {
+		batch := draft.Encode(event.CodecNone).ChainTo(in.tip)
+		in.tip = batch.Tip()
+		in.voter.applyReplicaInput(func(now clock.Instant) {
+			if in.HasRejection() || !in.voter.replica.Propose(now, batch) {
+				in.rejectedCount++
+			}
+		})
+	}
+}
+
+func (in *intake) HasRejection() bool { return in.rejectedCount > 0 }
+
+func (in *intake) FinishTerm() (rejectedCount int) {
+	in.proposeDrafts()
+	return in.rejectedCount
+}
+
+// StartLookup delivers a result that is stale by then, so the sequencer must check again.
+func (in *intake) StartLookup(lookup node.Lookup) error {
+	c := in.voter.cluster
+	lookup.Result, lookup.Err = in.index.Lookup(lookup.RequestID, c.checker.getBatchAt)
+	in.voter.schedule(c.drawDuration(0, 10*c.maxDiskDelay), func() {
+		in.queued.Lookups = append(in.queued.Lookups, lookup)
+		in.runStep()
+	})
+	return nil
+}
+
+func (in *intake) StartDelivery(replies sequencer.Replies) { replies.Deliver() }
+
+func (in *intake) BuildControlBatch(current *sequencer.Sequencer, timestamp event.Timestamp) *event.Draft {
+	return current.NextControlBatch(&in.voter.state.queue, timestamp)
+}
+
+func (in *intake) SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp {
+	v := in.voter
+	timestamp := v.logClock.SelectTimestamp(now, v.readWallClock(), logTime)
+	v.cluster.checker.checkTimestamp(v, timestamp)
+	return timestamp
+}
+
+func (v *voter) answerReads() {
+	v.reads = slices.DeleteFunc(v.reads, func(read pendingRead) bool {
+		isDecided := read.IsDecided(&v.summary)
+		if isDecided {
+			commit, err := read.GetResult(&v.summary)
+			read.reply(forward.Outcome{Commit: commit, Problem: convertError(err)})
 		}
-		return true
+		return isDecided
 	})
 }
 
-func (v *voter) advanceSequencer() {
-	current := v.intake.sequencer
-	if current == nil {
-		return
+func convertError(err error) *problem.Error {
+	if err == nil {
+		return nil
 	}
-	current.SetAdmission(sequencer.SelectAdmission(v.summary.IsStorageExhausted, v.summary.IsCommitStalled, v.summary.IsTransferring || v.summary.IsBacklogged))
-	current.SetIndexedOffset(v.intake.index.GetIndexedOffset())
-	timestamp := v.logClock.SelectTimestamp(v.getTime(), v.readWallClock(), v.intake.tip.Timestamp)
-	v.cluster.checker.checkTimestamp(v, timestamp)
-	buildBatch := func() *event.Draft {
-		if draft := current.NextControlBatch(&v.state.queue, timestamp); draft != nil {
-			return draft
-		}
-		return current.NextBatch(v.getTime(), timestamp)
-	}
-	for draft := buildBatch(); draft != nil; draft = buildBatch() {
-		batch := draft.Encode(event.CodecNone).ChainTo(v.intake.tip)
-		v.intake.tip = batch.Tip()
-		v.applyReplicaInput(func(now clock.Instant) { v.replica.Propose(now, batch) })
-	}
-	for requestID, exists := current.NextLookup(); exists; requestID, exists = current.NextLookup() {
-		// The result is stale by the time that it arrives, so the sequencer must check again.
-		result, err := v.intake.index.Lookup(requestID, v.cluster.checker.getBatchAt)
-		v.schedule(v.cluster.drawDuration(0, 10*v.cluster.maxDiskDelay), v.bindLookup(current, requestID, result, err))
-	}
-	current.TakeReplies().Deliver()
-}
-
-func (v *voter) bindLookup(requester *sequencer.Sequencer, requestID string, result dedup.Result, err error) func() {
-	return func() {
-		if v.intake.sequencer == requester {
-			requester.CompleteLookup(requestID, result, err)
-			v.advanceSequencer()
-		}
-	}
+	return problem.Convert(err, problem.OutcomeUnknown)
 }
 
 // serveRequest executes one copy of an operation from an uplink.
 func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome)) {
-	switch {
-	case request.Kind == forward.KindConfirmCommit:
+	switch in := v.intake; request.Kind {
+	case forward.KindConfirmCommit:
 		v.applyReplicaInput(func(now clock.Instant) {
-			if round, isLeader := v.replica.RequestRead(now); isLeader {
-				v.intake.reads = append(v.intake.reads, pendingRead{round: round, reply: reply})
+			if read, err := v.node.StartRead(now); err == nil {
+				v.reads = append(v.reads, pendingRead{Read: read, reply: reply})
 			} else {
-				reply(notLeaderOutcome)
+				reply(forward.Outcome{Problem: convertError(err)})
 			}
 		})
-		v.updateIntake()
-	case v.intake.sequencer == nil:
-		reply(notLeaderOutcome)
-	case request.Kind == forward.KindState:
+	case forward.KindState:
 		v.serveStateWrite(request, reply)
 	default:
-		v.intake.sequencer.Submit(v.getTime(), sequencer.Request{
+		in.queued.Requests = append(in.queued.Requests, sequencer.Request{
 			Append: request.Append, ContentHash: request.Append.HashContent(),
-			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: v.intake.index.Probe(request.Append.RequestID),
+			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: in.index.Probe(request.Append.RequestID),
 			Callback: func(receipt event.Receipt, err error) {
-				outcome := forward.Outcome{Receipt: receipt}
-				if err != nil {
-					outcome.Problem = problem.Convert(err, problem.OutcomeUnknown)
-				}
-				reply(outcome)
+				reply(forward.Outcome{Receipt: receipt, Problem: convertError(err)})
 			},
 		})
-		v.schedule(v.cluster.drawDuration(0, time.Millisecond), v.advanceSequencer)
+		in.scheduleStep()
 	}
 }

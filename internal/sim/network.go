@@ -30,6 +30,19 @@ func (n *network) isConnected(a, b *host) bool {
 
 // sendOnce delivers at most once, to whichever process then runs on the receiver.
 func (n *network) sendOnce(from, to *host, deliver func()) {
+	n.transmit(from, to, func() { to.executeAction(deliver) })
+}
+
+// sendToKernel delivers at most once, also while the receiver's process is paused or absent.
+func (n *network) sendToKernel(from, to *host, deliver func()) {
+	n.transmit(from, to, func() {
+		if !to.isPoweredOff {
+			deliver()
+		}
+	})
+}
+
+func (n *network) transmit(from, to *host, deliver func()) {
 	c := n.cluster
 	if n.isCut[from.index][to.index] || c.drawChance(n.lossRatio) {
 		return
@@ -38,7 +51,7 @@ func (n *network) sendOnce(from, to *host, deliver func()) {
 	if c.drawChance(n.longDelayRatio) {
 		delay = c.drawDuration(0, maxLongDelay)
 	}
-	c.schedule(delay, func() { to.executeAction(deliver) })
+	c.schedule(delay, deliver)
 }
 
 // send is sendOnce that may also duplicate.

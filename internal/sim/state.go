@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/logstate"
-	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -45,20 +44,21 @@ func (v *voter) updateState() {
 		if !state.machine.IsDecided(write.record.Ticket) {
 			return false
 		}
-		var outcome forward.Outcome
-		if _, err := state.machine.GetResult(write.record); err != nil {
-			outcome.Problem = problem.Convert(err, problem.OutcomeUnknown)
-		}
-		write.reply(outcome)
+		_, err := state.machine.GetResult(write.record)
+		write.reply(forward.Outcome{Problem: convertError(err)})
 		return true
 	})
 }
 
 func (v *voter) serveStateWrite(request forward.Request, reply func(forward.Outcome)) {
+	if !v.summary.IsServing {
+		reply(forward.Outcome{Problem: convertError(sequencer.ErrNotLeader)})
+		return
+	}
 	record := event.DecodeControlRecord(wire.NewDecoder(request.Append.Payload))
 	v.cluster.checker.requireSuccess(v.state.queue.Add(record))
 	v.state.pending = append(v.state.pending, pendingStateWrite{record: record, reply: reply})
-	v.schedule(0, v.advanceSequencer)
+	v.intake.scheduleStep()
 }
 
 // writeState puts a unique value or deletes a key, and repeats that later through any gateway.

@@ -93,7 +93,7 @@ func (u *uplink) receiveAnnouncement(source *voter) {
 	if source.isReplaced() {
 		return
 	}
-	announcement := forward.Announcement{Leadership: source.getLeadership()}
+	announcement := forward.Announcement{Leadership: source.node.GetLeadership()}
 	u.cluster.network.send(source.host, u.host, u.bindToProcess(func() {
 		u.applyUplinkInput(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
 	}))
@@ -123,7 +123,8 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 		u.connectedProcessIDs[u.getVoter(name).id] = 0
 	}
 	for _, name := range effects.Pings {
-		c.network.sendOnce(u.host, u.getVoter(name).host, func() { u.receiveAnnouncement(u.getVoter(name)) })
+		target := u.getVoter(name)
+		c.network.sendOnce(u.host, target.host, func() { u.receiveAnnouncement(target) })
 	}
 	for _, send := range effects.Sends {
 		transmit := func() { u.sendRequest(u.getVoter(send.Voter), send.Request) }

@@ -8,13 +8,13 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/logclock"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/raft"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// voter drives a raft.Replica as package voter does.
+// voter performs the effects of package node.
 type voter struct {
 	*host
 	id      raft.VoterID
@@ -24,14 +24,23 @@ type voter struct {
 	rival *voter
 
 	// The fields below belong to the running process.
+	node *node.Consensus
+	// replica and summary are those of node.
 	replica *raft.Replica
-	nonce   raft.Nonce
 	summary raft.Summary
+	nonce   raft.Nonce
+	reads   []pendingRead
 	view    *feedplan.View
-	intake  intake
+	intake  *intake
 	state   stateReplica
 
 	logClock *logclock.Clock
+
+	// witness is nil unless the monitor watches a leader.
+	witness              *witnessTarget
+	monitorTimer         *timer
+	acceptedWitnessConns []*witnessConn
+	exitDetectionSteps   int
 }
 
 func (c *cluster) addVoter(id raft.VoterID) *voter {
@@ -45,27 +54,28 @@ func (c *cluster) addVoter(id raft.VoterID) *voter {
 func (v *voter) startVoter() {
 	c := v.cluster
 	image := v.openStore()
-	v.replica = raft.NewReplica(raft.Config{
+	v.node = node.NewConsensus(raft.Config{
 		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-	}, v.getTime(), image)
-	v.summary = raft.Summary{Leader: raft.NoVoter, Commit: image.Committed}
+	}, c.listVoterNames(), v.getTime(), image)
+	v.replica, v.summary, v.reads = v.node.Replica, v.node.Summary, nil
+	v.witness, v.monitorTimer = nil, v.newTimer(v.tickMonitor)
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
 	v.logClock = logclock.New(int(v.id), c.voterCount, v.getTime())
 	v.openIndex()
 	v.openState()
 	v.applyReplicaInput(func(clock.Instant) {})
-	v.scheduleRepeatedly(raft.TickInterval, func() { v.applyReplicaInput(v.replica.Tick) })
+	v.scheduleRepeatedly(raft.TickInterval, func() { v.applyReplicaInput(v.node.Tick) })
 	v.scheduleRepeatedly(backgroundInterval, v.runBackgroundWork)
 }
 
-// applyReplicaInput gives the replica an input and performs its effects.
+// applyReplicaInput gives the node an input and performs its effects.
 func (v *voter) applyReplicaInput(input func(now clock.Instant)) { v.stepForPeer(nil, input) }
 
 func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	c := v.cluster
 	input(v.getTime())
-	effects := v.replica.TakeEffects()
+	effects := v.node.TakeEffects(v.getTime())
 	for _, message := range effects.Messages {
 		v.sendMessage(v.selectRoute(message.To), &message)
 	}
@@ -82,21 +92,23 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	c.checker.observeCommit(v, effects.Committed)
 	c.checker.requireSuccess(v.view.Append(v.getTime(), effects.Committed))
 
-	previous := v.summary
-	v.summary = v.replica.GetSummary()
-	if v.summary == previous {
-		return
+	if effects.HasNewWitnessTarget {
+		v.setWitnessTarget(effects.WitnessTarget)
 	}
-	if v.summary.Phase != previous.Phase {
+	v.monitorTimer.requestCall(v.node.Monitor.NextDeadline())
+
+	v.summary = v.node.Summary
+	if v.summary.Phase != effects.Previous.Phase {
 		c.tracef("%s is %s in term %d", v.name, v.summary.Phase, v.summary.Term)
 		c.checker.observePhase(v)
 	}
-	if v.summary.Term != previous.Term || v.summary.Leader != previous.Leader || v.summary.IsServing != previous.IsServing || v.summary.IsCommitStalled != previous.IsCommitStalled {
+	if effects.IsAnnouncementDue {
 		for _, member := range c.uplinks {
 			member.receiveAnnouncement(v)
 		}
 	}
-	v.updateIntake()
+	v.intake.addControls(effects.Controls)
+	v.answerReads()
 }
 
 // envelope is a message between two machines.
@@ -131,8 +143,11 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 }
 
 func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
+	if v.node.IsFromLeader(message) {
+		v.exitDetectionSteps = 0
+	}
 	if !areDiverged(v, sender) {
-		v.stepForPeer(sender, func(now clock.Instant) { v.replica.Step(now, message) })
+		v.stepForPeer(sender, func(now clock.Instant) { v.node.Step(now, message) })
 	}
 }
 
@@ -144,12 +159,4 @@ func (v *voter) getObstacle() raft.Obstacle {
 	}
 	obstacle, _ := v.replica.FindObstacle()
 	return obstacle
-}
-
-func (v *voter) getLeadership() service.Leadership {
-	leadership := service.Leadership{Term: v.summary.Term, Commit: v.summary.Commit, IsCommitStalled: v.summary.IsCommitStalled}
-	if leader := v.summary.Leader; v.summary.IsServing || leader != raft.NoVoter && leader != v.id {
-		leadership.Leader, leadership.HasQuorum = v.cluster.voters[leader].name, true
-	}
-	return leadership
 }

@@ -11,22 +11,21 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/intake"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/metrics"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
 	"github.com/quorlog/quorlog/internal/witness"
 )
 
-// consensus is the protocol loop. Whichever goroutine has an input steps the replica under the
+// consensus is the protocol loop. Whichever goroutine has an input steps the node under the
 // mutex, which saves a goroutine hand-off for each message. Nothing blocks under that mutex.
 type consensus struct {
 	// names is indexed by raft.VoterID.
@@ -48,10 +47,10 @@ type consensus struct {
 
 	writesQueued notify.Signal
 
-	mutex   sync.Mutex
-	replica *raft.Replica
-	// summary is the replica's state after the last input.
-	summary     raft.Summary
+	mutex sync.Mutex
+	node  *node.Consensus
+	// replica is node.Replica.
+	replica     *raft.Replica
 	writes      []raft.DiskWrite
 	waiters     []*waiter
 	elections   *election.Recorder
@@ -68,25 +67,25 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
 		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
-		summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
 	}
-	c.replica = raft.NewReplica(raft.Config{
+	c.node = node.NewConsensus(raft.Config{
 		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: raft.DefaultLimits,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	}, clock.Now(), image)
+	}, names, clock.Now(), image)
+	c.replica = c.node.Replica
 	c.adoptClusterID()
 	return c
 }
 
-// applyInput gives the replica an input and performs its effects.
+// applyInput gives the node an input and performs its effects.
 func (c *consensus) applyInput(input func(now clock.Instant)) {
 	var connArray [4 * raft.MaxVoters]*transport.Conn
 	c.mutex.Lock()
 	now := clock.Now()
 	input(now)
 	c.adoptClusterID()
-	effects := c.replica.TakeEffects()
-	conns := c.links.queueMessages(connArray[:0], &effects)
+	effects := c.node.TakeEffects(now)
+	conns := c.links.queueMessages(connArray[:0], &effects.Effects)
 	if len(effects.Writes) > 0 {
 		c.writes = append(c.writes, effects.Writes...)
 		c.writesQueued.Notify()
@@ -98,10 +97,14 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 	for _, notice := range effects.Notices {
 		c.recordNotice(notice)
 	}
-	c.applySummary(c.replica.GetSummary())
+	c.applySummary(effects)
+	if effects.HasNewWitnessTarget {
+		c.watcher.SetTarget(c.getAddressLocked(effects.WitnessTarget))
+	}
+	c.watcher.UpdateTimer(now)
 	if len(effects.Committed) > 0 {
-		c.announcer.ObserveCommitDuration(c.commitTimer.RecordCommit(now, c.summary.Commit))
-		c.elections.RecordCommit(now, c.summary.Commit.Term, c.summary.Term)
+		c.announcer.ObserveCommitDuration(c.commitTimer.RecordCommit(now, c.node.Summary.Commit))
+		c.elections.RecordCommit(now, c.node.Summary.Commit.Term, c.node.Summary.Term)
 	}
 	// The replica reuses these slices, which would keep the batches of its largest step reachable.
 	clear(effects.Messages)
@@ -114,29 +117,13 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 }
 
 // applySummary tells the other components what changed.
-func (c *consensus) applySummary(current raft.Summary) {
-	previous := c.summary
-	c.summary = current
+func (c *consensus) applySummary(effects *node.Effects) {
+	previous, current := &effects.Previous, &c.node.Summary
 	if current.StoredIndex != previous.StoredIndex {
 		c.log.SetStoredIndex(current.StoredIndex)
 	}
-	if admission := getAdmission(&current); admission != getAdmission(&previous) {
-		c.pipeline.SetAdmission(admission)
-	}
-	switch {
-	case current.IsServing && !previous.IsServing:
-		c.pipeline.Lead(current.Commit)
-	case previous.IsServing && current.Commit != previous.Commit && current.Commit.Term == previous.Term:
-		c.pipeline.Commit(current.Commit)
-	}
-	if previous.IsServing && !current.IsServing {
-		c.pipeline.StepDown()
-	}
-	if current.Term != previous.Term || current.Phase != previous.Phase {
-		c.watcher.ClearLeader()
-	}
-	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring {
-		c.watcher.ObserveOwnDeposition()
+	for _, control := range effects.Controls {
+		c.pipeline.ApplyControl(control)
 	}
 	if current.Phase != previous.Phase {
 		c.logger.Info("voter phase changed", "phase", current.Phase, "term", current.Term, "end_offset", current.Commit.EndOffset)
@@ -150,20 +137,16 @@ func (c *consensus) applySummary(current raft.Summary) {
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
-	if current.Term != previous.Term || current.Leader != previous.Leader || current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled {
+	if effects.IsAnnouncementDue {
 		c.announcer.Announce()
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
-		isSatisfied := w.isSatisfied(&c.summary)
+		isSatisfied := w.isSatisfied(current)
 		if isSatisfied {
-			w.result <- current
+			w.result <- *current
 		}
 		return isSatisfied
 	})
-}
-
-func getAdmission(summary *raft.Summary) intake.Admission {
-	return sequencer.SelectAdmission(summary.IsStorageExhausted, summary.IsCommitStalled, summary.IsTransferring || summary.IsBacklogged)
 }
 
 // adoptClusterID is the only source of a voter's cluster ID, and a replica never changes its own.
@@ -176,9 +159,9 @@ func (c *consensus) adoptClusterID() {
 // waitUntil returns the first summary that satisfies isSatisfied, which runs under the mutex.
 func (c *consensus) waitUntil(ctx context.Context, isSatisfied func(*raft.Summary) bool) (raft.Summary, error) {
 	c.mutex.Lock()
-	if isSatisfied(&c.summary) {
+	if isSatisfied(&c.node.Summary) {
 		defer c.mutex.Unlock()
-		return c.summary, ctx.Err()
+		return c.node.Summary, ctx.Err()
 	}
 	added := &waiter{isSatisfied: isSatisfied, result: make(chan raft.Summary, 1)}
 	c.waiters = append(c.waiters, added)
@@ -197,7 +180,7 @@ func (c *consensus) waitUntil(ctx context.Context, isSatisfied func(*raft.Summar
 func (c *consensus) getSummary() raft.Summary {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.summary
+	return c.node.Summary
 }
 
 func (c *consensus) getName(id raft.VoterID) string {
@@ -207,41 +190,40 @@ func (c *consensus) getName(id raft.VoterID) string {
 	return c.names[id]
 }
 
-func (c *consensus) getLeadership() service.Leadership {
-	summary := c.getSummary()
-	leadership := service.Leadership{Term: summary.Term, Commit: summary.Commit, IsCommitStalled: summary.IsCommitStalled}
-	if summary.IsServing || summary.Leader != raft.NoVoter && summary.Leader != c.self {
-		leadership.Leader, leadership.HasQuorum = c.getName(summary.Leader), true
+func (c *consensus) getAddressLocked(id raft.VoterID) string {
+	if id == raft.NoVoter {
+		return ""
 	}
-	return leadership
+	return c.replica.GetAddress(id)
+}
+
+func (c *consensus) getLeadership() service.Leadership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.node.GetLeadership()
 }
 
 func (c *consensus) runClock(ctx context.Context) {
 	ticker := time.NewTicker(raft.TickInterval)
 	defer ticker.Stop()
 	for notify.Wait(ctx, ticker.C) {
-		c.applyInput(c.replica.Tick)
+		c.applyInput(c.node.Tick)
 	}
 }
 
 // handleMessage processes a message that arrived on conn.
 func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
 	c.applyInput(func(now clock.Instant) {
-		c.replica.Step(now, message)
+		isFromLeader := c.node.IsFromLeader(message)
 		c.links.requestConn = conn
-		isFromLeader := message.Term == c.summary.Term && message.From == c.summary.Leader
 		if isFromLeader && (message.Kind == raft.KindAppend || message.Kind == raft.KindHeartbeat) {
 			c.links.getLink(message.From, message.Kind).inbound = conn
 		}
 		if isFromLeader && message.Kind == raft.KindHeartbeat {
 			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])
-			leader := service.Endpoint{Name: c.names[message.From], Address: c.replica.GetAddress(message.From)}
-			c.watcher.ObserveHeartbeat(message.Term, leader, message.Flags.Has(raft.FlagUnanswered))
 		}
+		c.node.Step(now, message)
 	})
-	if message.Kind == raft.KindPresence {
-		c.watcher.ObserveVoter(c.names[message.From], uint64(message.Nonce))
-	}
 }
 
 func (c *consensus) proposeBatch(batch event.Batch) (isAccepted bool) {
@@ -251,10 +233,6 @@ func (c *consensus) proposeBatch(batch event.Batch) (isAccepted bool) {
 		}
 	})
 	return isAccepted
-}
-
-func (c *consensus) suspectLeader(term event.Term, _ failover.Evidence) {
-	c.applyInput(func(now clock.Instant) { c.replica.SuspectLeader(now, term) })
 }
 
 func (c *consensus) listElectionEvents() []service.ElectionEvent {

@@ -170,7 +170,7 @@ func (l *links) hasDivergedPeerLocked() bool {
 // receiveMessages receives from voter id until the connection fails.
 func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 	var nonce raft.Nonce
-	defer l.consensus.applyInput(func(clock.Instant) { l.consensus.replica.ReportDisconnect(id, nonce) })
+	defer l.consensus.applyInput(func(now clock.Instant) { l.consensus.node.ReportDisconnect(now, id, nonce) })
 	for {
 		frame, err := conn.Receive()
 		if err != nil {

@@ -67,7 +67,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	c := r.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch summary := &c.summary; {
+	switch summary := &c.node.Summary; {
 	case summary.Phase != raft.PhaseVerified || summary.CatchUp != raft.CatchUpNone:
 		status.State = service.StateRecovering
 	case summary.IsServing:

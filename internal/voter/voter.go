@@ -1,4 +1,4 @@
-// Package voter runs the voter role: it drives a raft.Replica with sockets, a disk and a clock,
+// Package voter runs the voter role: it drives a node.Consensus with sockets, a disk and a clock,
 // and connects it to the sequencer, the feed and the member's APIs.
 package voter
 
@@ -16,7 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -139,17 +138,13 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.state = openState(host, c.log)
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.links = newLinks(host, c, image.State.Vector)
-	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Logger: config.Logger, Suspect: c.suspectLeader})
-	c.elections = election.NewRecorder(config.Name, c.watcher.GetEvidence)
+	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
+	c.elections = election.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.announcer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
-		GetLeaderSilence: c.watcher.GetSilence, Client: host.Uplink, Logger: config.Logger,
+		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
 	})
-	host.Membership.Subscribe(func(changed service.Member) {
-		if changed.Role == service.RoleVoter && changed.State != service.Alive {
-			c.watcher.ObserveAccusation(changed.Name)
-		}
-	})
+	host.Membership.Subscribe(c.observeMember)
 	return c, err
 }
 

@@ -23,7 +23,7 @@ const (
 // target is one period of watching one leader.
 type target struct {
 	address string
-	// conns are the open witness connections. Watcher.mutex guards them.
+	// conns are the open witness connections. The mutex of Config.ApplyInput guards them.
 	conns []*probeConn
 }
 
@@ -55,7 +55,7 @@ func (w *Watcher) runConnection(ctx context.Context, leader *target) {
 	conn, err := dialLeader(ctx, w.config.Dialer, leader.address)
 	if err != nil {
 		if errors.Is(err, syscall.ECONNREFUSED) {
-			w.reportObservation(leader, w.monitor.ObserveRefusal)
+			w.reportObservation(leader, w.config.Monitor.ObserveRefusal)
 		}
 		return
 	}
@@ -63,18 +63,18 @@ func (w *Watcher) runConnection(ctx context.Context, leader *target) {
 	defer context.AfterFunc(ctx, conn.Abort)()
 	w.reportObservation(leader, func(now clock.Instant) {
 		leader.conns = append(leader.conns, conn)
-		w.monitor.ObserveConnection(now, conn.processID)
+		w.config.Monitor.ObserveConnection(now, conn.processID)
 	})
 	discardFrames(conn.Conn)
 	w.reportObservation(leader, func(clock.Instant) {
 		leader.conns = slices.DeleteFunc(leader.conns, func(other *probeConn) bool { return other == conn })
-		w.monitor.ObserveDisconnection()
+		w.config.Monitor.ObserveDisconnection()
 	})
 }
 
 // reportObservation drops observations of a former leader, which are no evidence against the current one.
 func (w *Watcher) reportObservation(leader *target, observe func(now clock.Instant)) {
-	w.applyInput(func(now clock.Instant) {
+	w.config.ApplyInput(func(now clock.Instant) {
 		if w.target == leader {
 			observe(now)
 		}

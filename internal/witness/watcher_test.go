@@ -3,7 +3,6 @@ package witness
 import (
 	"context"
 	"encoding/binary"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,14 +11,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/failover"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // fixture is a Watcher with open witness connections to a leader on loopback.
 type fixture struct {
+	mutex          sync.Mutex
+	monitor        *failover.Monitor
 	watcher        *Watcher
 	suspicions     chan failover.Evidence
 	leaderConns    chan *transport.Conn
@@ -35,11 +35,9 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{suspicions: make(chan failover.Evidence, 100), leaderConns: make(chan *transport.Conn, 100)}
+	f.monitor = failover.NewMonitor()
 	f.watcher = New(Config{
-		Dialer: transport.Dialer{Identity: &transport.Identity{Name: "b"}},
-		Logger: slog.New(slog.DiscardHandler),
-		// GetEvidence would deadlock if Suspect ran under the Watcher's mutex.
-		Suspect: func(event.Term, failover.Evidence) { f.suspicions <- f.watcher.GetEvidence() },
+		Dialer: transport.Dialer{Identity: &transport.Identity{Name: "b"}}, Monitor: f.monitor, ApplyInput: f.applyInput, TickMonitor: f.tickMonitor,
 	})
 	var goroutines, heartbeats sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
@@ -52,13 +50,33 @@ func newFixture(t *testing.T) *fixture {
 	goroutines.Go(func() { f.watcher.Run(t.Context()) })
 	heartbeats.Go(func() {
 		for ; heartbeatContext.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			f.watcher.ObserveHeartbeat(3, service.Endpoint{Name: "a", Address: listener.Addr().String()}, false)
+			f.applyInput(func(now clock.Instant) {
+				if f.monitor.ObserveHeartbeat(now, 3, "a", false) {
+					f.watcher.SetTarget(listener.Addr().String())
+				}
+			})
 		}
 	})
 	for f.countConnections() < failover.ConnectionCount {
 		time.Sleep(time.Millisecond)
 	}
 	return f
+}
+
+func (f *fixture) applyInput(input func(now clock.Instant)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := clock.Now()
+	input(now)
+	f.watcher.UpdateTimer(now)
+}
+
+func (f *fixture) tickMonitor(now clock.Instant) failover.Action {
+	action := f.monitor.Tick(now)
+	if action == failover.ActionSuspect {
+		f.suspicions <- f.monitor.GetEvidence(now)
+	}
+	return action
 }
 
 func (f *fixture) serveConn(conn *transport.Conn) {
@@ -72,8 +90,8 @@ func (f *fixture) serveConn(conn *transport.Conn) {
 }
 
 func (f *fixture) countConnections() int {
-	f.watcher.mutex.Lock()
-	defer f.watcher.mutex.Unlock()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if f.watcher.target == nil {
 		return 0
 	}
@@ -116,7 +134,7 @@ func TestOtherProcessOnThePortMeansAnExitedProcess(t *testing.T) {
 func TestResetAndAcknowledgingKernelMeanAPause(t *testing.T) {
 	f := newFixture(t)
 	receiveValue(t, f.leaderConns).Abort()
-	f.watcher.ObserveAccusation("a")
+	f.applyInput(func(now clock.Instant) { f.monitor.ObserveAccusation(now, "a") })
 	f.stopHeartbeats()
 	f.requireSuspicion(t, failover.ReasonPauseExceeded, failover.KernelAcknowledging, failover.PauseAllowance)
 }
@@ -139,7 +157,10 @@ func TestDroppedSegmentsMeanASilentHostAndCauseARedial(t *testing.T) {
 func TestClearLeaderClosesTheConnections(t *testing.T) {
 	f := newFixture(t)
 	f.stopHeartbeats()
-	f.watcher.ClearLeader()
+	f.applyInput(func(clock.Instant) {
+		f.monitor.ClearLeader()
+		f.watcher.SetTarget("")
+	})
 	for range failover.ConnectionCount {
 		receiveValue(t, receiveValue(t, f.leaderConns).Context().Done())
 	}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+// These equal the timeouts of package witness.
+const (
+	witnessDialTimeout    = 1500 * time.Millisecond
+	unacknowledgedTimeout = failover.PauseAllowance + 100*time.Millisecond
+	maxWitnessRedialDelay = 250 * time.Millisecond
+)
+
+// witnessTarget is one period of watching one leader. It models that leader's kernel, which refuses
+// connections without a process, acknowledges probes while the process is paused, and is silent
+// without power or behind a cut.
+type witnessTarget struct {
+	observer, leader *voter
+	conns            [failover.ConnectionCount]*witnessConn
+	// hasSegment is true if a TCP segment has arrived since the monitor's last tick.
+	hasSegment bool
+	// isRefused is true from a refusal until the next connection.
+	isRefused bool
+}
+
+// witnessConn is one dial, and the connection that results from it.
+type witnessConn struct {
+	target *witnessTarget
+	index  int
+	// processID is that of the leader's process. It is 0 until the greeting.
+	processID   int
+	dialedAt    clock.Instant
+	redialDelay time.Duration
+	// segmentCount counts the acknowledgements. isAwaitingSegment is true from a probe until the next one.
+	segmentCount      int
+	isAwaitingSegment bool
+}
+
+func (v *voter) setWitnessTarget(leader raft.VoterID) {
+	if v.witness = nil; leader == raft.NoVoter {
+		return
+	}
+	v.witness = &witnessTarget{observer: v, leader: v.selectRoute(leader)}
+	for index := range v.witness.conns {
+		v.witness.dialLeader(index, 0)
+	}
+}
+
+func (v *voter) tickMonitor() {
+	target := v.witness
+	v.applyReplicaInput(func(now clock.Instant) {
+		if target == nil {
+			return
+		}
+		if target.hasSegment {
+			target.hasSegment = false
+			v.node.Monitor.ObserveAcknowledgement(now)
+		}
+		if v.node.TickMonitor(now) == failover.ActionProbe {
+			for _, conn := range target.conns {
+				conn.sendProbe()
+			}
+		}
+	})
+}
+
+func (t *witnessTarget) dialLeader(index int, redialDelay time.Duration) {
+	conn := &witnessConn{target: t, index: index, dialedAt: t.observer.getTime(), redialDelay: redialDelay}
+	t.conns[index] = conn
+	t.observer.schedule(witnessDialTimeout, func() {
+		if conn.processID == 0 {
+			conn.applyObservation(conn.closeAndRedial)
+		}
+	})
+	leader := t.leader
+	leader.cluster.network.sendToKernel(t.observer.host, leader.host, func() {
+		if !leader.isRunning {
+			conn.sendObservation(func(now clock.Instant) {
+				t.isRefused = true
+				t.observer.node.Monitor.ObserveRefusal(now)
+				conn.closeAndRedial(now)
+			})
+			return
+		}
+		leader.acceptedWitnessConns = append(leader.acceptedWitnessConns, conn)
+		leader.executeAction(conn.sendGreeting)
+	})
+}
+
+func (w *witnessConn) sendGreeting() {
+	processID := w.target.leader.processID
+	w.sendObservation(func(now clock.Instant) {
+		w.processID, w.target.isRefused = processID, false
+		w.target.observer.node.Monitor.ObserveConnection(now, uint64(processID))
+	})
+}
+
+func (w *witnessConn) sendProbe() {
+	if w == nil || w.processID == 0 {
+		return
+	}
+	observer, leader, network := w.target.observer, w.target.leader, &w.target.leader.cluster.network
+	if segmentCount := w.segmentCount; !w.isAwaitingSegment {
+		w.isAwaitingSegment = true
+		observer.schedule(unacknowledgedTimeout, func() {
+			if w.segmentCount == segmentCount {
+				w.applyObservation(w.closeAndRedial)
+			}
+		})
+	}
+	network.sendToKernel(observer.host, leader.host, func() {
+		if !leader.isRunning || leader.processID != w.processID {
+			w.sendObservation(w.closeAndRedial)
+			return
+		}
+		network.sendToKernel(leader.host, observer.host, func() {
+			w.segmentCount, w.isAwaitingSegment, w.target.hasSegment = w.segmentCount+1, false, true
+		})
+	})
+}
+
+// resetWitnessConns is what the kernel does when the process has exited.
+func (v *voter) resetWitnessConns() {
+	for _, conn := range v.acceptedWitnessConns {
+		if !v.isPoweredOff && conn.isCurrent() {
+			conn.sendObservation(conn.closeAndRedial)
+		}
+	}
+	v.acceptedWitnessConns = nil
+}
+
+func (w *witnessConn) isCurrent() bool {
+	return w.target.observer.witness == w.target && w.target.conns[w.index] == w
+}
+
+// sendObservation transmits a segment from the leader that makes the observer's process run observe.
+func (w *witnessConn) sendObservation(observe func(now clock.Instant)) {
+	observer := w.target.observer
+	observer.cluster.network.sendOnce(w.target.leader.host, observer.host, func() { w.applyObservation(observe) })
+}
+
+func (w *witnessConn) applyObservation(observe func(now clock.Instant)) {
+	if w.isCurrent() {
+		w.target.observer.applyReplicaInput(observe)
+	}
+}
+
+func (w *witnessConn) closeAndRedial(now clock.Instant) {
+	t, delay := w.target, w.redialDelay
+	if t.conns[w.index] = nil; w.processID != 0 {
+		t.observer.node.Monitor.ObserveDisconnection()
+	}
+	if now.Sub(w.dialedAt) > maxWitnessRedialDelay {
+		delay = 0
+	}
+	t.observer.schedule(delay, func() {
+		if t.observer.witness == t {
+			t.dialLeader(w.index, min(max(2*delay, time.Millisecond), maxWitnessRedialDelay))
+		}
+	})
+}
