@@ -84,7 +84,11 @@ func decodeObjectIndex(encoded []byte) (*objectIndex, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("object", objectVersion)
 	decoded := &objectIndex{earlier: decodeCatalog(decoder)}
-	for count := max(decoder.ReadCount(), 1); len(decoded.blocks) < count && decoder.Err() == nil; {
+	count := decoder.ReadCount()
+	if count == 0 {
+		decoder.Failf("the object has no block")
+	}
+	for len(decoded.blocks) < count && decoder.Err() == nil {
 		length := decoder.ReadUvarint()
 		if length < event.BatchHeaderBytes || length > blockBytes+event.MaxBatchBytes {
 			decoder.Failf("a block has %d bytes", length)
