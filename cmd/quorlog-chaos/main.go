@@ -8,11 +8,9 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/chaos"
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 )
 
@@ -38,14 +36,6 @@ func runProgram() error {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newRunCommand(), &cobra.Command{Use: "list", Short: "List the scenarios", Args: cobra.NoArgs, RunE: printScenarios})
+	root.AddCommand(newRunCommand(), newListCommand())
 	return root.ExecuteContext(ctx)
-}
-
-func printScenarios(command *cobra.Command, _ []string) error {
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	for _, scenario := range chaos.ListScenarios() {
-		fmt.Fprintf(table, "%s\t%s\n", scenario.Name, scenario.Description)
-	}
-	return table.Flush()
 }

@@ -1,0 +1,5 @@
+package uplink
+
+import "testing"
+
+func FuzzDecodeTip(f *testing.F) { fuzzCodec(f, encodeTip, decodeTip, exampleTip) }
