@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"crypto/rand"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -59,28 +61,59 @@ func expectOneNameHolder(voters selector) step {
 	})
 }
 
-// expectUndoneMistakes waits until those of the voters that had a mistake are ready and current.
-// Readiness alone proves nothing: a voter may not know yet that a duplicate took its name.
+// expectSecondNameHolder is expectOneNameHolder, and requires that the ready machine is the second.
+func expectSecondNameHolder(voters selector) step {
+	return chainSteps(expectOneNameHolder(voters), expectEach(voters, func(r *run, original localcluster.Member) error {
+		if err := isRecovered.checkMember(r.ctx, r.secondMachines[original.Name].Member); err != nil {
+			return fmt.Errorf("the second machine of %s has lost the name: %w", original.Name, err)
+		}
+		return nil
+	}))
+}
+
+// expectUndoneMistakes waits until those of the voters that had a mistake are ready, and have
+// committed a later append. Readiness alone proves nothing: a voter may not know yet that a
+// duplicate took its name. Like an operator, it restarts a voter whose status asks for that.
 func expectUndoneMistakes(voters selector) step {
 	return func(r *run) error {
 		names := filterNames(voters(r), func(name string) bool { return r.disks[name].hasMistake })
 		if len(names) == 0 {
 			return nil
 		}
-		var endOffset event.Offset
-		if err := chainSteps(expectProgress, func(r *run) error {
-			return r.useClient(progressTimeout, func(reader *client.Client) error {
-				page, err := reader.Read(r.ctx, client.ReadRequest{Limit: 1, Consistency: client.ConsistencyLeader})
-				endOffset = page.EndOffset
-				return err
+		var laterAppend *client.Receipt
+		requestID := rand.Text()
+		err := r.useClient(time.Second, func(producer *client.Client) error {
+			return r.waitUntil(strings.Join(names, ", ")+" ready and current", func() error {
+				if err := restartRetiredVoters(r, names); err != nil {
+					return err
+				}
+				if laterAppend == nil {
+					receipt, err := producer.Append(r.ctx, requestID, client.Event{Data: []byte("probe")})
+					if err != nil {
+						return err
+					}
+					laterAppend = &receipt
+				}
+				isCurrent := statusCondition{isMet: func(s service.Status) bool { return isRecovered.isMet(s) && s.EndOffset > laterAppend.Offset }}
+				return applyToEach(func(r *run, member localcluster.Member) error { return isCurrent.checkMember(r.ctx, member) })(r, names)
 			})
-		})(r); err != nil {
-			return err
+		})
+		for _, name := range names {
+			r.disks[name].hasMistake = false
 		}
-		isCurrent := statusCondition{"ready and current", func(s service.Status) bool { return isRecovered.isMet(s) && s.EndOffset >= endOffset }}
-		return expectEach(selectNames(names...), func(r *run, member localcluster.Member) error {
-			r.disks[member.Name].hasMistake = false
-			return r.waitForStatus(member, isCurrent)
-		})(r)
+		return err
 	}
 }
+
+// isRetired holds for a voter that has seen another process run under its name.
+var isRetired = statusCondition{"retired", func(s service.Status) bool {
+	return slices.ContainsFunc(s.Warnings, func(warning string) bool { return strings.Contains(warning, "stop the other and restart this one") })
+}}
+
+var restartRetiredVoters = applyToEach(func(r *run, member localcluster.Member) error {
+	if isRetired.checkMember(r.ctx, member) == nil {
+		r.logf("restart the retired %s", member.Name)
+		return r.cluster.Restart(member.Name)
+	}
+	return nil
+})

@@ -50,7 +50,7 @@ func injectRandomRound(roundIndex uint64, duration time.Duration) step {
 	return chainSteps(func(r *run) error {
 		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(duration)}
 		return round.injectFaults()
-	}, healMembers(selectAllMembers), expectProgress, expectUndoneMistakes(allVoters))
+	}, healMembers(selectAllMembers), expectUndoneMistakes(allVoters), expectProgress)
 }
 
 // randomRound injects overlapping faults until end.
