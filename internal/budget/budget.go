@@ -81,6 +81,13 @@ type entry struct {
 	isEvicted bool
 }
 
+// CountHolders returns the number of reservations that are charged.
+func (b *Budget) CountHolders() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.entries.Len()
+}
+
 // unlock first grants what has become available to the waiters.
 func (b *Budget) unlock() {
 	hasWaiter := false

@@ -97,7 +97,8 @@ func (r *Reader) ReserveBytes(ctx context.Context, byteCount int) error {
 func (r *Reader) RecordProgress(byteCount int) {
 	r.client.sentBytes.Add(int64(byteCount))
 	// A replay whose socket has room never blocks. Live tails would wait for a time slice of each one.
-	if r.memory.Renew(); byteCount >= minYieldBytes {
+	// With idle threads, a yield would only wake them.
+	if r.memory.Renew(); byteCount >= minYieldBytes && r.client.Budget.CountHolders() > budget.GetThreadLimit() {
 		runtime.Gosched()
 	}
 }
