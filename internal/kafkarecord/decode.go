@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -87,11 +88,15 @@ func (b *Batch) ConvertToAppend(requestID, after string) (event.Append, error) {
 			return event.Append{}, err
 		}
 	}
-	events, err := b.decodeEvents(records)
+	payload, err := b.convertRecords(records)
 	if err != nil {
 		return event.Append{}, err
 	}
-	return event.NewReservedAppend(requestID, after, events...)
+	request := event.Append{RequestID: requestID, After: after, EventCount: int(b.Header.NumRecords), Payload: payload}
+	if err := request.Validate(); err != nil {
+		return event.Append{}, err
+	}
+	return request, nil
 }
 
 func (b *Batch) validate() error {
@@ -110,16 +115,18 @@ func (b *Batch) validate() error {
 	return nil
 }
 
-// decodeEvents does not use kmsg.Record, which allocates 40 bytes for each header that a record
-// claims to have. The events alias records.
-func (b *Batch) decodeEvents(records []byte) ([]event.Event, error) {
+// convertRecords does not use kmsg.Record, which allocates 40 bytes for each header that a record
+// claims to have. It decodes one event at a time, because all of them can take ten times their payload.
+func (b *Batch) convertRecords(records []byte) (payload []byte, err error) {
 	if len(records) < minRecordBytes*int(b.Header.NumRecords) {
 		return nil, fmt.Errorf("%d bytes cannot hold %d records: %w", len(records), b.Header.NumRecords, kerr.InvalidRecord)
 	}
-	events, remaining := make([]event.Event, b.Header.NumRecords), kbin.Reader{Src: records}
+	// An event has a whole time where a record has a difference, but fewer other fields.
+	payload = make([]byte, 0, len(records)+4*int(b.Header.NumRecords))
+	events, remaining := make([]event.Event, 1), kbin.Reader{Src: records}
 	remainingHeaderCount := event.MaxAppendBytes / event.HeaderOverheadBytes
-	for i := range events {
-		current, record := &events[i], kbin.Reader{Src: remaining.VarintBytes()}
+	for i := range b.Header.NumRecords {
+		current, record := &events[0], kbin.Reader{Src: remaining.VarintBytes()}
 		record.Int8()
 		current.ProducerTime = event.NewProducerTime(b.Header.FirstTimestamp + record.Varlong())
 		record.Varint()
@@ -129,7 +136,10 @@ func (b *Batch) decodeEvents(records []byte) ([]event.Event, error) {
 		if remainingHeaderCount -= headerCount; remainingHeaderCount < 0 {
 			return nil, fmt.Errorf("the batch has over %d headers; split it: %w", event.MaxAppendBytes/event.HeaderOverheadBytes, kerr.MessageTooLarge)
 		}
-		current.Headers = make([]event.Header, headerCount)
+		if headerCount > event.MaxEventHeaders {
+			return nil, fmt.Errorf("record %d has %d headers and the limit is %d; send a smaller record: %w", i, headerCount, event.MaxEventHeaders, kerr.MessageTooLarge)
+		}
+		current.Headers = slices.Grow(current.Headers[:0], headerCount)[:headerCount]
 		for j := range current.Headers {
 			name, value := record.UnsafeVarintString(), record.VarintBytes()
 			current.Headers[j] = event.Header{Name: name, Value: value, IsValueNull: value == nil}
@@ -137,9 +147,10 @@ func (b *Batch) decodeEvents(records []byte) ([]event.Event, error) {
 		if !record.Ok() || len(record.Src) > 0 {
 			return nil, fmt.Errorf("record %d does not match its length: %w", i, kerr.InvalidRecord)
 		}
+		payload = event.AppendPayload(payload, events)
 	}
 	if len(remaining.Src) > 0 {
-		return nil, fmt.Errorf("%d bytes follow the last of %d records: %w", len(remaining.Src), len(events), kerr.InvalidRecord)
+		return nil, fmt.Errorf("%d bytes follow the last of %d records: %w", len(remaining.Src), b.Header.NumRecords, kerr.InvalidRecord)
 	}
-	return events, nil
+	return payload, nil
 }
