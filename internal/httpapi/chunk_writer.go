@@ -15,7 +15,7 @@ const (
 	// smallBufferBytes needs no reservation together with maxSmallBodyBytes of events.
 	smallBufferBytes  = 24 << 10
 	maxSmallBodyBytes = 8<<10 - 1
-	// largeBufferBytes makes a write fill two TCP segmentation units. Starting a third costs 15% more CPU.
+	// largeBufferBytes gives writes of 128 KiB. Those of 132 KiB cost 15% more CPU; see journal/client-budgets.md.
 	largeBufferBytes = 128<<10 + maxPieceBytes
 	// maxWriteBytes must be accepted within writeTimeout.
 	maxWriteBytes = 256 << 10

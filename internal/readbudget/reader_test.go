@@ -162,7 +162,10 @@ func TestReadersOfOneBatchShareItsMemory(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				for view := range page.IterateViews() {
+				for view, err := range page.IterateViews() {
+					if err != nil {
+						t.Fatal(err)
+					}
 					addresses[&view.Data[0]] = true
 				}
 				defer func() {
