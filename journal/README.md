@@ -99,10 +99,11 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 ## Verification
 
 - [simulator](simulator.md): The deterministic simulator
-- [planted-bugs](planted-bugs.md): Whether the simulator detects a removed safety rule
+- [planted-bugs](planted-bugs.md): Whether the tests detect a removed safety rule
 - [test-stress](test-stress.md): Tests on contended CPUs, and late refusals in a partition
 - [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [fault-injection](fault-injection.md): Faults in an unmodified binary
+- [operator-mistakes](operator-mistakes.md): Wrong directories, duplicate names and clock steps as faults; what Go clients wait
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [audit](audit.md): Checks of the promises with an independent client
 - [assumptions-storage](assumptions-storage.md): Assumptions about Linux, S3 and libraries, compared with their sources

@@ -6,7 +6,7 @@ A simulator that passes proves little until it is shown to fail when a rule is b
 `internal/sim/planted_bugs_test.go` holds 30 source mutations, one for each safety rule. Each is compiled with
 `go test -overlay`, and the scripts and the random seeds then run on it:
 
-    go test ./internal/sim -run TestPlantedBugs -planted-bugs -seeds 2000 -v -timeout 1h
+    go test ./internal/sim -run TestPlantedBugs -planted-bugs -detecting-seeds -seeds 2000 -v -timeout 1h
 
 That took 270 s on 16 shared cores, run in five parts. Only a check of P1 to P5 counts as a detection. A panic, a timeout,
 missing progress or a script's own expectation does not. The ordinary test run checks only that each source text matches.
@@ -72,3 +72,24 @@ Independent faults rarely lose the disk of the one voter that two majorities sha
 | two-verified-peers-suffice | 222 | 5 |
 | unverified-voter-votes | 192 | 14 |
 | four-of-five-suffice | none | 539 |
+
+## Bugs in the driver
+
+The simulator runs a copy of the voter's driver. All of CI passed with the sync reported before `store.Apply`, and with `ConfirmCommit`
+not waiting for its round. `plantedDriverBugs` has those two and ten siblings: a failed or omitted `fdatasync`, a sync that is reported for queued
+writes too, an acknowledgement or a feed before the commit, and each read path without its confirmation.
+
+| Detector | Problem |
+|---|---|
+| The fault scenarios, under load | An early report is wrong only about the first write of a stall, so detection is a matter of chance |
+| The driver on a fake disk, in one process | The voter opens `vfs.OS` and its sockets itself. Tests would bind to its private wiring, and miss the bugs in `vfs.OS`. |
+| Three idle processes, with `fsync` held by seccomp or a majority paused | Chosen. Each test takes 1 to 7 s, and its mutant 2 to 16 s with the build. |
+
+What failed:
+
+- The first mutant reported each write early and again afterwards. The replica panics on the second report, and a panic is not a detection.
+  The same happened to the mutant that reports queued writes, but only in some runs. Both now report a write once or ignore the repeat.
+- Stalling `fsync` after an acknowledgement does not find an idle disk in a mutant that acknowledges early: the stall can catch the previous write.
+  The test therefore lets exactly the stalled calls finish, waits until each voter is inside its next one, and only then requires silence.
+
+CI runs the seeds only on a bug that no script detects. `-detecting-seeds` runs them on all, for the table above.
