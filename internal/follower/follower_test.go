@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -151,6 +152,8 @@ type testLeader struct {
 
 func (l testLeader) ConfirmCommit(context.Context) (event.Tip, error) { return l.log.Tip(), nil }
 
+func (testLeader) ListVoters() []service.Endpoint { return nil }
+
 func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
@@ -158,7 +161,8 @@ func findFreeAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func startLeader(t *testing.T) (log *feed.Log, address string) {
+// startLeader serves no feed while isFeedDown is set.
+func startLeader(t *testing.T, isFeedDown *atomic.Bool) (log *feed.Log, address string) {
 	address = findFreeAddress(t)
 	host, err := member.Open(member.Config{
 		Role: service.RoleVoter, Name: "voter-1", ListenAddress: address, HTTPListenAddress: "127.0.0.1:0",
@@ -177,7 +181,12 @@ func startLeader(t *testing.T) (log *feed.Log, address string) {
 	})
 	t.Cleanup(member.StartComponent(server.Run))
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {
-		handlers := transport.Handlers{transport.ChannelUplink: server.ServeConn, transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory}
+		serveFeed := func(conn *transport.Conn) {
+			if !isFeedDown.Load() {
+				log.ServeFeed(conn)
+			}
+		}
+		handlers := transport.Handlers{transport.ChannelUplink: server.ServeConn, transport.ChannelFeed: serveFeed, transport.ChannelHistory: log.ServeHistory}
 		if err := host.Serve(ctx, member.Role{Reader: log, GetStatus: host.GetBaseStatus, Handlers: handlers}); err != nil {
 			t.Error(err)
 		}
@@ -202,7 +211,7 @@ func getJSON(t *testing.T, url string, body any) {
 }
 
 func TestFirstReadAfterRestartCoversEarlierCommits(t *testing.T) {
-	log, leaderAddress := startLeader(t)
+	log, leaderAddress := startLeader(t, new(atomic.Bool))
 	config := member.Config{
 		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", JoinAddresses: []string{leaderAddress},
 		TailBytes: 1 << 20, CacheBytes: 1 << 20, Logger: discardLogger,
@@ -233,5 +242,40 @@ func TestFirstReadAfterRestartCoversEarlierCommits(t *testing.T) {
 		cancel()
 		running.Wait()
 		requireNoError(t, runError)
+	}
+}
+
+func TestFollowerWithStalledFeedIsNotReady(t *testing.T) {
+	var isFeedDown atomic.Bool
+	isFeedDown.Store(true)
+	log, leaderAddress := startLeader(t, &isFeedDown)
+	config := member.Config{
+		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", HTTPListenAddress: findFreeAddress(t),
+		JoinAddresses: []string{leaderAddress}, DataDirectory: t.TempDir(), TailBytes: 1 << 20, CacheBytes: 1 << 20, Logger: discardLogger,
+	}
+	t.Cleanup(member.StartComponent(func(ctx context.Context) {
+		if err := Run(ctx, config); err != nil {
+			t.Error(err)
+		}
+	}))
+	waitForReadiness := func(expected bool, beforePoll func()) (status service.Status) {
+		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			beforePoll()
+			status = service.Status{}
+			if getJSON(t, "http://"+config.HTTPListenAddress+"/v1/status", &status); status.IsReady == expected {
+				return status
+			}
+		}
+		t.Fatalf("the status is %+v, expected IsReady %t", status, expected)
+		return status
+	}
+	waitForReadiness(true, func() {})
+	status := waitForReadiness(false, func() { publishBatches(t, log, 1, 1) })
+	if len(status.Warnings) != 1 || !strings.Contains(status.Warnings[0], "the feed has been stalled") {
+		t.Errorf("the warnings are %q, expected one about the feed", status.Warnings)
+	}
+	isFeedDown.Store(false)
+	if status := waitForReadiness(true, func() {}); len(status.Warnings) > 0 {
+		t.Errorf("the warnings %q outlast the stall", status.Warnings)
 	}
 }

@@ -28,6 +28,8 @@ func (l manualLeader) AppendLinked(_ event.Append, _ chain.Link, _ time.Time, ca
 	l.callbacks <- callback
 }
 
+func (manualLeader) ListVoters() []service.Endpoint { return nil }
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

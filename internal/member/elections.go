@@ -35,7 +35,7 @@ func (r *electionReporter) ListElections() service.ElectionReport {
 }
 
 func (r *electionReporter) collectReport() service.ElectionReport {
-	voters := r.host.ListEndpoints(service.RoleVoter)
+	voters := r.host.listDialedEndpoints(service.RoleVoter)
 	report := service.ElectionReport{UnreachableVoters: []string{}}
 	var events []service.ElectionEvent
 	for i, history := range collectDocuments(r.host, voters, native.KindElectionEvents, electionHistoryTimeout, r.ListElectionEvents) {

@@ -118,7 +118,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.TailBytes, Dialer: h.Dialer,
-		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listSources, Logger: h.Config.Logger,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listDialedEndpoints, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)
 	h.Membership.Subscribe(func(changed service.Member) {
@@ -129,8 +129,8 @@ func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	return h.log
 }
 
-// listSources is ListEndpoints with the voters' own account of their addresses.
-func (h *Host) listSources(role service.Role) []service.Endpoint {
+// listDialedEndpoints is ListEndpoints with the voters' own account of their addresses.
+func (h *Host) listDialedEndpoints(role service.Role) []service.Endpoint {
 	if role == service.RoleVoter {
 		return h.Uplink.ListVoters()
 	}

@@ -27,7 +27,7 @@ func (r *replicaReporter) ListReplicas() []service.Replica {
 }
 
 func (r *replicaReporter) collectReplicas() []service.Replica {
-	voters := r.host.ListEndpoints(service.RoleVoter)
+	voters := r.host.listDialedEndpoints(service.RoleVoter)
 	endpoints := slices.Concat(voters, r.host.ListEndpoints(service.RoleFollower))
 	replicas := make([]service.Replica, len(endpoints))
 	for i, status := range collectDocuments(r.host, endpoints, native.KindStatus, replicaStatusTimeout, r.inspector.GetStatus) {

@@ -45,7 +45,7 @@ func (h *Host) maintainCredentials(ctx context.Context, role Role) {
 		return
 	}
 	tokens := &tokenstore.Subscriber{
-		Dialer: h.Dialer, ListVoters: func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		Dialer: h.Dialer, ListVoters: func() []service.Endpoint { return h.listDialedEndpoints(service.RoleVoter) },
 		ListChanges: h.State.ListChanges, IsWithoutQuorum: h.Uplink.IsRefusing, Logger: h.Config.Logger,
 		GetEndOffset: func() event.Offset { return max(role.GetStatus().EndOffset, h.Uplink.GetEndOffset()) },
 	}
@@ -76,7 +76,7 @@ func (h *Host) presentCertificate(ctx context.Context) {
 	defer cancel()
 	var dials sync.WaitGroup
 	defer dials.Wait()
-	for _, voter := range h.ListEndpoints(service.RoleVoter) {
+	for _, voter := range h.listDialedEndpoints(service.RoleVoter) {
 		dials.Go(func() {
 			if conn, err := h.Dialer.Dial(ctx, voter.Address, transport.ChannelMembership); err == nil {
 				conn.Abort()

@@ -124,10 +124,8 @@ func (c *Client) alternateAddress(link *voterLink) {
 	defer c.mutex.Unlock()
 	hasLostLeader := !c.forwarder.GetLeadership().HasQuorum && clock.Now().Sub(c.leaderSeenAt) >= gossipFallbackDelay
 	if hasLostLeader && (!c.config.IsVoter || c.getAnchorLocked().Index > 0) {
-		previous := link.address
 		link.usesGossip = !link.usesGossip
 		link.address = c.selectAddressLocked(link)
-		link.isForeign = link.isForeign && link.address == previous
 	}
 }
 

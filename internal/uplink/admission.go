@@ -15,6 +15,10 @@ import (
 // errForeignHistory ends the connection to a voter of a copy of the cluster.
 var errForeignHistory = errors.New("the voter holds another history")
 
+func isOtherHistory(err error) bool {
+	return errors.Is(err, errForeignHistory) || errors.Is(err, transport.ErrClusterMismatch)
+}
+
 // CommittedLog is a member's own view of the committed log.
 type CommittedLog interface {
 	Tip() event.Tip
@@ -84,7 +88,7 @@ func (c *Client) examineVoterLocked(link *voterLink) error {
 
 // admitVoterLocked also sends the receipt key, with which a leader vouches for a relayed receipt.
 func (c *Client) admitVoterLocked(link *voterLink) {
-	link.admission.isAdmitted, link.isForeign = true, false
+	link.admission.isAdmitted, link.foreignAddress = true, ""
 	queueMessage(link.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
 	link.conn.FlushAsync()
 }
@@ -104,8 +108,8 @@ func (c *Client) ListWarnings() (warnings []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, link := range c.links {
-		if link.isForeign {
-			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: link.name, Address: link.address}))
+		if link.foreignAddress != "" {
+			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: link.name, Address: link.foreignAddress}))
 		}
 	}
 	slices.Sort(warnings)

@@ -154,9 +154,7 @@ func (s *Server) refreshLatest() {
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
 	s.latest.clusterID, s.latest.featureLevel = s.config.Identity.ClusterID(), s.config.Identity.FeatureLevel()
-	if s.config.ListVoters != nil {
-		s.latest.voterAddresses = encodeVoterAddresses(s.config.ListVoters())
-	}
+	s.latest.voterAddresses = encodeVoterAddresses(s.config.Leader.ListVoters())
 	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
 	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold
 	previous.Commit, previous.IsLeaderSilent = s.latest.Commit, s.latest.IsLeaderSilent

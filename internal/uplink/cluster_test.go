@@ -90,7 +90,7 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	c.goroutines.Go(func() { client.Run(ctx) })
 	voter.server = NewServer(ServerConfig{
 		Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger,
-		GetLeaderSilence: func() time.Duration { return 0 }, ListVoters: func() []service.Endpoint { return *cmp.Or(c.statedVoters.Load(), new([]service.Endpoint)) },
+		GetLeaderSilence: func() time.Duration { return 0 },
 	})
 	c.voters[name] = voter
 	c.goroutines.Go(func() { voter.server.Run(ctx) })
@@ -177,6 +177,10 @@ func (v *testVoter) getLeadership() service.Leadership {
 		return service.Leadership{Term: v.cluster.leadership.Term, Commit: v.cluster.leadership.Commit}
 	}
 	return v.cluster.leadership
+}
+
+func (v *testVoter) ListVoters() []service.Endpoint {
+	return *cmp.Or(v.cluster.statedVoters.Load(), new([]service.Endpoint))
 }
 
 // Tip implements CommittedLog. The anchor of a test voter's own client comes from announcements.

@@ -50,8 +50,8 @@ type voterLink struct {
 	// address is dialed. It is gossipAddress if usesGossip is set, or if the voters have stated none.
 	address, gossipAddress string
 	usesGossip             bool
-	// isForeign is true once the process at address has shown another history, until one is admitted.
-	isForeign bool
+	// foreignAddress is where a process with this name last showed another history, until one is admitted.
+	foreignAddress string
 	// The connected process has denied since disputedAt that it leads disputedTerm.
 	disputedTerm event.Term
 	disputedAt   clock.Instant
@@ -86,7 +86,6 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 	for _, link := range c.links {
 		previous := link.address
 		if link.address = c.selectAddressLocked(link); link.address != previous {
-			link.isForeign = false
 			link.disconnect(errAddressChanged)
 		}
 		if previous != "" && (link.address != previous || link.conn == nil) {
@@ -106,12 +105,7 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		leadership := c.GetLeadership()
 		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
 		hasReplicaClosed := wasConnected && !isNeeded && !errors.Is(err, errStalled)
-		isMismatched := errors.Is(err, transport.ErrClusterMismatch) || errors.Is(err, errForeignHistory)
-		if isMismatched {
-			c.mutex.Lock()
-			link.isForeign = true
-			c.mutex.Unlock()
-		}
+		isMismatched := isOtherHistory(err)
 		if isMismatched || !wasConnected {
 			c.alternateAddress(link)
 		}
@@ -153,6 +147,13 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	voter := service.Endpoint{Name: link.name, Address: link.address}
 	link.disconnect = cancel
 	c.mutex.Unlock()
+	defer func() {
+		if isOtherHistory(err) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			link.foreignAddress = voter.Address
+		}
+	}()
 
 	conn, err := c.dialMember(ctx, voter, transport.ChannelUplink, connectTimeout)
 	if err != nil {

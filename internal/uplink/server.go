@@ -32,9 +32,11 @@ type Leader interface {
 	service.CommitConfirmer
 	// CallState is logstate.Caller.
 	CallState(ctx context.Context, request []byte) (reply []byte, err error)
+	// ListVoters returns where the processes listen that own the voters' names. It needs no leadership.
+	ListVoters() []service.Endpoint
 }
 
-// ServerConfig holds a Server's dependencies. All but ListVoters are required.
+// ServerConfig holds a Server's dependencies. All are required.
 type ServerConfig struct {
 	Identity *transport.Identity
 	Leader   Leader
@@ -43,8 +45,6 @@ type ServerConfig struct {
 	GetLeadership func() service.Leadership
 	// GetLeaderSilence returns the time since the last heartbeat of the leader that this voter follows.
 	GetLeaderSilence func() time.Duration
-	// ListVoters returns the addresses of the processes that this voter's replica counts as voters.
-	ListVoters func() []service.Endpoint
 	// Client is this voter's own uplink. It carries the requests of members that cannot reach the
 	// leader, and its CommittedLog answers tip requests.
 	Client *Client

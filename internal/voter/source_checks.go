@@ -51,3 +51,15 @@ func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
 		}
 	})
 }
+
+// ListVoters implements uplink.Leader.
+func (l leaderService) ListVoters() []service.Endpoint {
+	c := l.consensus
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	voters := make([]service.Endpoint, len(c.names))
+	for id, name := range c.names {
+		voters[id] = service.Endpoint{Name: name, Address: c.replica.GetAddress(raft.VoterID(id))}
+	}
+	return voters
+}
