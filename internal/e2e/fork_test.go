@@ -1,0 +1,209 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+func TestVoterWithOtherHistoryServesNothing(t *testing.T) {
+	runWithOtherHistories(t, func(t *testing.T, pair *clusterPair) {
+		pair.installOtherDirectory("voter-5")
+		pair.own.waitForStatus(func(service.Status) bool { return true }, "voter-5")
+		requireNoError(t, pair.own.Wipe("follower-1", "gateway-1"))
+		pair.requireOwnHistory("gateway-1", "follower-1")
+		pair.appendOwn("later", 2*ownEventCount)
+		pair.requireOwnHistory("gateway-1", "follower-1", "voter-1")
+
+		for _, query := range []string{"consistency=leader", "consistency=follower"} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if body, err := pair.own.GetMember("voter-5").SendRequest(ctx, "GET", "/v1/events?from=0&"+query, nil); err == nil {
+				t.Errorf("voter-5 answered a read with %s: %.200s", query, body)
+			}
+			cancel()
+		}
+		requireNoError(t, pair.own.Wipe("voter-5"))
+		pair.requireOwnHistory("voter-5")
+		pair.own.waitForStatus(func(status service.Status) bool { return len(status.Warnings) == 0 }, "gateway-1", "follower-1")
+	})
+}
+
+func TestVoterWithOtherHistoryCannotContaminateEmptyVoter(t *testing.T) {
+	runWithOtherHistories(t, func(t *testing.T, pair *clusterPair) {
+		pair.installOtherDirectory("voter-5")
+		requireNoError(t, pair.own.Wipe("voter-4", "follower-1"))
+		pair.requireOwnHistory("voter-4")
+		// Every later commit needs voter-4.
+		requireNoError(t, pair.own.Kill("voter-1"))
+		pair.appendOwn("later", 1)
+		pair.requireOwnHistory("voter-4", "follower-1", "gateway-1")
+	})
+}
+
+func TestFollowerDiscardsCacheOfOtherHistory(t *testing.T) {
+	runWithOtherHistories(t, func(t *testing.T, pair *clusterPair) {
+		pair.installOtherDirectory("follower-1")
+		// Followers are the first source of a catch-up and of a gateway's reads.
+		requireNoError(t, pair.own.Wipe("voter-4", "gateway-1"))
+		pair.requireOwnHistory("follower-1", "voter-4", "gateway-1")
+		pair.appendOwn("later", 1)
+		requireNoError(t, pair.own.Restart("follower-1"))
+		pair.requireOwnHistory("follower-1")
+	})
+}
+
+func TestNewMemberJoinsTheClusterOfMostSeeds(t *testing.T) {
+	runWithOtherHistories(t, func(t *testing.T, pair *clusterPair) {
+		pair.own.waitUntilReady()
+		// --join accumulates, so these follow the five voters of own.
+		otherSeeds := []string{"--join", pair.other.GetMember("voter-1").Address + "," + pair.other.GetMember("gateway-1").Address}
+		requireNoError(t, pair.own.RestartWithFlags(otherSeeds, "gateway-1", "follower-1"))
+		for round := range 3 {
+			pair.appendOwn(fmt.Sprint("round-", round), 1)
+			pair.requireOwnHistory("gateway-1", "follower-1")
+			requireNoError(t, pair.own.Restart("gateway-1", "follower-1"))
+		}
+		for _, cluster := range []testCluster{pair.own, pair.other} {
+			cluster.waitUntilReady()
+			members, err := cluster.GetMember("voter-1").FetchMembers(t.Context())
+			requireNoError(t, err)
+			for _, listed := range members {
+				if expected := cluster.GetMember(listed.Name).Address; listed.Address != expected {
+					t.Errorf("%s is listed at %s, expected %s", listed.Name, listed.Address, expected)
+				}
+			}
+		}
+	})
+}
+
+func TestNewMemberWaitsWhileItsSeedsAreTied(t *testing.T) {
+	t.Parallel()
+	pair := startClusterPair(t, otherHistories["longer fork"])
+	requireNoError(t, pair.own.Terminate("gateway-1"))
+	gateway := pair.own.GetMember("gateway-1")
+	seeds := pair.own.GetMember("follower-1").Address + "," + pair.other.GetMember("follower-1").Address
+	pair.waitUntilBothDiscoverLeaders(t, "follower-1")
+	startProcess(t, []string{gateway.Command[0], "serve", "--role", "gateway", "--name", gateway.Name,
+		"--listen", gateway.Address, "--http-listen", strings.TrimPrefix(gateway.HTTPURL, "http://"), "--join", seeds})
+	waitUntil(t, func() error {
+		status, err := gateway.FetchStatus(t.Context())
+		return errors.Join(err, checkContains(fmt.Sprint(status.Warnings), "follow different leaders"))
+	})
+	requireNoError(t, pair.other.Stop())
+	requireLogData(t, gateway, pair.ownData...)
+}
+
+// The copy's voters gossip with the original's, and win some of their names.
+func TestRunningForkWithHigherTermCapturesNoMember(t *testing.T) {
+	t.Parallel()
+	pair := startClusterPair(t, otherHistories["longer fork"])
+	getTerm := func(cluster testCluster) event.Term {
+		status, err := cluster.WaitForLeader(newWaitContext(t))
+		requireNoError(t, err)
+		return status.Term
+	}
+	for getTerm(pair.other) <= getTerm(pair.own)+2 {
+		pair.other.runCommand("transfer-leader")
+	}
+	pair.bridgeGossip(t)
+	for _, name := range pair.own.ListMembers().FilterByRole(service.RoleVoter).ListNames() {
+		// The copy's process takes the name in gossip meanwhile, and keeps it.
+		requireNoError(t, pair.own.Terminate(name))
+		pair.other.waitUntilListedBy(pair.own.GetMember("gateway-1"), name)
+		requireNoError(t, pair.own.Restart(name))
+		pair.own.waitForStatus(isReady, name)
+		pair.appendOwn("after-"+name, 1)
+	}
+	pair.requireOwnHistory("gateway-1", "follower-1", "voter-1")
+
+	// Without a leader, members try the addresses of gossip.
+	voters := pair.own.ListMembers().FilterByRole(service.RoleVoter).ListNames()
+	requireNoError(t, pair.own.Kill(voters...))
+	pair.own.waitForStatus(hasWarning("holds another history"), "gateway-1")
+	requireNoError(t, pair.own.Restart(voters...))
+	pair.appendOwn("after-outage", 1)
+	requireNoError(t, pair.own.Wipe("follower-1", "gateway-1", "voter-3"))
+	pair.appendOwn("after-wipe", 1)
+	pair.requireOwnHistory("gateway-1", "follower-1", "voter-3")
+}
+
+func TestClientDoesNotMoveToRunningFork(t *testing.T) {
+	t.Parallel()
+	pair := startClusterPair(t, otherHistories["longer fork"])
+	pair.waitUntilBothDiscoverLeaders(t, "gateway-1")
+	servers := []string{pair.own.GetMember("gateway-1").Address, pair.other.GetMember("gateway-1").Address, pair.own.GetMember("voter-1").Address}
+	producer := connectClient(t, client.Config{Servers: servers, DisableDiscovery: true})
+	reader := connectClient(t, client.Config{Servers: servers, DisableDiscovery: true})
+	appendAndRead := func(data string) error {
+		receipt, err := producer.Append(t.Context(), data, client.Event{Data: []byte(data)})
+		if err != nil {
+			return err
+		}
+		page, err := reader.Read(t.Context(), client.ReadRequest{From: receipt.Offset, Limit: 1})
+		if err == nil && (int(receipt.Offset) != len(pair.ownData) || len(page.Records) != 1 || string(page.Records[0].Data) != data) {
+			t.Fatalf("%q was stored at offset %d, expected %d, and the read returned %+v", data, receipt.Offset, len(pair.ownData), page.Records)
+		}
+		pair.ownData = append(pair.ownData, data)
+		return err
+	}
+	requireNoError(t, appendAndRead("first"))
+	requireNoError(t, pair.own.Terminate("gateway-1"))
+	requireNoError(t, appendAndRead("second"))
+	requireNoError(t, pair.own.Terminate("voter-1"))
+	if err := appendAndRead("third"); !errors.Is(err, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrRefused) {
+		t.Fatalf("an append with only the fork reachable returned %v, expected a refusal with ErrHistoryMismatch", err)
+	}
+}
+
+// The fork's request ID index lacks the IDs of this cluster, so a voter that copied it would store them twice.
+func TestEmptyVoterCopiesNoCheckpointOfFork(t *testing.T) {
+	t.Parallel()
+	planWithArchive := func() localcluster.Config {
+		config := planArchiveCluster(t, newArchiveDirectory(t))
+		config.VoterCount = 5
+		config.BasePort = reserveBasePort(t, config.CountMembers())
+		return config
+	}
+	ownConfig, otherConfig := planWithArchive(), planWithArchive()
+	pair := &clusterPair{own: startPlannedCluster(t, ownConfig)}
+	pair.own.archiveEvent("shared")
+	requireNoError(t, pair.own.Stop())
+	copyDataDirectories(t, ownConfig, otherConfig)
+	requireNoError(t, os.CopyFS(otherConfig.Archive.Location, os.DirFS(ownConfig.Archive.Location)))
+	pair.other = startPlannedCluster(t, otherConfig)
+	pair.other.archiveEvent("other")
+	pair.own = startPlannedCluster(t, ownConfig)
+	ownOffset := pair.own.archiveEvent("own")
+
+	// The first voter is the first source of a checkpoint.
+	pair.installOtherDirectory("voter-1")
+	requireNoError(t, pair.own.Wipe("voter-5"))
+	pair.own.waitForStatus(isReady, "voter-5")
+	waitUntil(t, func() error {
+		status, err := pair.own.GetMember("voter-5").FetchStatus(t.Context())
+		if err == nil && status.Leader == nil {
+			return errors.New("voter-5 knows no leader")
+		} else if err == nil {
+			leader := pair.own.GetMember(*status.Leader)
+			_, err = connectToMember(t, leader).TransferLeadership(t.Context(), leader.Address, "voter-5")
+		}
+		return err
+	})
+	pair.own.requireDuplicate("own", ownOffset)
+	if _, err := connectToMember(t, pair.own.GetMember("voter-5")).FindRequest(t.Context(), "other"); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the lookup of the fork's request ID returned %v, expected ErrNotFound", err)
+	}
+	if !reflect.DeepEqual(readLog(t, pair.own.GetMember("voter-5")), readLog(t, pair.own.GetMember("voter-2"))) {
+		t.Error("voter-5 and voter-2 serve different logs")
+	}
+}
