@@ -1,0 +1,79 @@
+# Proofs that a source holds this cluster's history
+
+## Problem
+
+One voter was restarted on a directory that `restore` had built from another cluster. A new gateway and a new follower then
+answered leader reads with that cluster's events. Reading the code showed that this was one of many paths:
+
+| Path | What was checked | What passed |
+|---|---|---|
+| A range of history | The cluster ID; the chain inside the range; the reply's tip, if that index was in memory | Any range of a copy of the cluster |
+| Catch-up | That the batches follow the voter's log, up to the highest tip of any source | Everything, for an empty voter. A longer copy even set the target. |
+| The feed | That the batches follow the follower's tip | A copy that forked at that tip, for up to a second |
+| A voter's own reads | The leader's tip, if that index was in memory | A voter whose forked log was longer than the leader's |
+| Checkpoint copy, and freeing a full disk | The cluster ID | A copy's index, and its opinion of what is archived |
+| The uplink | The cluster ID, then the highest term | A copy's leader with one more election |
+| A voter's address | Gossip | The first process that claimed the name |
+| A new member's cluster | The first announcement with a leader | Whichever seed answered first |
+| A Go client's appends | The cluster ID | A copy's gateway |
+
+A copy of the data directories has the same cluster ID, names and credentials. Only the checksums differ, and only after the fork.
+
+## Batches
+
+A checksum covers the whole log before it. A source that holds one batch that this cluster committed therefore holds only this
+cluster's batches up to it. Each request has such an **anchor**: the member's own tip, or for a catch-up the commit position of
+Raft's leader or of a trusted voter.
+
+| Option | Cost | Result |
+|---|---|---|
+| Verify each range forward to the anchor | Reads the rest of the log for one old event | Rejected |
+| Read history only from the leader | The leader's link | Rejected |
+| Compare the replies of a majority | Three times the traffic | Rejected |
+| Let only sources check themselves | None | Not enough: a running copy confirms itself. It is kept as a second defence. |
+| A source proves the anchor, once for each connection | One exchange with one batch, and none if the reply's tip is in memory | Chosen. It needs no new frame, so it works with v0.1.0. |
+
+The proof belongs to the connection and has an index. Trusting a proven source for good was tempting, but a source can
+share today's anchor and fork after it. A proof reaches the tip of its time, so a replay or a catch-up pays once for each connection.
+
+A source that is behind the anchor cannot show it. It may still hold the only intact copy of a range, so its own tip is compared with
+the member's disk, or with a source that has shown the anchor. That step also exposes a copy that is shorter than this log.
+
+A feed is checked at its first position. If that is ahead of the follower, the parent must hold a tip that the leader has announced or
+confirmed. Withholding the feed's batches until they reach that tip would need no second connection, but a new parent
+has 200 ms to qualify, and the backlog can be the whole tail. Serving only confirmed batches would add a round trip to the leader to every event's lag.
+
+A source with a mismatch is skipped for 10 s, and named in the status until it restarts or proves itself. The first version kept the
+warning for ten minutes after the directory had been corrected, because an idle gateway never asks again.
+
+## Leaders
+
+A member admits a voter's announcements only after that voter has returned the member's anchor. The request is sent when the connection
+opens, and the voter answers once it has committed that index. Asking at the first announcement of a new leader would have put
+hundreds of requests on the failover's path.
+
+The anchor does not suffice. A copy of an idle cluster contains it, and looks like a legitimate successor. So members dial the addresses
+that the leader's replica has for its voters, and try gossip's only after 2 s without a leader, which is what finds a cluster
+that has moved as a whole. When two processes share a host name, a member redials the one that denies the leadership that the other voters report.
+
+## Seeds
+
+A new member has no anchor. It asks its seeds for their cluster ID, leader and commit position, and follows the most. It does so before
+it gossips, because one exchange with each of two clusters merges their member lists for everyone.
+
+The first version removed the seeds that disagreed. A test with five own and two foreign seeds still joined the wrong cluster: one foreign
+seed had not been counted, and so stayed. Now every seed must pass the check before its first exchange. The same test showed that a seed's
+cached answer could lack a leader for a second after an election, which would have left the decision to a running copy.
+
+## Clients
+
+A reader already compared its highest batch on each new connection. A producer has no checksum, but it has a receipt. It looks up
+its last request ID, and only if the new server follows another leader than the last one did. Doing so on every connection would send
+each reconnect storm to the leader's index.
+
+## What remains
+
+- A member that has lost its cluster for 2 s, and whose anchor predates the copy, can follow the copy if gossip lists it. No message can tell the two apart.
+- A member whose only running seeds are foreign joins that cluster.
+- Gossip does not separate two running copies once a member of v0.1.0 has joined both. A gateway may then pick the copy's gateway as its relay.
+  It rejects that receipt and resends directly, but the copy has stored the event too.
