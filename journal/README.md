@@ -44,6 +44,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [feed-tree](feed-tree.md): How followers get batches, and what a reader may see
 - [history-pacing](history-pacing.md): The rate of catch-up and replays beside the live load
+- [source-proofs](source-proofs.md): How members and clients tell their cluster from a copy of it
 - [reader-convergence](reader-convergence.md): How a lagging reader reaches the tail at peak load
 - [read-throughput](read-throughput.md): The speed of replays
 - [read-filters](read-filters.md): Filtered pages and `tail --cursor`
