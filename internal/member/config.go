@@ -61,6 +61,9 @@ type Config struct {
 
 	// ReadWallClock is a voter's source of timestamps. Nil selects time.Now.
 	ReadWallClock func() time.Time
+	// SystemResolver looks up the host names of other members. It is nil except in tests.
+	SystemResolver *net.Resolver
+
 	// Logger never blocks its caller.
 	Logger *slog.Logger
 }

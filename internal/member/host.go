@@ -57,7 +57,7 @@ func Open(config Config) (*Host, error) {
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
 	h.Metrics = metrics.NewRegistry()
-	h.Dialer = transport.Dialer{Identity: h.Identity, SourceIP: bound.getSourceIP()}
+	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
 
 	gossip := membership.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
