@@ -33,7 +33,9 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 		if err != nil {
 			return err
 		}
-		request.AttemptNumber++
+		if request.AttemptNumber++; request.AttemptNumber > 1 {
+			c.servers.counters.retries.Add(1)
+		}
 		reply, isSent, err := current.roundTrip(ctx, native.Request{Kind: native.KindAppend, Append: request, SendTime: clock.Now()})
 		if err != nil {
 			hasUnknownAttempt = hasUnknownAttempt || isSent && !isRefusal(err)

@@ -27,6 +27,7 @@ var errFollower = errors.New("is a follower; appends need the address of a runni
 
 // dialServer connects to address, whether or not that member has joined a cluster.
 func (s *serverSet) dialServer(ctx context.Context, address string) (*session, error) {
+	s.counters.dials.Add(1)
 	conn, err := transport.Dialer{Identity: &s.identity, Resolver: &s.resolver}.Dial(ctx, address, transport.ChannelClient)
 	if errors.Is(err, transport.ErrClusterMismatch) {
 		return nil, fmt.Errorf("%w: %w", ErrHistoryMismatch, err)

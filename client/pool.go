@@ -127,6 +127,8 @@ func (p *sessionPool) reportError(used *session, err error) {
 	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()
 	if isServerFailure(err) || isAppendOverload && p.servers.recordOverload(used.address, time.Now()) {
 		p.servers.recordFailure(used.address)
-		used.retire()
+		if used.retire() {
+			p.servers.counters.moves.Add(1)
+		}
 	}
 }

@@ -63,6 +63,7 @@ type serverSet struct {
 	// identity pins the ID of the first cluster that the client exchanges data with.
 	identity transport.Identity
 	resolver transport.Resolver
+	counters counters
 
 	mutex sync.Mutex
 	// servers holds the configured servers in order, then the discovered ones, newest first.

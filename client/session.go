@@ -186,11 +186,12 @@ func (s *session) isUsable() bool {
 
 // retire closes the session once its calls are answered. Closing it earlier would make their
 // outcomes unknown.
-func (s *session) retire() {
+func (s *session) retire() (isFirstCall bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isRetired = true
+	isFirstCall, s.isRetired = !s.isRetired, true
 	s.closeIfDrainedLocked()
+	return isFirstCall
 }
 
 func (s *session) closeIfDrainedLocked() {
