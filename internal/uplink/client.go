@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -60,7 +61,7 @@ type Client struct {
 	timerDeadline clock.Instant
 	lastSendAt    clock.Instant
 	// routeWindow belongs to the link that took the last copy.
-	routeWindow *congestionWindow
+	routeWindow *overload.Window
 }
 
 // completion receives an attempt's result.
@@ -85,7 +86,7 @@ func NewClient(config ClientConfig) *Client {
 		links:         map[string]*voterLink{},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),
-		routeWindow:   new(congestionWindow),
+		routeWindow:   new(overload.Window),
 		leaderSeenAt:  clock.Now(),
 	}
 }
@@ -158,7 +159,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
-	c.forwarder.SetMinAttemptNumber(c.routeWindow.getMinAttemptNumber(now))
+	c.forwarder.SetMinAttemptNumber(c.routeWindow.GetMinAttemptNumber(now))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
@@ -176,11 +177,11 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	for i := range effects.Sends {
 		link := c.links[effects.Sends[i].Voter]
 		c.routeWindow = &link.window
-		link.window.unansweredCount++
+		link.window.ObserveSend()
 		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
-	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.fairShare.getFlushInterval(now)), work)
+	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.GetFlushInterval(now)), work)
 	c.queueRelayEffects(now, &effects, work)
 	pingKind := kindPing
 	if effects.ArePingsUrgent {

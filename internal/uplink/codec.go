@@ -28,7 +28,7 @@ import (
 //	                tip reply     the voter's tip at the requested index
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
-//	                saturated reply (the same, from an overloaded leader; see overloadDetector)
+//	                saturated reply (the same, from an overloaded leader; see overload.Detector)
 //
 // The argument is an origin, an append and an optional chain.Link for forward.KindAppend, request ID bytes
 // for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -59,7 +60,7 @@ type voterLink struct {
 
 	// conn is not nil while the forwarder regards the voter as connected.
 	conn      *transport.Conn
-	window    congestionWindow
+	window    overload.Window
 	admission admission
 	// disconnect ends the current dial or connection. It never blocks.
 	disconnect context.CancelCauseFunc
@@ -163,7 +164,7 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		link.conn, link.window, link.admission = conn, congestionWindow{}, admission{}
+		link.conn, link.window, link.admission = conn, overload.Window{}, admission{}
 		select {
 		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
 		default:

@@ -17,15 +17,11 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	var replies []forward.Reply
 	isLeaderSaturated := false
 	deliverReplies := func(now clock.Instant) {
-		if isLeaderSaturated {
-			c.links[voter].window.fairShare.observeOverload(now)
-			isLeaderSaturated = false
-		}
-		c.updateWindow(now, voter, replies)
+		c.links[voter].window.ObserveReplies(now, c.forwarder, replies, isLeaderSaturated)
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
 		}
-		replies = replies[:0]
+		replies, isLeaderSaturated = replies[:0], false
 	}
 	for {
 		frame, err := conn.Receive()

@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -57,7 +58,7 @@ type Server struct {
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
 	replies           replyFlusher
-	overload          overloadDetector
+	overload          overload.Detector
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -81,7 +82,13 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
 		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
+		overload: overload.Detector{BacklogMutex: new(sync.Mutex)},
 	}
+}
+
+// ObserveCommitDuration calls overload.Detector.ObserveCommitDuration.
+func (s *Server) ObserveCommitDuration(duration time.Duration) {
+	s.overload.ObserveCommitDuration(duration)
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.
@@ -148,7 +155,7 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		arrivalTime := time.Now()
 		arrivedAt := clock.FromTime(arrivalTime)
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
-		s.overload.observeArrival()
+		s.overload.ObserveArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), encodeReply, forward.Reply{ID: id, Outcome: outcome})
@@ -195,7 +202,7 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 
 // selectReplyKind must be called once for each append.
 func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, err error) transport.Kind {
-	if s.overload.observeReply(now, now.Sub(arrivedAt), err) {
+	if s.overload.ObserveReply(now, now.Sub(arrivedAt), err) {
 		return kindSaturatedReply
 	}
 	return kindReply

@@ -1,4 +1,4 @@
-package uplink
+package overload
 
 import (
 	"math/rand/v2"
@@ -24,7 +24,7 @@ type modelCopy struct {
 type leaderModel struct {
 	now      clock.Instant
 	members  [600]modelMember
-	detector overloadDetector
+	detector Detector
 	// unread holds the copies in the network and in the leader's sockets.
 	unread, queue                        []modelCopy
 	isPaused                             bool
@@ -44,7 +44,7 @@ func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answer
 			continue
 		}
 		for count := 0; count < readPerStep && len(m.unread) > 0 && m.now.Sub(m.unread[0].sentAt) >= m.roundTrip; count++ {
-			m.detector.observeArrival()
+			m.detector.ObserveArrival()
 			m.unread[0].arrivedAt = m.now
 			m.queue, m.unread = append(m.queue, m.unread[0]), m.unread[1:]
 		}
@@ -70,7 +70,7 @@ func (m *leaderModel) submitCopy(member *modelMember, attemptNumber uint32) (isA
 
 func (m *leaderModel) answerCopy(answered modelCopy) {
 	member, latency := answered.member, m.now.Sub(answered.sentAt)
-	if m.detector.observeReply(m.now, m.now.Sub(answered.arrivedAt), nil) {
+	if m.detector.ObserveReply(m.now, m.now.Sub(answered.arrivedAt), nil) {
 		member.window.observeOverload(m.now)
 	}
 	member.window.observeLatency(m.now, latency)

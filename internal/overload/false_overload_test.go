@@ -1,4 +1,4 @@
-package uplink
+package overload
 
 import (
 	"testing"
@@ -14,7 +14,7 @@ func TestSlowDiskDoesNotProlongAnOverload(t *testing.T) {
 		model := new(leaderModel)
 		model.applyLoad(3*time.Second, 200, 100)
 		model.commitLatency = commitLatency
-		model.detector.commitDuration.Store(int64(commitLatency))
+		model.detector.ObserveCommitDuration(commitLatency)
 		model.applyLoad(3*overloadTimeout, 70, 100)
 		model.refusedCount = 0
 		if model.applyLoad(4*time.Second, 70, 100); model.refusedCount > 0 || model.detector.isOverloaded(model.now) {
@@ -26,7 +26,7 @@ func TestSlowDiskDoesNotProlongAnOverload(t *testing.T) {
 func TestQueueInFrontOfASlowDiskProlongsAnOverload(t *testing.T) {
 	t.Parallel()
 	model := &leaderModel{commitLatency: 300 * time.Millisecond}
-	model.detector.commitDuration.Store(int64(model.commitLatency))
+	model.detector.ObserveCommitDuration(model.commitLatency)
 	model.applyLoad(5*time.Second, 80, 40)
 	model.maxLatency = 0
 	if model.applyLoad(12*time.Second, 80, 40); model.maxLatency > time.Second {
@@ -37,9 +37,9 @@ func TestQueueInFrontOfASlowDiskProlongsAnOverload(t *testing.T) {
 func TestFewExpiringLookupsAreNoOverload(t *testing.T) {
 	t.Parallel()
 	const timeout = 2 * time.Second
-	var detector overloadDetector
+	var detector Detector
 	for elapsed := time.Duration(0); elapsed <= 2*timeout; elapsed += 100 * time.Millisecond {
-		if detector.observeArrival(); detector.observeReply(clock.Instant(elapsed), timeout, problem.Overloaded) {
+		if detector.ObserveArrival(); detector.ObserveReply(clock.Instant(elapsed), timeout, problem.Overloaded) {
 			t.Fatalf("isOverloaded is true after %s with an empty queue", elapsed)
 		}
 	}

@@ -1,4 +1,4 @@
-package uplink
+package overload
 
 import (
 	"testing"
@@ -8,22 +8,22 @@ import (
 )
 
 // offerCopies runs in steps of a millisecond, and returns the number of refused copies.
-func offerCopies(window *congestionWindow, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
+func offerCopies(window *Window, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
 	for end := now.Add(duration); *now < end; *now = now.Add(time.Millisecond) {
-		if window.getMinAttemptNumber(*now) > 1 {
+		if window.GetMinAttemptNumber(*now) > 1 {
 			refusedCount += offeredPerStep
 		} else {
 			window.unansweredCount += offeredPerStep
 		}
 		if count := min(answeredPerStep, window.unansweredCount); count > 0 {
-			window.observeReplies(*now, count)
+			window.updateLimit(*now, count)
 		}
 	}
 	return refusedCount
 }
 
 func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
-	window, now := new(congestionWindow), new(clock.Instant)
+	window, now := new(Window), new(clock.Instant)
 	offerCopies(window, now, 10*time.Second, 100, 20)
 	if delay := time.Duration(window.unansweredCount/20) * time.Millisecond; delay > maxQueueingDelay+rateInterval {
 		t.Errorf("the queue takes %s to answer", delay)
@@ -31,10 +31,25 @@ func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
 }
 
 func TestPausedLeaderCausesNoRefusal(t *testing.T) {
-	window, now := new(congestionWindow), new(clock.Instant)
+	window, now := new(Window), new(clock.Instant)
 	refusedCount := offerCopies(window, now, time.Second, 70, 200) +
 		offerCopies(window, now, 900*time.Millisecond, 70, 0) + offerCopies(window, now, time.Second, 70, 200)
 	if refusedCount > 0 || window.unansweredCount > 0 {
 		t.Errorf("%d copies were refused, and %d are unanswered", refusedCount, window.unansweredCount)
+	}
+}
+
+func TestFairWindowAppliesOnlyWhileTheLeaderIsSaturated(t *testing.T) {
+	now := clock.Instant(time.Hour)
+	window := Window{unansweredCount: minFairWindowCopies}
+	if window.GetMinAttemptNumber(now) > 1 {
+		t.Error("the window is full before any saturated reply")
+	}
+	window.fairShare.observeOverload(now)
+	if window.GetMinAttemptNumber(now) <= 1 {
+		t.Error("the window is not full after a saturated reply")
+	}
+	if window.GetMinAttemptNumber(now.Add(overloadTimeout)) > 1 {
+		t.Errorf("the window is still full %s after a saturated reply", overloadTimeout)
 	}
 }

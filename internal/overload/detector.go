@@ -1,8 +1,11 @@
-package uplink
+// Package overload decides when members refuse new appends. The leader's Detector marks its replies,
+// and each member's Window then bounds what that member leaves unanswered.
+//
+// The package does no I/O, starts no goroutine and reads no clock.
+package overload
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,27 +21,30 @@ const (
 	// An overload exceeds the backlog's initial length by 1/queueGrowthDivisor, and by minQueueGrowth appends.
 	queueGrowthDivisor = 4
 	minQueueGrowth     = 256
-	// A queue below minOverloadLength does not explain a delay, and refusals would not shorten that.
-	minOverloadLength = 2048
+	// MinQueueLength is the shortest queue that can be an overload. A shorter one does not explain a delay, and refusals would not shorten that.
+	MinQueueLength = 2048
 	// minDelayGrowth is required too, because more load on a slow disk also lengthens the queue.
 	minDelayGrowth = 100 * time.Millisecond
 	// overloadTimeout without a delayed reply ends an overload. It outlasts the stalls of an overloaded leader.
 	overloadTimeout = 2 * time.Second
 )
 
-// overloadDetector decides on the leader whether it is offered more appends than it can commit.
-// It is safe for concurrent use, and takes its mutex only during a backlog.
+// Detector decides on the leader whether it is offered more appends than it can commit.
 //
 // A delay alone shows no overload, because a pause, a failover or a slower disk causes the same.
 // The queue that those leave has stopped growing one such delay later. In an overload it has not.
-type overloadDetector struct {
+type Detector struct {
 	queueLength atomic.Int64
 	// overloadedUntil is a clock.Instant.
 	overloadedUntil atomic.Int64
-	// commitDuration is the last argument of Server.ObserveCommitDuration.
+	// commitDuration is the last argument of ObserveCommitDuration.
 	commitDuration atomic.Int64
 
-	mutex        sync.Mutex
+	// BacklogMutex, unless nil, makes the Detector safe for concurrent use. It guards the fields below, and is taken only during a backlog.
+	BacklogMutex interface {
+		Lock()
+		Unlock()
+	}
 	backlogUntil clock.Instant
 	// initialDelay belongs to the backlog's first reply. initialLength is the highest queueLength
 	// before initialPeriodEnd, which is that long after the reply.
@@ -49,14 +55,18 @@ type overloadDetector struct {
 
 // ObserveCommitDuration records the longest time from proposal to commit among the batches that
 // have just committed. It never blocks.
-func (s *Server) ObserveCommitDuration(duration time.Duration) {
-	s.overload.commitDuration.Store(int64(duration))
+func (d *Detector) ObserveCommitDuration(duration time.Duration) {
+	d.commitDuration.Store(int64(duration))
 }
 
-func (d *overloadDetector) observeArrival() { d.queueLength.Add(1) }
+// ObserveArrival records an append from another member.
+func (d *Detector) ObserveArrival() { d.queueLength.Add(1) }
 
-// observeReply must follow each observeArrival. delay is the time between the two, and err the outcome.
-func (d *overloadDetector) observeReply(now clock.Instant, delay time.Duration, err error) (isOverloaded bool) {
+// GetQueueLength returns the number of appends that have arrived and have no reply.
+func (d *Detector) GetQueueLength() int64 { return d.queueLength.Load() }
+
+// ObserveReply must follow each ObserveArrival. delay is the time between the two, and err the outcome.
+func (d *Detector) ObserveReply(now clock.Instant, delay time.Duration, err error) (isOverloaded bool) {
 	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay && (!d.isOverloaded(now) || d.hasQueued(delay)) {
 		d.observeBacklog(now, delay, queueLength, errors.Is(err, problem.Overloaded))
 	}
@@ -66,17 +76,19 @@ func (d *overloadDetector) observeReply(now clock.Instant, delay time.Duration, 
 // hasQueued reports whether delay is too long for the commit alone, and the wait for the next batch.
 // Only such a delay prolongs an overload. A disk that became slow during one would otherwise prolong
 // it indefinitely, and every fairWindow would mistake the disk's latency for a queue and shrink.
-func (d *overloadDetector) hasQueued(delay time.Duration) bool {
+func (d *Detector) hasQueued(delay time.Duration) bool {
 	return delay >= time.Duration(d.commitDuration.Load())*3/2
 }
 
-func (d *overloadDetector) isOverloaded(now clock.Instant) bool {
+func (d *Detector) isOverloaded(now clock.Instant) bool {
 	return now < clock.Instant(d.overloadedUntil.Load())
 }
 
-func (d *overloadDetector) observeBacklog(now clock.Instant, delay time.Duration, queueLength int64, hasExpired bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+func (d *Detector) observeBacklog(now clock.Instant, delay time.Duration, queueLength int64, hasExpired bool) {
+	if d.BacklogMutex != nil {
+		d.BacklogMutex.Lock()
+		defer d.BacklogMutex.Unlock()
+	}
 	if now >= d.backlogUntil {
 		d.initialDelay, d.initialLength, d.initialPeriodEnd = delay, 0, now.Add(delay)
 	}
@@ -89,7 +101,7 @@ func (d *overloadDetector) observeBacklog(now clock.Instant, delay time.Duration
 	// for another reason, such as a lookup in an archive that is down.
 	isStillExpiring := hasExpired && now >= d.initialPeriodEnd && queueLength >= minQueueGrowth
 	isGrowing := hasGrown && delay >= d.initialDelay+minDelayGrowth
-	if queueLength >= minOverloadLength && (isGrowing || d.isOverloaded(now)) || isStillExpiring {
+	if queueLength >= MinQueueLength && (isGrowing || d.isOverloaded(now)) || isStillExpiring {
 		d.overloadedUntil.Store(int64(now.Add(overloadTimeout)))
 	}
 }

@@ -1,4 +1,4 @@
-package uplink
+package overload
 
 import (
 	"time"
@@ -29,7 +29,7 @@ const (
 // fairWindow is this member's share of an overloaded leader's queue. Hundreds of members can
 // overload the leader while each has far fewer than minWindowCopies unanswered.
 //
-// Only the leader's overloadDetector enables it. A member that waits for its own CPU also sees
+// Only the leader's Detector enables it. A member that waits for its own CPU also sees
 // latency grow, and a refusal there would only add a retry.
 type fairWindow struct {
 	overloadedUntil clock.Instant
@@ -40,7 +40,7 @@ type fairWindow struct {
 	replyRate, submissionRate rateMeter
 }
 
-// observeOverload records a reply of kindSaturatedReply.
+// observeOverload records a reply that the Detector marked.
 func (w *fairWindow) observeOverload(now clock.Instant) { w.overloadedUntil = now.Add(overloadTimeout) }
 
 // observeLatency takes the latency of an append that has passed through the leader's whole queue.
