@@ -27,8 +27,10 @@ type transfer struct {
 	isActive bool
 	// successor is NoVoter unless an operator named one.
 	successor VoterID
-	deadline  clock.Instant
-	retryAt   clock.Instant
+	// round is the first heartbeat round after the request.
+	round    ReadRound
+	deadline clock.Instant
+	retryAt  clock.Instant
 	// fitAt is when the leader was last fit to lead.
 	fitAt clock.Instant
 }
@@ -42,6 +44,9 @@ func (r *Replica) StartTransfer(now clock.Instant, successor VoterID) bool {
 	}
 	t := &r.leading.transfer
 	t.isActive, t.successor, t.deadline, t.retryAt = true, successor, now.Add(TransferTimeout), now.Add(transferRetryDelay)
+	if t.round = r.heartbeatRound + 1; successor != NoVoter {
+		r.broadcastHeartbeat()
+	}
 	r.finishTransfer()
 	return true
 }
@@ -98,7 +103,7 @@ func (r *Replica) finishTransfer() {
 	successor := r.leading.transfer.successor
 	if successor == NoVoter {
 		successor = r.rankSuccessors()[0]
-	} else if r.leading.progress[successor].repliedAt <= r.leading.transfer.deadline.Add(-TransferTimeout) {
+	} else if r.leading.progress[successor].answeredRound < r.leading.transfer.round {
 		return // It may have died just before the request, and resigning would then elect another voter.
 	}
 	if r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
