@@ -47,12 +47,12 @@ func (v *voter) removeArchivedPrefix() {
 func (v *voter) fetchCheckpoint() {
 	c, commitIndex := v.cluster, v.summary.Commit.Index
 	source := drawElement(c.random, c.voters...)
-	c.network.sendRequest(v.host, source.host, func() func() {
+	c.network.sendRequest(v.host, source.host, func() (int, func()) {
 		if source.disk.isDiverged || source.disk.store.Log().Base().Index <= commitIndex {
-			return func() {}
+			return 0, func() {}
 		}
 		copied, err := source.readCheckpoint()
-		return func() {
+		return historyChunkBytes, func() {
 			if err == nil && !v.disk.isStalled {
 				v.installCheckpoint(copied, drawElement(c.random, c.random.IntN(100), neverInterrupted), drawElement(c.random, c.random.IntN(100), 0))
 			}

@@ -63,9 +63,9 @@ func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
 	if source == v {
 		return
 	}
-	v.cluster.network.sendRequest(v.host, source.host, func() func() {
+	v.cluster.network.sendRequest(v.host, source.host, func() (int, func()) {
 		batches := source.readCommitted(from)
-		return func() {
+		return feedplan.CountBytes(batches), func() {
 			if len(batches) > 0 {
 				receive(batches)
 			}

@@ -1,7 +1,7 @@
 // Package sim runs quorlog's production protocol and storage code on a virtual clock, network and
 // disk. One seed chooses the cluster, its limits, the workload and the faults.
 //
-// It composes node, voterstore, segment, dedup, forward and feedplan as the roles do,
+// It composes node, voterstore, segment, dedup, forward, overload, swim and feedplan as the roles do,
 // without their goroutines. Safety is checked at each step, and progress after healing.
 package sim
 
@@ -21,12 +21,16 @@ type settings struct {
 	raftLimits                              raft.Limits
 	sequencerLimits                         sequencer.Limits
 	segmentBytes, tailBytes                 int64
+	gatewayPendingBytes                     int
+	indexMemoryBytes                        int64
 	indexTableEntries                       int
 	// indexHashMask below all ones makes request IDs collide in the index.
 	indexHashMask uint64
 	maxDiskDelay  time.Duration
 	// maxWakeupDelay bounds the hand-off between two goroutines of a voter.
 	maxWakeupDelay time.Duration
+	// hasPromptIndex indexes each batch as it commits. Otherwise the index lags far more than the server's.
+	hasPromptIndex bool
 }
 
 type cluster struct {
@@ -39,6 +43,10 @@ type cluster struct {
 	trace   io.Writer
 
 	hosts []*host
+	// hostsByAddress has the addresses of gossip.
+	hostsByAddress map[string]*host
+	// falseDeathCount counts the times that a member has listed a running member as dead.
+	falseDeathCount int
 	// voters has the latest machine of each name, and machines also those that were replaced.
 	voters, machines []*voter
 	followers        []*follower
@@ -55,7 +63,7 @@ type cluster struct {
 }
 
 func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
-	c := &cluster{settings: chosen, random: random, trace: trace}
+	c := &cluster{settings: chosen, random: random, trace: trace, hostsByAddress: map[string]*host{}}
 	c.network = network{cluster: c, networkConditions: healthyNetwork}
 	c.checker = newChecker(c)
 	for id := range raft.VoterID(chosen.voterCount) {
@@ -63,7 +71,7 @@ func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
 	}
 	for number := range chosen.gatewayCount {
 		gateway := c.addUplink(c.addHost(fmt.Sprint("gateway-", number)))
-		gateway.boot = gateway.startUplink
+		gateway.boot = gateway.startGateway
 		c.gateways = append(c.gateways, gateway)
 	}
 	for number := range chosen.followerCount {
@@ -74,7 +82,7 @@ func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
 
 func (c *cluster) addHost(name string) *host {
 	added := &host{cluster: c, index: len(c.hosts), name: name}
-	c.hosts = append(c.hosts, added)
+	c.hosts, c.hostsByAddress[added.getGossipAddress()] = append(c.hosts, added), added
 	return added
 }
 

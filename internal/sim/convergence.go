@@ -13,6 +13,7 @@ func (c *cluster) healFaults() {
 	c.network.healCuts()
 	c.archive.isDown = false
 	c.network.networkConditions = healthyNetwork
+	c.healSlowFaults()
 	for _, v := range c.machines {
 		v.disk.isStalled, v.disk.isRepairStalled, v.disk.isCatchUpStalled = false, false, false
 		v.restoreOwnDirectory()

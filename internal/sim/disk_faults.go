@@ -36,9 +36,11 @@ func (v *voter) killAfter(operationCount int) {
 	v.resetWitnessConns()
 	for _, peer := range c.machines {
 		if nonce := v.nonce; peer != v && peer.id != v.id {
-			c.network.sendOnce(v.host, peer.host, func() {
-				peer.applyReplicaInput(func(now clock.Instant) { peer.node.ReportDisconnect(now, v.id, nonce) })
-			})
+			for _, lane := range []channel{channelControl, channelData} {
+				c.network.sendOnce(route{v.host, peer.host, lane}, 0, func() {
+					peer.applyReplicaInput(func(now clock.Instant) { peer.node.ReportDisconnect(now, v.id, nonce) })
+				})
+			}
 		}
 	}
 }

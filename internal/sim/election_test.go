@@ -9,8 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const toleratedPause = 900 * time.Millisecond
-
 // This is figure 8 of the Raft paper.
 func TestBatchOfEarlierTermDoesNotCommitByCount(t *testing.T) {
 	runScript(t, func(s *script) {

@@ -21,7 +21,7 @@ func (c *cluster) startFaults() *faultInjector {
 	for _, inject := range []func(){
 		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
 		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
-		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap,
+		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap, f.slowDownLink, f.slowDownCPU,
 	} {
 		for range drawElement(c.random, 0, 0, 1, 1, 4) {
 			enabled = append(enabled, inject)
@@ -124,6 +124,7 @@ func (c *cluster) drawNetworkConditions() networkConditions {
 		lossRatio:      drawElement(c.random, 0, 0, 0.02, 0.2),
 		duplicateRatio: drawElement(c.random, 0, 0.1),
 		longDelayRatio: drawElement(c.random, 0, 0.01, 0.1),
+		isOrdered:      c.drawChance(0.25),
 	}
 }
 

@@ -28,6 +28,7 @@ func newFollower(member *uplink) *follower {
 
 func (f *follower) startFollower() {
 	f.startUplink()
+	f.startGossip(service.RoleFollower, func(service.Member) {})
 	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.ParentSelector{}
 	f.scheduleRepeatedly(feedplan.ConfirmInterval, func() { f.confirmCommit(func(tip event.Tip) { f.view.RecordConfirmedTip(f.getTime(), tip) }) })
 	f.scheduleRepeatedly(feedInterval, f.pollParents)
@@ -39,9 +40,7 @@ func (f *follower) pollParents() {
 	for _, source := range c.voters {
 		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name})
 	}
-	for _, source := range c.followers {
-		topology.Followers = append(topology.Followers, service.Endpoint{Name: source.name})
-	}
+	topology.Followers = f.gossip.ListEndpoints(service.RoleFollower)
 	selection := f.selector.SelectSubscriptions(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.GetConfirmedTip().Index)
 	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate} {
 		for _, source := range c.voters {
@@ -58,9 +57,9 @@ func (f *follower) pollSource(subscription feedplan.Subscription, source *host, 
 		return
 	}
 	from := f.view.Tip().Index + 1
-	f.cluster.network.sendRequest(f.host, source, func() func() {
+	f.cluster.network.sendRequest(f.host, source, func() (int, func()) {
 		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes)), (*view).Tip()
-		return func() {
+		return feedplan.CountBytes(batches), func() {
 			f.cluster.checker.requireSuccess(f.view.Append(f.getTime(), batches))
 			if batches == nil && sourceTip.Index >= from {
 				f.view.SkipToConfirmed(f.getTime())

@@ -20,14 +20,21 @@ type host struct {
 	isPoweredOff bool
 	// isRemoved is true for a machine that never starts again.
 	isRemoved bool
-	// deferred are the actions that became due during a pause.
+	// deferred are the actions that became due during a pause, or while the process was busy.
 	deferred []func()
 	// clockJump is how far this host's monotonic clock has jumped ahead.
 	clockJump time.Duration
 	// wallClockError may have either sign.
 	wallClockError time.Duration
 	// boot starts the member's components in a new process.
-	boot func()
+	boot   func()
+	gossip *gossiper
+
+	// egress and ingress are the two directions of the host's interface.
+	egress, ingress link
+	cpu             cpuConditions
+	cpuChangeCount  int
+	isBusy          bool
 }
 
 func (h *host) getTime() clock.Instant { return h.cluster.now.Add(h.clockJump) }
@@ -40,11 +47,22 @@ func (h *host) start() {
 	}
 }
 
-func (h *host) stop() { h.isRunning, h.isPaused, h.deferred = false, false, nil }
+func (h *host) stop() {
+	wasRunning := h.isRunning
+	if h.isRunning, h.isPaused, h.isBusy, h.deferred = false, false, false, nil; wasRunning {
+		h.refuseWatchers()
+	}
+}
 
 func (h *host) pause() { h.isPaused = h.isRunning }
 
+// resume runs the deferred actions in random order, unless connections keep theirs.
 func (h *host) resume() {
+	if h.cluster.network.isOrdered {
+		h.isPaused = false
+		h.runDeferred()
+		return
+	}
 	deferred := h.deferred
 	h.isPaused, h.deferred = false, nil
 	for _, run := range deferred {
@@ -54,10 +72,10 @@ func (h *host) resume() {
 
 // executeAction runs an action in whichever process is running.
 func (h *host) executeAction(run func()) {
-	if h.isPaused {
+	if h.isPaused || h.isBusy {
 		h.deferred = append(h.deferred, run)
 	} else if h.isRunning {
-		run()
+		h.runInput(run)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/node"
+	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
@@ -25,6 +26,10 @@ type intake struct {
 	encoding      []*event.Draft
 	tip           event.Tip
 	rejectedCount int
+
+	overload overload.Detector
+	// proposalTimes belong to the uncommitted batches through tip.
+	proposalTimes []clock.Instant
 }
 
 type pendingRead struct {
@@ -37,7 +42,7 @@ func (v *voter) openIndex() {
 	index, err := dedup.Open(dedup.Config{
 		FS: v.disk.data, Directory: path.Join(dataDirectory, dedup.DirectoryName), Key: dedup.Key{c.random.Uint64(), c.random.Uint64()},
 		Hash:        func(key dedup.Key, requestID []byte) uint64 { return dedup.SipHash(key, requestID) & c.indexHashMask },
-		MemoryBytes: 64 << 10, MaxTableEntries: c.indexTableEntries,
+		MemoryBytes: c.indexMemoryBytes, MaxTableEntries: c.indexTableEntries,
 	})
 	c.checker.requireSuccess(err)
 	v.intake = &intake{voter: v, index: index}
@@ -48,14 +53,18 @@ func (v *voter) openIndex() {
 func (v *voter) updateIndex() {
 	index := v.intake.index
 	if next := index.GetNextIndex(); next <= v.summary.Commit.Index && v.cluster.drawChance(0.7) {
-		for _, batch := range v.readCommitted(next) {
-			if index.Insert(batch) != nil {
-				break
-			}
-		}
+		v.indexBatches(v.readCommitted(next))
 	}
 	if !v.disk.isStalled {
 		v.maintainIndex()
+	}
+}
+
+func (v *voter) indexBatches(batches []event.Batch) {
+	for _, batch := range batches {
+		if index := v.intake.index; batch.Index() != index.GetNextIndex() || index.Insert(batch) != nil {
+			return
+		}
 	}
 }
 
@@ -68,8 +77,12 @@ func (v *voter) maintainIndex() {
 }
 
 func (in *intake) addControls(controls []node.Control) {
-	if len(controls) > 0 {
-		in.queued.Controls = append(in.queued.Controls, controls...)
+	for _, control := range controls {
+		if control.Kind == node.ControlCommit && control.Tip.Term == in.tip.Term {
+			in.overload.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
+			in.proposalTimes = in.proposalTimes[len(in.proposalTimes)-int(in.tip.Index-control.Tip.Index):]
+		}
+		in.queued.Controls = append(in.queued.Controls, control)
 		in.scheduleStep()
 	}
 }
@@ -89,7 +102,7 @@ func (in *intake) runStep() {
 }
 
 func (in *intake) StartTerm(tip event.Tip) {
-	in.tip, in.rejectedCount = tip, 0
+	in.tip, in.rejectedCount, in.proposalTimes = tip, 0, nil
 	in.index.CheckLeaderTip(tip)
 }
 
@@ -104,7 +117,7 @@ func (in *intake) proposeDrafts() {
 	in.encoding = nil
 	for _, draft := range drafts {
 		batch := draft.Encode(event.CodecNone).ChainTo(in.tip)
-		in.tip = batch.Tip()
+		in.tip, in.proposalTimes = batch.Tip(), append(in.proposalTimes, in.voter.getTime())
 		in.voter.applyReplicaInput(func(now clock.Instant) {
 			if in.HasRejection() || !in.voter.replica.Propose(now, batch) {
 				in.rejectedCount++

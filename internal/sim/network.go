@@ -4,11 +4,14 @@ import "time"
 
 const maxHostCount = 14
 
-// network delivers messages with loss, reordering, duplication and one-way cuts.
+// network delivers messages with loss, reordering, duplication and one-way cuts. These test
+// safety, and are harsher than TCP. The conditions of its links add what a slow network does to TCP.
 type network struct {
 	cluster *cluster
-	// isCut is indexed by sender and receiver.
-	isCut [maxHostCount][maxHostCount]bool
+	// isCut, links and streams are indexed by sender and receiver.
+	isCut   [maxHostCount][maxHostCount]bool
+	links   [maxHostCount][maxHostCount]link
+	streams [maxHostCount][maxHostCount][channelCount]stream
 	networkConditions
 }
 
@@ -18,6 +21,8 @@ type networkConditions struct {
 	// longDelayRatio is the share of messages that take up to maxLongDelay, and so outlive
 	// elections and restarts.
 	longDelayRatio float64
+	// isOrdered keeps the order of each connection, except for those long delays.
+	isOrdered bool
 }
 
 const maxLongDelay = 4 * time.Second
@@ -25,49 +30,53 @@ const maxLongDelay = 4 * time.Second
 var healthyNetwork = networkConditions{maxDelay: time.Millisecond}
 
 func (n *network) isConnected(a, b *host) bool {
-	return !n.isCut[a.index][b.index] && !n.isCut[b.index][a.index]
+	return !n.isCut[a.index][b.index] && !n.isCut[b.index][a.index] && !a.isPoweredOff && !b.isPoweredOff
 }
 
 // sendOnce delivers at most once, to whichever process then runs on the receiver.
-func (n *network) sendOnce(from, to *host, deliver func()) {
-	n.transmit(from, to, func() { to.executeAction(deliver) })
+func (n *network) sendOnce(path route, payloadBytes int, deliver func()) {
+	n.transmit(path, payloadBytes, func() { path.to.executeAction(deliver) })
 }
 
 // sendToKernel delivers at most once, also while the receiver's process is paused or absent.
-func (n *network) sendToKernel(from, to *host, deliver func()) {
-	n.transmit(from, to, func() {
-		if !to.isPoweredOff {
+func (n *network) sendToKernel(path route, deliver func()) {
+	n.transmit(path, 0, func() {
+		if !path.to.isPoweredOff {
 			deliver()
 		}
 	})
 }
 
-func (n *network) transmit(from, to *host, deliver func()) {
+func (n *network) transmit(path route, payloadBytes int, deliver func()) {
 	c := n.cluster
-	if n.isCut[from.index][to.index] || c.drawChance(n.lossRatio) {
+	if n.isCut[path.from.index][path.to.index] || c.drawChance(n.lossRatio) {
 		return
 	}
-	delay := c.drawDuration(n.maxDelay/10, n.maxDelay)
 	if c.drawChance(n.longDelayRatio) {
-		delay = c.drawDuration(0, maxLongDelay)
+		c.schedule(c.drawDuration(0, maxLongDelay), deliver)
+	} else {
+		n.sendOverLinks(path, payloadBytes, c.drawDuration(n.maxDelay/10, n.maxDelay), deliver)
 	}
-	c.schedule(delay, deliver)
 }
 
 // send is sendOnce that may also duplicate.
-func (n *network) send(from, to *host, deliver func()) {
-	n.sendOnce(from, to, deliver)
+func (n *network) send(path route, payloadBytes int, deliver func()) {
+	n.sendOnce(path, payloadBytes, deliver)
 	if n.cluster.drawChance(n.duplicateRatio) {
-		n.sendOnce(from, to, deliver)
+		n.sendOnce(path, payloadBytes, deliver)
 	}
 }
 
 // sendRequest runs serve on the receiver, and the action that it returns in the calling process.
-func (n *network) sendRequest(from, to *host, serve func() (receive func())) {
-	processID := from.processID
-	n.sendOnce(from, to, func() {
-		if receive := serve(); from.processID == processID {
-			n.send(to, from, from.bindToProcess(receive))
+func (n *network) sendRequest(from, to *host, serve func() (replyBytes int, receive func())) {
+	path, processID := route{from, to, channelHistory}, from.processID
+	n.sendOnce(path, 0, func() {
+		if replyBytes, receive := serve(); from.processID == processID {
+			n.send(path.reverse(), replyBytes, func() {
+				if from.processID == processID {
+					receive()
+				}
+			})
 		}
 	})
 }

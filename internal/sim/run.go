@@ -76,8 +76,8 @@ func drawSettings(random *rand.Rand) settings {
 	return settings{
 		voterCount: drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5), gatewayCount: 2, followerCount: 2,
 		raftLimits:      raft.Limits{MessageBytes: drawBytes(), WindowBytes: drawBytes(), ResendBytes: drawBytes(), BacklogBytes: 4 * drawBytes()},
-		sequencerLimits: sequencerLimits,
-		segmentBytes:    drawElement[int64](random, 4<<10, 32<<10), tailBytes: drawBytes(),
+		sequencerLimits: sequencerLimits, gatewayPendingBytes: 16 << 10, indexMemoryBytes: 64 << 10,
+		segmentBytes: drawElement[int64](random, 4<<10, 32<<10), tailBytes: drawBytes(),
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
 		maxDiskDelay:   drawElement(random, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 		maxWakeupDelay: drawElement(random, 0, time.Millisecond, 5*time.Millisecond),

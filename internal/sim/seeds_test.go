@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,4 +72,10 @@ func TestEqualSeedsGiveEqualRuns(t *testing.T) {
 			t.Errorf("seed %d gave %+v (%v) and then %+v (%v)", seed, first, firstError, second, secondError)
 		}
 	}
+}
+
+// TestMain saves the collector's time: a run keeps a few megabytes, and allocates hundreds.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
+	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 const redialInterval = 50 * time.Millisecond
@@ -22,17 +24,25 @@ type uplink struct {
 	// connectedProcessIDs names the process at the other end of each connection, or 0.
 	connectedProcessIDs [raft.MaxVoters]int
 	relayConnection
-	// tickAt is the time of the earliest scheduled Tick.
-	tickAt clock.Instant
+	// routeWindow is the window of the connection that took the last copy.
+	windows     [raft.MaxVoters]overload.Window
+	routeWindow *overload.Window
+	tickTimer   *timer
+}
+
+func (u *uplink) startGateway() {
+	u.startUplink()
+	u.startGossip(service.RoleGateway, func(service.Member) {})
 }
 
 func (u *uplink) startUplink() {
 	c := u.cluster
 	binary.LittleEndian.PutUint64(u.receiptKey[:], uint64(u.processID))
 	copy(u.receiptKey[8:], u.name)
-	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: 16 << 10, Seed: c.random.Uint64(), ReceiptKey: u.receiptKey}, u.getTime())
+	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: c.gatewayPendingBytes, Seed: c.random.Uint64(), ReceiptKey: u.receiptKey}, u.getTime())
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
-	u.relayProcessID, u.tickAt = 0, clock.Never
+	u.relayProcessID, u.routeWindow = 0, new(overload.Window)
+	u.tickTimer = u.newTimer(func() { u.applyUplinkInput(u.tick) })
 	u.scheduleRepeatedly(redialInterval, u.maintainConnections)
 	u.scheduleRepeatedly(forward.AnnouncementInterval, func() {
 		for _, source := range c.voters {
@@ -53,7 +63,7 @@ func (u *uplink) maintainConnections() {
 			*connected = 0
 			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Disconnect(now, target.name) })
 		case *connected == 0 && target.isRunning && !target.isPaused:
-			*connected = target.processID
+			*connected, u.windows[target.id] = target.processID, overload.Window{}
 			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Connect(now, target.name) })
 			u.receiveAnnouncement(target)
 		}
@@ -74,15 +84,8 @@ func (u *uplink) tick(now clock.Instant) {
 
 // scheduleTick covers the deadlines that are too short for the Tick in maintainConnections.
 func (u *uplink) scheduleTick() {
-	deadline := u.forwarder.NextDeadline()
-	if delay := deadline.Sub(u.getTime()); deadline < u.tickAt && delay < redialInterval {
-		u.tickAt = deadline
-		u.schedule(max(delay, 0), func() {
-			if u.tickAt == deadline {
-				u.tickAt = clock.Never
-				u.applyUplinkInput(u.tick)
-			}
-		})
+	if deadline := u.forwarder.NextDeadline(); deadline.Sub(u.getTime()) < redialInterval {
+		u.tickTimer.requestCall(deadline)
 	}
 }
 
@@ -94,9 +97,12 @@ func (u *uplink) receiveAnnouncement(source *voter) {
 		return
 	}
 	announcement := forward.Announcement{Leadership: source.node.GetLeadership()}
-	u.cluster.network.send(source.host, u.host, u.bindToProcess(func() {
-		u.applyUplinkInput(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
-	}))
+	processID := u.processID
+	u.cluster.network.send(route{source.host, u.host, channelUplink}, 0, func() {
+		if u.processID == processID {
+			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.ReceiveAnnouncement(now, source.name, announcement) })
+		}
+	})
 }
 
 func (u *uplink) submitOperation(operation forward.Operation, timeout time.Duration, callback outcomeCallback) {
@@ -117,6 +123,7 @@ func (u *uplink) confirmCommit(receive func(event.Tip)) {
 
 func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	c := u.cluster
+	u.forwarder.SetMinAttemptNumber(u.routeWindow.GetMinAttemptNumber(u.getTime()))
 	input(u.getTime())
 	effects := u.forwarder.TakeEffects()
 	for _, name := range effects.Redials {
@@ -124,9 +131,11 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	}
 	for _, name := range effects.Pings {
 		target := u.getVoter(name)
-		c.network.sendOnce(u.host, target.host, func() { u.receiveAnnouncement(target) })
+		c.network.sendOnce(route{u.host, target.host, channelUplink}, 0, func() { u.receiveAnnouncement(target) })
 	}
 	for _, send := range effects.Sends {
+		u.routeWindow = &u.windows[u.getVoter(send.Voter).id]
+		u.routeWindow.ObserveSend()
 		transmit := func() { u.sendRequest(u.getVoter(send.Voter), send.Request) }
 		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
 			transmit()
@@ -141,27 +150,49 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 
 // sendRequest models an indirect request as one more hop each way.
 func (u *uplink) sendRequest(target *voter, request forward.Request) {
-	network, processID := &u.cluster.network, u.processID
-	reply := func(outcome forward.Outcome) {
+	network, path := &u.cluster.network, route{u.host, target.host, channelUplink}
+	processID, targetProcessID := u.processID, target.processID
+	reply := func(outcome forward.Outcome, isOverloaded bool) {
 		outcome.Tag = u.cluster.computeTag(request.Operation, outcome)
-		network.send(target.host, u.host, func() {
-			if u.processID == processID {
+		network.send(path.reverse(), 0, func() {
+			if received := (forward.Reply{ID: request.ID, Outcome: outcome}); u.processID == processID {
 				u.applyUplinkInput(func(now clock.Instant) {
-					u.forwarder.ReceiveReply(now, target.name, forward.Reply{ID: request.ID, Outcome: outcome})
+					u.windows[target.id].ObserveReplies(now, u.forwarder, []forward.Reply{received}, isOverloaded)
+					u.forwarder.ReceiveReply(now, target.name, received)
 				})
 			}
 		})
 	}
-	network.sendOnce(u.host, target.host, target.bindToProcess(func() {
-		if !request.IsIndirect || target.summary.Leader == raft.NoVoter {
-			target.serveRequest(request, reply)
-			return
-		}
-		leader := u.cluster.voters[target.summary.Leader]
-		network.sendOnce(target.host, leader.host, func() {
-			leader.serveRequest(request, func(outcome forward.Outcome) {
-				network.sendOnce(leader.host, target.host, func() { reply(outcome) })
+	network.sendOnce(path, request.Append.Size(), func() {
+		switch {
+		case target.processID != targetProcessID:
+		case !request.IsIndirect || target.summary.Leader == raft.NoVoter:
+			target.serveUplinkRequest(request, reply)
+		default:
+			leader := u.cluster.voters[target.summary.Leader]
+			hop := route{target.host, leader.host, channelUplink}
+			network.sendOnce(hop, request.Append.Size(), func() {
+				leader.serveUplinkRequest(request, func(outcome forward.Outcome, _ bool) {
+					network.sendOnce(hop.reverse(), 0, func() { reply(outcome, false) })
+				})
 			})
-		})
-	}))
+		}
+	})
+}
+
+// serveUplinkRequest is serveRequest with the leader's overload detection.
+func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome forward.Outcome, isOverloaded bool)) {
+	if request.Kind != forward.KindAppend {
+		v.serveRequest(request, func(outcome forward.Outcome) { reply(outcome, false) })
+		return
+	}
+	detector, arrivedAt := &v.intake.overload, v.getTime()
+	detector.ObserveArrival()
+	v.serveRequest(request, func(outcome forward.Outcome) {
+		var err error
+		if outcome.Problem != nil {
+			err = outcome.Problem
+		}
+		reply(outcome, detector.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), err))
+	})
 }

@@ -60,14 +60,14 @@ func (u *uplink) maintainRelayConnection(now clock.Instant) {
 func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) {
 	network, relay, processID := &u.cluster.network, u.relay, u.processID
 	answer := func(input func(now clock.Instant)) {
-		network.send(relay.host, u.host, func() {
+		network.send(route{relay.host, u.host, channelUplink}, 0, func() {
 			if u.processID == processID {
 				u.applyUplinkInput(input)
 			}
 		})
 	}
 	for _, request := range effects.RelaySends {
-		network.sendOnce(u.host, relay.host, func() {
+		network.sendOnce(route{u.host, relay.host, channelUplink}, request.Append.Size(), func() {
 			relay.applyUplinkInput(func(now clock.Instant) {
 				relay.forwarder.SubmitForGateway(now, u.name, request, func(outcome forward.Outcome) {
 					answer(func(now clock.Instant) {
@@ -78,7 +78,7 @@ func (u *uplink) performRelayEffects(effects *forward.Effects[outcomeCallback]) 
 		})
 	}
 	if pingTime := u.getTime(); effects.PingsRelay {
-		network.sendOnce(u.host, relay.host, func() {
+		network.sendOnce(route{u.host, relay.host, channelUplink}, 0, func() {
 			pong := relay.forwarder.AnswerPing(pingTime)
 			answer(func(now clock.Instant) { u.forwarder.ReceivePong(now, pong) })
 		})

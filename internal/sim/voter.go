@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/logclock"
 	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -64,6 +65,9 @@ func (v *voter) startVoter() {
 	v.logClock = logclock.New(int(v.id), c.voterCount, v.getTime())
 	v.openIndex()
 	v.openState()
+	v.startGossip(service.RoleVoter, func(changed service.Member) {
+		v.applyReplicaInput(func(now clock.Instant) { v.node.ObserveMember(now, changed) })
+	})
 	v.applyReplicaInput(func(clock.Instant) {})
 	v.scheduleRepeatedly(raft.TickInterval, func() { v.applyReplicaInput(v.node.Tick) })
 	v.scheduleRepeatedly(backgroundInterval, v.runBackgroundWork)
@@ -92,6 +96,9 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	c.checker.observeCommit(v, effects.Committed)
 	c.checker.requireSuccess(v.view.Append(v.getTime(), effects.Committed))
 
+	if c.hasPromptIndex {
+		v.indexBatches(effects.Committed)
+	}
 	if effects.HasNewWitnessTarget {
 		v.setWitnessTarget(effects.WitnessTarget)
 	}
@@ -136,7 +143,11 @@ func (v *voter) sendMessage(to *voter, message *raft.Message) {
 	}
 	// On a real connection, a reading precedes the first message.
 	wallTime := v.readWallClock()
-	c.network.send(v.host, to.host, func() {
+	path := route{v.host, to.host, channelControl}
+	if message.Kind.IsBulk() {
+		path.channel = channelData
+	}
+	c.network.send(path, feedplan.CountBytes(message.Batches), func() {
 		to.logClock.ObserveReading(to.getTime(), int(v.id), wallTime)
 		to.receiveMessage(v, message)
 	})

@@ -77,7 +77,7 @@ func (t *witnessTarget) dialLeader(index int, redialDelay time.Duration) {
 		}
 	})
 	leader := t.leader
-	leader.cluster.network.sendToKernel(t.observer.host, leader.host, func() {
+	leader.cluster.network.sendToKernel(conn.getRoute(), func() {
 		if !leader.isRunning {
 			conn.sendObservation(func(now clock.Instant) {
 				t.isRefused = true
@@ -112,12 +112,12 @@ func (w *witnessConn) sendProbe() {
 			}
 		})
 	}
-	network.sendToKernel(observer.host, leader.host, func() {
+	network.sendToKernel(w.getRoute(), func() {
 		if !leader.isRunning || leader.processID != w.processID {
 			w.sendObservation(w.closeAndRedial)
 			return
 		}
-		network.sendToKernel(leader.host, observer.host, func() {
+		network.sendToKernel(w.getRoute().reverse(), func() {
 			w.segmentCount, w.isAwaitingSegment, w.target.hasSegment = w.segmentCount+1, false, true
 		})
 	})
@@ -133,14 +133,17 @@ func (v *voter) resetWitnessConns() {
 	v.acceptedWitnessConns = nil
 }
 
+func (w *witnessConn) getRoute() route {
+	return route{w.target.observer.host, w.target.leader.host, channelWitness + channel(w.index)}
+}
+
 func (w *witnessConn) isCurrent() bool {
 	return w.target.observer.witness == w.target && w.target.conns[w.index] == w
 }
 
 // sendObservation transmits a segment from the leader that makes the observer's process run observe.
 func (w *witnessConn) sendObservation(observe func(now clock.Instant)) {
-	observer := w.target.observer
-	observer.cluster.network.sendOnce(w.target.leader.host, observer.host, func() { w.applyObservation(observe) })
+	w.target.observer.cluster.network.sendOnce(w.getRoute().reverse(), 0, func() { w.applyObservation(observe) })
 }
 
 func (w *witnessConn) applyObservation(observe func(now clock.Instant)) {

@@ -95,12 +95,10 @@ func (l *links) run(ctx context.Context) {
 }
 
 func (l *links) getLink(id raft.VoterID, kind raft.MessageKind) *link {
-	switch kind {
-	case raft.KindAppend, raft.KindAppendReply, raft.KindAppendRejection, raft.KindCopyReply:
+	if kind.IsBulk() {
 		return &l.peers[id][laneData]
-	default:
-		return &l.peers[id][laneControl]
 	}
+	return &l.peers[id][laneControl]
 }
 
 // queueMessages queues each message on its connection, and appends those to conns for flushing.

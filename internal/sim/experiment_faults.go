@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// toleratedPause is the stall of a leader that must cause no election.
+const toleratedPause = 900 * time.Millisecond
+
+var (
+	lateLink  = linkConditions{delay: 50 * time.Millisecond}
+	halfCPU   = cpuConditions{runDuration: 50 * time.Millisecond, pauseDuration: 50 * time.Millisecond}
+	noisyLink = linkConditions{jitter: 5 * time.Millisecond, packetLossRatio: 0.005}
+)
+
+// namedFaults holds the faults of an Experiment. Each lasts to its end, unless it is a single event.
+var namedFaults = map[string]func(load *producers, leader *voter){
+	"none":          func(*producers, *voter) {},
+	"leader-killed": func(_ *producers, leader *voter) { leader.kill() },
+	// The leader's last batches take up to 10 ms, and so may arrive after its port has refused the witness connections.
+	"leader-exits-with-queued-batches": func(load *producers, leader *voter) {
+		for _, v := range load.voters {
+			load.network.sendOnStream(route{leader.host, v.host, channelData}, 0, load.drawDuration(0, 10*time.Millisecond), 1, func() {})
+		}
+		load.schedule(4*time.Millisecond, leader.kill)
+	},
+	"leader-vanishes": func(load *producers, leader *voter) {
+		load.network.isolateHosts(leader.host)
+		leader.cutPower()
+	},
+	"leader-paused": func(load *producers, leader *voter) {
+		leader.pause()
+		load.schedule(toleratedPause, leader.resume)
+	},
+	"leader-keeps-pausing": func(_ *producers, leader *voter) {
+		leader.setCPU(cpuConditions{runDuration: 2*time.Second - toleratedPause, pauseDuration: toleratedPause})
+	},
+	"leader-late":     func(_ *producers, leader *voter) { leader.egress.linkConditions = lateLink },
+	"leader-lossy":    func(_ *producers, leader *voter) { leader.egress.packetLossRatio = 0.03 },
+	"leader-half-cpu": func(_ *producers, leader *voter) { leader.setCPU(halfCPU) },
+	"leader-slow-cpu": func(load *producers, leader *voter) {
+		leader.setCPU(cpuConditions{inputCost: load.getSaturatingInputCost()})
+	},
+	"leader-small-link": func(load *producers, leader *voter) { leader.egress.bytesPerSecond = load.getLeaderByteRate() },
+	"every-leader-late": func(load *producers, _ *voter) { load.delayCurrentLeader() },
+	"all-voters-late": func(load *producers, _ *voter) {
+		for _, v := range load.voters {
+			v.egress.linkConditions = lateLink
+		}
+	},
+	"overload": func(load *producers, _ *voter) {
+		load.appendsPerSecond *= 8
+		for _, v := range load.voters {
+			v.egress.bytesPerSecond = load.getLeaderByteRate() / 2
+		}
+	},
+	"replica-late": func(load *producers, leader *voter) { load.getNextVoter(leader).egress.linkConditions = lateLink },
+	"one-link-late": func(load *producers, leader *voter) {
+		load.network.links[leader.index][load.getNextVoter(leader).index].linkConditions = lateLink
+	},
+	"gateway-late": func(load *producers, _ *voter) { load.gateways[0].egress.delay = 300 * time.Millisecond },
+	"noisy-network": func(load *producers, _ *voter) {
+		for _, current := range load.hosts {
+			current.egress.linkConditions = noisyLink
+		}
+	},
+}
+
+// ListFaultNames returns the values of Experiment.FaultName, sorted.
+func ListFaultNames() []string { return slices.Sorted(maps.Keys(namedFaults)) }
+
+func (c *cluster) getNextVoter(v *voter) *voter { return c.voters[(int(v.id)+1)%c.voterCount] }
+
+// getLeaderByteRate is what the leader sends with the largest batches: each append to each other voter, and its reply.
+func (p *producers) getLeaderByteRate() int64 {
+	const entryOverheadBytes = 30
+	return int64(p.appendsPerSecond * ((p.voterCount-1)*(producerEventSize+entryOverheadBytes) + headerBytes))
+}
+
+// getSaturatingInputCost keeps the leader busy all the time. Larger batches still let it take the load.
+func (p *producers) getSaturatingInputCost() time.Duration {
+	const inputsPerAppend = 4
+	return time.Second / time.Duration(inputsPerAppend*p.appendsPerSecond)
+}
+
+// delayCurrentLeader moves the fault with the leadership.
+func (c *cluster) delayCurrentLeader() {
+	if leader := c.findLeader(); leader != nil {
+		for _, v := range c.voters {
+			v.egress = link{}
+		}
+		leader.egress.linkConditions = lateLink
+	}
+	c.schedule(10*time.Millisecond, c.delayCurrentLeader)
+}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/failover"
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+// The leader's port refuses the witness connections before its last message arrives.
+func TestLateMessageOfAnExitedLeaderDoesNotDelayTheElection(t *testing.T) {
+	for name, kind := range map[string]raft.MessageKind{"append": raft.KindAppend, "heartbeat": raft.KindHeartbeat} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.allowCandidates()
+				late := s.holdMessages(kind, s.a, anyVoter)
+				s.proposeAppend(s.a, "late")
+				s.waitUntil("A has sent to every voter", func() bool { return len(late.collected) >= 4 })
+				late.collected = late.collected[:4]
+				s.a.kill()
+				s.runFor(settleDelay)
+				s.expectTrue(s.countVoters(func(v *voter) bool { return v.summary.Leader == raft.NoVoter }) == 4, "all others suspect A")
+				s.deliverMessages(late)
+				s.expectTrue(s.b.summary.Leader == s.a.id, "B follows A again")
+				s.allowAllCandidates()
+				deliveredAt := s.now
+				s.waitForLeader()
+				s.expectTrue(s.now.Sub(deliveredAt) < raft.PauseAllowance/4, "the election does not wait for the pause allowance")
+			})
+		})
+	}
+}
+
+func TestEvidenceOfTheLeadersKernelDecidesTheWait(t *testing.T) {
+	for _, test := range []struct {
+		faultName        string
+		minWait, maxWait time.Duration
+		changeCount      int
+	}{
+		{"none", 0, 10 * time.Millisecond, 0},
+		{"leader-killed", 0, slowWait, 1},
+		{"leader-exits-with-queued-batches", 0, slowWait, 1},
+		{"leader-vanishes", 50 * time.Millisecond, 2 * failover.SilentAllowance, 1},
+		{"leader-paused", toleratedPause - 50*time.Millisecond, toleratedPause + 20*time.Millisecond, 0},
+	} {
+		for index, measured := range measureFault(t, test.faultName, 1500*time.Millisecond, 10) {
+			if measured.WorstWait < test.minWait || measured.WorstWait > test.maxWait || measured.LeaderChangeCount != test.changeCount || measured.FalseDeathCount > 0 {
+				t.Errorf("seed %d measured %+v, expected %+v and no false death", 1+index, measured, test)
+			}
+		}
+	}
+}
