@@ -8,7 +8,7 @@ package raft
 // majority, because they can then recover only with a current reply from every voter.
 func (r *Replica) isCredible(message *Message) bool {
 	isUntrusted := func(id VoterID) bool { return r.isInContact(id) && !r.contacts[id].flags.Has(FlagTrusted) }
-	if !r.isFenced() || message.Flags.Has(FlagTrusted) || message.Kind.requiresFence() {
+	if !r.isFenced() || message.Flags.Has(FlagTrusted) || message.Kind.isFromFencedSender() {
 		return true
 	}
 	untrustedCount := r.countPeers(isUntrusted)
@@ -25,7 +25,8 @@ func (r *Replica) mergeVector(message *Message) {
 		stated, isClaim := message.Vector[id], id == message.From && (message.Kind == KindFence || message.Flags.Has(FlagOwner))
 		if (isClaim || message.Flags.Has(FlagTrusted)) && r.recovery.vouched[id].isBefore(stated) {
 			r.recovery.vouched[id] = stated
-			if stated.isBefore(r.state.Vector[id]) {
+			// A disputed report is from an incarnation below stated, which the merge may already have.
+			if stated.isBefore(r.state.Vector[id]) || r.recovery.asked[id].isDisputed || r.recovery.fenced[id].isDisputed {
 				r.cancelReports(id)
 			}
 		}
@@ -75,10 +76,9 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	if higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
 		r.state.IsSuperseded = true
 	}
-	if r.phase == PhaseAsking {
+	if r.recovery.isIntact = false; r.phase == PhaseAsking {
 		r.persistState()
 		return
 	}
-	r.recovery.isIntact = false
 	r.startAsking()
 }

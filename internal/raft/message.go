@@ -36,8 +36,8 @@ const (
 	KindResign
 )
 
-// requiresFence reports whether only fenced voters send and process this kind.
-func (k MessageKind) requiresFence() bool { return k >= KindCopyReply }
+// isFromFencedSender reports whether only fenced voters send this kind. Any voter may send a KindCopyReply.
+func (k MessageKind) isFromFencedSender() bool { return k > KindCopyReply }
 
 // Flags is a set of boolean message fields.
 type Flags uint16

@@ -181,9 +181,24 @@ func (r *Replica) finishAsking() {
 		return
 	}
 	r.phase = PhaseFencing
-	number := max(r.announced.Number, r.state.Vector[r.config.Self].Number) + 1
-	r.state.Vector[r.config.Self] = Incarnation{Number: number, Nonce: r.nonce, Address: r.config.Address}
+	r.state.Vector[r.config.Self] = r.chooseIncarnation()
 	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
+}
+
+// untrustedNonceBit makes an incarnation win a tie against that of a process which counts its own disk.
+const untrustedNonceBit Nonce = 1 << 63
+
+// chooseIncarnation keeps a trusted process below every replacement: it loses ties, and it takes only one number.
+// Otherwise it could supersede a replacement without hearing of it, and count a disk that lacks what the replacement acknowledged.
+func (r *Replica) chooseIncarnation() Incarnation {
+	stored := r.state.Vector[r.config.Self]
+	chosen := Incarnation{Number: max(r.announced.Number, stored.Number) + 1, Nonce: r.nonce | untrustedNonceBit, Address: r.config.Address}
+	if r.isTrusted() {
+		if chosen.Nonce &^= untrustedNonceBit; chosen.Nonce == stored.Nonce {
+			return stored
+		}
+	}
+	return chosen
 }
 
 // announceIncarnation starts the fence once the new incarnation is durable here. Announced

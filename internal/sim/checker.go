@@ -109,6 +109,9 @@ func (k *checker) observePhase(v *voter) {
 			other.disk.isLost = other.disk.isLost || other != v && other.id == v.id
 		}
 	}
+	if v.isVerified() && !v.hasHighestIncarnation() && !v.disk.hasHadRival && v.disk.previousLocation == nil {
+		k.failf("P1: %s is verified under an incarnation that its own machine has fenced", v.name)
+	}
 	if v.isVerified() && v.disk.isDiverged {
 		k.failf("P2: %s is verified with committed batches of another history", v.name)
 	}

@@ -26,7 +26,9 @@ type disk struct {
 	// isDiverged is true if data has committed batches that the cluster did not.
 	isDiverged       bool
 	previousLocation *location
-	isStalled        bool
+	// hasHadRival is true once another machine has had this voter's name.
+	hasHadRival bool
+	isStalled   bool
 	// isRepairStalled keeps damage unrepaired, and so the voter unfit to lead.
 	isRepairStalled bool
 	// isCatchUpStalled keeps a lagging voter from copying batches or a checkpoint.

@@ -202,3 +202,46 @@ func TestForkDoesNotOutrankVotersThatRebootedRepeatedly(t *testing.T) {
 		}
 	})
 }
+
+// restoreDBesideE leaves D restoring, with no source of batches but E, which has not fenced.
+func restoreDBesideE(s *script) {
+	s.d.disk.isCatchUpStalled, s.e.disk.isCatchUpStalled = true, true
+	s.holdMessages(raft.KindCopy, s.d, s.a, s.b, s.c)
+	s.holdMessages(raft.KindHeartbeat, s.a, s.d)
+	s.holdMessages(raft.KindAppend, s.a, s.d)
+	s.holdMessages(raft.KindAskReply, anyVoter, s.e)
+	// The incarnation of D rises above the one that it has in the copy.
+	for range 2 {
+		s.d.rebootHost()
+		s.waitUntil("D restores", func() bool { return s.d.summary.Phase == raft.PhaseRestoring })
+	}
+	s.e.start()
+	s.runFor(observationPeriod)
+}
+
+func TestRestoringVoterDoesNotCopyAForkedTail(t *testing.T) {
+	runScript(t, func(s *script) {
+		forkE(s, 1)
+		s.allowCandidates()
+		restoreDBesideE(s)
+		s.expectTrue(s.d.summary.Phase == raft.PhaseRestoring, "D still waits for a trusted source")
+		s.a.kill()
+		s.startElection(s.d)
+		s.expectNoElection()
+	})
+}
+
+func TestCopyReplyDoesNotSpreadTheIncarnationsOfAFork(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.holdMessages(raft.KindAppend, s.a, s.d)
+		s.commitAppend("not-on-d")
+		s.runFor(settleDelay)
+		s.e.kill()
+		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 0))
+		restoreDBesideE(s)
+		s.expectTrue(s.d.storesEvent("not-on-d"), "D has copied the batch from E")
+		for _, intact := range []*voter{s.a, s.b, s.c} {
+			s.expectTrue(intact.isVerified(), intact.name+" is not superseded")
+		}
+	})
+}

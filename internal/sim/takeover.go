@@ -13,7 +13,7 @@ func (v *voter) replaceMachine() *voter {
 	replacement := c.addVoter(v.id)
 	// Uplinks tell connections to one name apart by process ID.
 	replacement.rival, replacement.processID, replacement.disk.isLost = v, v.processID, true
-	c.voters[v.id] = replacement
+	c.voters[v.id], v.disk.hasHadRival, replacement.disk.hasHadRival = replacement, true, true
 	c.tracef("%s at %s gets a replacement at %s", v.name, v.address, replacement.address)
 	return replacement
 }

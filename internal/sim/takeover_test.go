@@ -94,3 +94,28 @@ func TestMixedFaultsLeaveOneHistory(t *testing.T) {
 		})
 	})
 }
+
+// The previous machine stays reachable while its replacement restores, so either may keep the name, but only once.
+func TestReplacedLeaderAndItsReplacementDoNotAlternate(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runUnderLoad(func() {
+			replacement := s.a.replaceMachine()
+			s.partitionVoters(s.a, s.b)
+			replacement.start()
+			s.waitUntil("the replacement restores", func() bool { return replacement.summary.Phase == raft.PhaseRestoring })
+			applyToEach((*voter).restartProcess, replacement, s.c)
+			s.partitionVoters(s.a, s.b, s.c)
+			s.waitUntil("the previous machine stops voting", func() bool { return !s.a.isVerified() })
+			s.partitionVoters(s.d)
+			s.waitUntil("one machine is verified", func() bool { return s.a.isVerified() || replacement.isVerified() })
+			owner, other := replacement, s.a
+			if s.a.isVerified() {
+				owner, other = other, owner
+			}
+			s.waitUntil("the other machine is displaced", func() bool { return other.summary.IsDisplaced })
+			incarnation := owner.disk.state.Vector[owner.id]
+			s.runFor(2 * observationPeriod)
+			s.expectTrue(owner.isVerified() && !other.isVerified() && s.b.disk.state.Vector[owner.id] == incarnation, "the owner keeps its incarnation")
+		})
+	})
+}

@@ -98,8 +98,10 @@ func (s *Store) writeState(state *raft.HardState, hasBatches bool) error {
 	if err := s.log.SetClusterID(record.hardState.ClusterID); err != nil {
 		return err
 	}
-	// A process killed during this write leaves either identity on the disk.
-	if err := s.relaxMarker(func(relaxed *marker) { relaxed.nextIdentity = s.hashIdentity(&record.hardState) }); err != nil {
+	// A process killed during this write leaves either state on the disk.
+	if err := s.relaxMarker(func(relaxed *marker) {
+		relaxed.nextIdentity, relaxed.nextStateHash = s.hashIdentity(&record.hardState), hashState(&record.hardState)
+	}); err != nil {
 		return err
 	}
 	return s.state.write(record)

@@ -2,6 +2,7 @@ package voterstore
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -22,11 +23,19 @@ func (s *Store) hashIdentity(state *raft.HardState) uint64 {
 	return xxh3.Hash(encoder.Buffer)
 }
 
+func hashState(state *raft.HardState) uint64 {
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 512)}
+	state.Encode(&encoder)
+	return xxh3.Hash(encoder.Buffer)
+}
+
 // describeDisk returns the highest marker that the disk covers.
 func (s *Store) describeDisk() marker {
 	state, tip := &s.state.current, s.log.Tip()
-	identity := s.hashIdentity(&state.hardState)
+	identity, stateHash := s.hashIdentity(&state.hardState), hashState(&state.hardState)
 	return marker{
+		stateHash:         stateHash,
+		nextStateHash:     stateHash,
 		clusterHash:       xxh3.Hash(state.hardState.ClusterID[:]),
 		incarnationNumber: state.hardState.Vector[s.voterIndex].Number,
 		identity:          identity,
@@ -69,6 +78,10 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	}
 	if err != nil || !isCovered || recovery.HasMissingSegment {
 		return raft.FreshnessLost, err
+	}
+	// Another host may have raised the counters of an old image, which then lacks a vote or a fence.
+	if stored := &s.marker.current; !slices.Contains([]uint64{stored.stateHash, stored.nextStateHash}, hashState(&s.state.current.hardState)) && stored.stateHash != 0 {
+		return raft.FreshnessUnknown, nil
 	}
 	return raft.FreshnessProven, s.discardLostBatches()
 }

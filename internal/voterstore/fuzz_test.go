@@ -18,7 +18,7 @@ func FuzzDecodeStateRecord(f *testing.F) {
 }
 
 func FuzzDecodeMarker(f *testing.F) {
-	f.Add((&marker{1, 8, 9, 10, 2, 3, 4, 5, 6, 7}).encode())
+	f.Add((&marker{1, 8, 9, 10, 2, 3, 11, 12, 4, 5, 6, 7}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := decodeMarker(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
 			t.Fatalf("%x decodes as %+v", payload, decoded)

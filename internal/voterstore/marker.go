@@ -27,7 +27,9 @@ type marker struct {
 	directoryHash, clusterHash, incarnationNumber uint64
 	// identity hashes the cluster ID, the name and the incarnation. nextIdentity differs from it
 	// only while a write that changes it is in progress.
-	identity, nextIdentity   uint64
+	identity, nextIdentity uint64
+	// stateHash and nextStateHash do the same for the whole raft.HardState. They are 0 in a marker of release v0.1.0.
+	stateHash, nextStateHash uint64
 	stateCounter, logCounter uint64
 	tipIndex                 event.Index
 	tipChecksum              event.Checksum
@@ -36,11 +38,15 @@ type marker struct {
 // encode returns the payload of the marker file, which vfs.EncodeChecksummed frames:
 //
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
-//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 | directory hash u64 | cluster hash u64 | incarnation number u64
+//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 |
+//	directory hash u64 | cluster hash u64 | incarnation number u64 | state hash u64 | next state hash u64
 func (m *marker) encode() []byte {
-	encoder := wire.Encoder{Buffer: make([]byte, 0, 88)}
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
 	encoder.PutUint8(markerVersion)
-	for _, value := range [...]uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum), m.directoryHash, m.clusterHash, m.incarnationNumber} {
+	for _, value := range [...]uint64{
+		m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum),
+		m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash,
+	} {
 		encoder.PutUint64(value)
 	}
 	return encoder.Buffer
@@ -60,6 +66,7 @@ func decodeMarker(payload []byte) (marker, error) {
 	}
 	if decoder.Len() > 0 {
 		decoded.directoryHash, decoded.clusterHash, decoded.incarnationNumber = decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64()
+		decoded.stateHash, decoded.nextStateHash = decoder.ReadUint64(), decoder.ReadUint64()
 	}
 	return decoded, decoder.Finish()
 }
