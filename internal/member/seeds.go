@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -20,10 +21,9 @@ const (
 	seedGracePeriod = 500 * time.Millisecond
 	// electionAllowance is how long a member waits for seeds without a leader that outnumber those with one.
 	electionAllowance = 3 * time.Second
-	// The delay between surveys doubles between these bounds.
-	minSurveyDelay = 20 * time.Millisecond
-	maxSurveyDelay = 500 * time.Millisecond
 )
+
+var surveyBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // seedReport is the answer of one address in --join.
 type seedReport struct {
@@ -92,7 +92,7 @@ func (h *Host) selectCluster(ctx context.Context) bool {
 	addresses := slices.Compact(slices.Sorted(slices.Values(h.Config.JoinAddresses)))
 	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == h.Config.AdvertiseAddress })
 	electionEnd := time.Now().Add(electionAllowance)
-	for delay := minSurveyDelay; len(addresses) > 0; delay = min(2*delay, maxSurveyDelay) {
+	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
 		reports := h.surveySeeds(ctx, addresses)
 		switch choice := chooseCluster(reports, len(addresses)); {
 		case choice.isTied:
