@@ -10,6 +10,7 @@
 package forward
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,13 +45,11 @@ type Config struct {
 // Forwarder holds one member's operations until each has a result. Token is the driver's handle
 // for an attempt, such as a callback. A Forwarder is not safe for concurrent use.
 type Forwarder[Token any] struct {
-	config  Config
-	effects Effects[Token]
-	router  router
-	pending attemptTable[Token]
-	// settledCounts holds how far each chain is acknowledged. Without it, a new leader would hold
-	// a resent append for predecessors that nobody sends again.
-	settledCounts chain.Table[uint64]
+	config        Config
+	effects       Effects[Token]
+	router        router
+	pending       attemptTable[Token]
+	settledCounts chain.SettledCounts
 	// route is where the latest copy of every pending attempt went, unless the relay has it.
 	route route
 	// routeStart is when route was selected.
@@ -109,6 +108,12 @@ func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadli
 	f.admitAttempt(now, a)
 }
 
+// SubmitAfterLocalCopy is Submit for an append that this voter's own sequencer has answered with
+// localErr. That copy counts as one of the attempt's.
+func (f *Forwarder[Token]) SubmitAfterLocalCopy(now clock.Instant, operation Operation, deadline clock.Instant, localErr error, token Token) {
+	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, hasUnknownReply: errors.Is(localErr, problem.OutcomeUnknown)})
+}
+
 // SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
 // itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
 func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
@@ -118,7 +123,7 @@ func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation,
 func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
 	f.submissionCount++
 	if refusal := f.checkAdmission(now, a); refusal != nil {
-		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: refusal}})
+		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: a.selectProblem(refusal)}})
 		return
 	}
 	f.lastAttemptID++

@@ -43,9 +43,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 }
 
 func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
-	if link := &a.operation.Link; !link.IsZero() {
-		link.RaiseSettledCount(f.settledCounts.Get(link.ChainID))
-	}
+	f.settledCounts.UpdateLink(&a.operation.Link)
 	a.sentAt = now
 	remaining := a.deadline.Sub(now)
 	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: remaining - min(remaining/replyMarginDivisor, maxReplyMargin)}
@@ -107,25 +105,24 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 	}
 }
 
-// abandonAttempt ends a with refusal, or as unknown if a copy may commit.
 func (f *Forwarder[Token]) abandonAttempt(a *attempt[Token], refusal *problem.Error) {
+	f.finishAttempt(a, Outcome{Problem: a.selectProblem(refusal)})
+}
+
+// selectProblem returns refusal, or problem.OutcomeUnknown if a copy may commit.
+func (a *attempt[Token]) selectProblem(refusal *problem.Error) *problem.Error {
 	if !a.mayCommit() {
-		f.finishAttempt(a, Outcome{Problem: refusal})
-		return
+		return refusal
 	}
 	detail := "the append was sent but not acknowledged in time, and may still be stored; retry with the same request ID"
 	if a.lastProblem != nil && a.lastProblem.Code != problem.OutcomeUnknown {
 		detail += " (one transmission was refused with " + a.lastProblem.Error() + ")"
 	}
-	f.finishAttempt(a, Outcome{Problem: &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}})
+	return &problem.Error{Code: problem.OutcomeUnknown, Detail: detail}
 }
 
 func (f *Forwarder[Token]) finishAttempt(a *attempt[Token], outcome Outcome) {
-	link := a.operation.Link
-	isSettled := outcome.Problem == nil || link.SkipsConflict && outcome.Problem.Code == problem.RequestIDConflict
-	if isSettled && !link.IsZero() {
-		f.settledCounts.Set(link.ChainID, max(f.settledCounts.Get(link.ChainID), link.Sequence+1))
-	}
+	f.settledCounts.RecordOutcome(a.operation.Link, outcome.Err())
 	f.pending.remove(a)
 	f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
 }

@@ -31,6 +31,8 @@ type settings struct {
 	maxWakeupDelay time.Duration
 	// hasPromptIndex indexes each batch as it commits. Otherwise the index lags far more than the server's.
 	hasPromptIndex bool
+	// hasLocalClients sends a part of the appends to the voters' own APIs.
+	hasLocalClients bool
 }
 
 type cluster struct {

@@ -124,7 +124,7 @@ func (p *producers) submitAppend(gateway *uplink, index int, request event.Appen
 	request.AttemptNumber++
 	gateway.executeAction(func() {
 		observeOutcome := p.checker.observeAttempt(request)
-		gateway.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request}, producerTimeout, func(outcome forward.Outcome) {
+		gateway.serveAppend(request, producerTimeout, func(outcome forward.Outcome) {
 			if observeOutcome(outcome); outcome.Problem == nil {
 				p.waits[index], p.pendingCount = p.now.Sub(p.startTimes[index]), p.pendingCount-1
 				return

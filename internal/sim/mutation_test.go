@@ -23,7 +23,7 @@ var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*
 
 // Without -planted-bugs, this test checks only that each bug still matches the source.
 func TestPlantedBugs(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, plantedNodeBugs) {
 		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
 			scriptNames, seedReport := listDetectingTests(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
 			if len(scriptNames) == 0 || *measuresSeeds {
@@ -35,6 +35,11 @@ func TestPlantedBugs(t *testing.T) {
 			t.Logf("seed: %s; scripts: %v", seedReport, scriptNames)
 		})
 	}
+	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
+		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", *seedCount)), " still follows ") {
+			t.Fatalf("none of %d seeds found a voter that follows an exited leader", *seedCount)
+		}
+	})
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
 			if len(listDetectingTests(t, binaryPath, "-test.run=^"+bug.testName+"$")) == 0 {

@@ -80,6 +80,6 @@ func drawSettings(random *rand.Rand) settings {
 		segmentBytes: drawElement[int64](random, 4<<10, 32<<10), tailBytes: drawBytes(),
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
 		maxDiskDelay:   drawElement(random, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
-		maxWakeupDelay: drawElement(random, 0, time.Millisecond, 5*time.Millisecond),
+		maxWakeupDelay: drawElement(random, 0, time.Millisecond, 5*time.Millisecond), hasLocalClients: random.IntN(5) == 0,
 	}
 }

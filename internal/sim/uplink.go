@@ -109,6 +109,10 @@ func (u *uplink) submitOperation(operation forward.Operation, timeout time.Durat
 	u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Submit(now, operation, now.Add(timeout), callback) })
 }
 
+func (u *uplink) serveAppend(request event.Append, timeout time.Duration, callback outcomeCallback) {
+	u.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request}, timeout, callback)
+}
+
 // confirmCommit calls receive only on success.
 func (u *uplink) confirmCommit(receive func(event.Tip)) {
 	checker := &u.cluster.checker
@@ -189,10 +193,6 @@ func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome f
 	detector, arrivedAt := &v.intake.overload, v.getTime()
 	detector.ObserveArrival()
 	v.serveRequest(request, func(outcome forward.Outcome) {
-		var err error
-		if outcome.Problem != nil {
-			err = outcome.Problem
-		}
-		reply(outcome, detector.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), err))
+		reply(outcome, detector.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), outcome.Err()))
 	})
 }

@@ -36,6 +36,8 @@ type voter struct {
 	state   stateReplica
 
 	logClock *logclock.Clock
+	// uplink is nil unless the voter has clients of its own.
+	uplink *uplink
 
 	// witness is nil unless the monitor watches a leader.
 	witness              *witnessTarget
@@ -65,6 +67,9 @@ func (v *voter) startVoter() {
 	v.logClock = logclock.New(int(v.id), c.voterCount, v.getTime())
 	v.openIndex()
 	v.openState()
+	if c.hasLocalClients {
+		v.startUplink()
+	}
 	v.startGossip(service.RoleVoter, func(changed service.Member) {
 		v.applyReplicaInput(func(now clock.Instant) { v.node.ObserveMember(now, changed) })
 	})
@@ -110,9 +115,7 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 		c.checker.observePhase(v)
 	}
 	if effects.IsAnnouncementDue {
-		for _, member := range c.uplinks {
-			member.receiveAnnouncement(v)
-		}
+		v.announceLeadership()
 	}
 	v.intake.addControls(effects.Controls)
 	v.answerReads()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -68,13 +69,18 @@ func (w *workload) resend() { w.sendAttempt(w.drawSent(), nil) }
 
 func (w *workload) sendConflict() { w.sendAttempt(w.buildAppend(w.drawSent().RequestID, ""), nil) }
 
-// sendAttempt sends request through a random gateway. onAcknowledged may be nil.
+// sendAttempt sends request through a random gateway or voter. onAcknowledged may be nil.
 func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 	gateway := drawElement(c.random, c.gateways...)
-	gateway.executeAction(func() {
+	receiver, serveAppend := gateway.host, gateway.serveAppend
+	if c.hasLocalClients && c.drawChance(0.7) {
+		v := drawElement(c.random, cmp.Or(c.findLeader(), c.voters[0]), drawElement(c.random, c.voters...))
+		receiver, serveAppend = v.host, v.serveLocalAppend
+	}
+	receiver.executeAction(func() {
 		observeOutcome := c.checker.observeAttempt(request)
 		timeout := drawElement(c.random, 100*time.Millisecond, time.Second, 5*time.Second)
-		gateway.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request}, timeout, func(outcome forward.Outcome) {
+		serveAppend(request, timeout, func(outcome forward.Outcome) {
 			if observeOutcome(outcome); outcome.Problem == nil && onAcknowledged != nil {
 				onAcknowledged()
 			}

@@ -135,6 +135,14 @@ func (c *Client) AppendLinked(request event.Append, link chain.Link, deadline ti
 	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}, deadline, appendCompletion(callback))
 }
 
+// AppendAfterLocalCopy is AppendLinked through forward.Forwarder.SubmitAfterLocalCopy.
+func (c *Client) AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback) {
+	operation := forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}
+	c.applyInput(func(now clock.Instant) {
+		c.forwarder.SubmitAfterLocalCopy(now, operation, clock.FromTime(deadline), localErr, appendCompletion(callback))
+	})
+}
+
 // GetLeadership returns what the voters have announced. It names a leader only while this member
 // can reach it, directly or through another voter.
 func (c *Client) GetLeadership() service.Leadership {

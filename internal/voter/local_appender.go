@@ -1,25 +1,26 @@
 package voter
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
 // localAppender serves the appends of a voter's own clients. While the voter leads, they cross no
 // further connection. Otherwise, or if leadership changes meanwhile, the uplink takes them.
 type localAppender struct {
-	pipeline, uplink chain.Appender
+	pipeline chain.Appender
+	uplink   interface {
+		AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback)
+	}
 
 	mutex sync.Mutex
-	// settledCounts holds how far each chain is acknowledged, along either path. Without it, a new
-	// leader would hold an append for predecessors that nobody sends again.
-	settledCounts chain.Table[uint64]
+	// settledCounts covers both paths.
+	settledCounts chain.SettledCounts
 }
 
 // Append implements service.Appender.
@@ -30,16 +31,12 @@ func (a *localAppender) Append(request event.Append, deadline time.Time, callbac
 // AppendLinked implements chain.Appender.
 func (a *localAppender) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
 	a.pipeline.AppendLinked(request, a.updateLink(link), deadline, func(receipt event.Receipt, localErr error) {
-		if !errors.Is(localErr, problem.NotLeader) && !errors.Is(localErr, problem.OutcomeUnknown) {
+		if !node.NeedsUplink(localErr) {
 			a.recordOutcome(link, localErr)
 			callback(receipt, localErr)
 			return
 		}
-		a.uplink.AppendLinked(request, a.updateLink(link), deadline, func(receipt event.Receipt, err error) {
-			// A refusal speaks only for the uplink's copies, and the local one may still commit.
-			if err != nil && !errors.Is(err, problem.RequestIDConflict) && errors.Is(localErr, problem.OutcomeUnknown) {
-				err = localErr
-			}
+		a.uplink.AppendAfterLocalCopy(request, a.updateLink(link), deadline, localErr, func(receipt event.Receipt, err error) {
 			a.recordOutcome(link, err)
 			callback(receipt, err)
 		})
@@ -50,15 +47,15 @@ func (a *localAppender) updateLink(link chain.Link) chain.Link {
 	if !link.IsZero() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		link.RaiseSettledCount(a.settledCounts.Get(link.ChainID))
+		a.settledCounts.UpdateLink(&link)
 	}
 	return link
 }
 
 func (a *localAppender) recordOutcome(link chain.Link, err error) {
-	if !link.IsZero() && (err == nil || link.SkipsConflict && errors.Is(err, problem.RequestIDConflict)) {
+	if !link.IsZero() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.settledCounts.Set(link.ChainID, max(a.settledCounts.Get(link.ChainID), link.Sequence+1))
+		a.settledCounts.RecordOutcome(link, err)
 	}
 }

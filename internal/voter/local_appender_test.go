@@ -14,8 +14,9 @@ import (
 // fakeAppender answers every append with err, and records its link.
 type fakeAppender struct {
 	service.Appender
-	err   error
-	links []chain.Link
+	err      error
+	links    []chain.Link
+	localErr error
 }
 
 func (f *fakeAppender) AppendLinked(_ event.Append, link chain.Link, _ time.Time, callback service.AppendCallback) {
@@ -23,22 +24,24 @@ func (f *fakeAppender) AppendLinked(_ event.Append, link chain.Link, _ time.Time
 	callback(event.Receipt{}, f.err)
 }
 
-func TestLocalAppenderRefusesOnlyIfNoCopyCanCommit(t *testing.T) {
-	for _, test := range []struct{ local, uplink, expected error }{
-		{nil, problem.NoQuorum, nil},
+func (f *fakeAppender) AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback) {
+	f.localErr = localErr
+	f.AppendLinked(request, link, deadline, callback)
+}
+
+func TestLocalAppenderGivesTheUplinkTheOutcomeOfTheLocalCopy(t *testing.T) {
+	for _, test := range []struct{ local, expectedByUplink, expected error }{
+		{nil, nil, nil},
 		{problem.Overloaded, nil, problem.Overloaded},
-		{problem.NotLeader, nil, nil},
-		{problem.NotLeader, problem.NoQuorum, problem.NoQuorum},
-		{problem.OutcomeUnknown, nil, nil},
-		{problem.OutcomeUnknown, problem.NoQuorum, problem.OutcomeUnknown},
-		{problem.OutcomeUnknown, problem.Overloaded, problem.OutcomeUnknown},
-		{problem.OutcomeUnknown, problem.RequestIDConflict, problem.RequestIDConflict},
+		{problem.NotLeader, problem.NotLeader, problem.RequestIDConflict},
+		{problem.OutcomeUnknown, problem.OutcomeUnknown, problem.RequestIDConflict},
 	} {
-		appender := localAppender{pipeline: &fakeAppender{err: test.local}, uplink: &fakeAppender{err: test.uplink}}
+		uplink := &fakeAppender{err: problem.RequestIDConflict}
+		appender := localAppender{pipeline: &fakeAppender{err: test.local}, uplink: uplink}
 		var results []error
 		appender.Append(event.Append{}, time.Time{}, func(_ event.Receipt, err error) { results = append(results, err) })
-		if len(results) != 1 || !errors.Is(results[0], test.expected) {
-			t.Errorf("%v followed by %v gave %v, expected %v", test.local, test.uplink, results, test.expected)
+		if len(results) != 1 || !errors.Is(results[0], test.expected) || !errors.Is(uplink.localErr, test.expectedByUplink) {
+			t.Errorf("the results are %v and the uplink got %v, expected %+v", results, uplink.localErr, test)
 		}
 	}
 }

@@ -1,0 +1,14 @@
+package sim
+
+// plantedNodeBugs are in the decisions that connect the protocols.
+var plantedNodeBugs = []plantedBug{
+	{"deposed-leader-acknowledges-a-later-commit", "node/control.go",
+		" && current.Commit.Term == previous.Term", ""},
+	{"undecided-read-is-answered", "node/read.go",
+		"Read{self: c.self, round: round}", "Read{self: c.self, round: round * 0}"},
+	{"refusal-ignores-the-local-copy", "forward/forwarder.go",
+		"hasUnknownReply: errors.Is(", "hasUnknownReply: false && errors.Is("},
+}
+
+// plantedFailoverRace violates no promise. It delays the election after a leader's exit to the pause allowance.
+var plantedFailoverRace = plantedBug{"only-a-heartbeat-arms-the-monitor", "node/failover.go", "if c.isFollowing() &&", "if false &&"}
