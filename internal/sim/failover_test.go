@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,4 +51,21 @@ func TestEvidenceOfTheLeadersKernelDecidesTheWait(t *testing.T) {
 			}
 		}
 	}
+}
+
+// One message deposes A, replaces its batch and commits the replacement.
+func TestDeposedLeaderDoesNotAcknowledgeTheCommitOfItsSuccessor(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.allowCandidates()
+		withheld := s.holdMatching(func(sent envelope) bool { return sent.sender == s.a || sent.receiver == s.a })
+		s.proposeAppend(s.a, "replaced")
+		s.electLeader(s.b)
+		index := slices.IndexFunc(withheld.collected, func(sent envelope) bool { return sent.sender == s.b && len(sent.Batches) > 0 })
+		withheld.collected = withheld.collected[index : index+1]
+		withheld.collected[0].Commit = s.b.summary.Commit // As in a retransmission.
+		s.expectTrue(s.a.summary.IsServing, "A still serves")
+		s.deliverMessages(withheld)
+		s.expectTrue(s.a.summary.Commit == s.b.summary.Commit, "A commits the first batch of B")
+		s.runFor(settleDelay)
+	})
 }
