@@ -101,6 +101,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [simulator](simulator.md): The deterministic simulator
 - [planted-bugs](planted-bugs.md): Whether the tests detect a removed safety rule
+- [safety-model](safety-model.md): The argument for recovery, the four faults that it exposed, and the exhaustive model
 - [test-stress](test-stress.md): Tests on contended CPUs, and late refusals in a partition
 - [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [fault-injection](fault-injection.md): Faults in an unmodified binary

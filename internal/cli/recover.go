@@ -16,10 +16,11 @@ import (
 
 var attestationRisks = map[service.Attestation]string{
 	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup,
-and that none lost or damaged its last writes. Otherwise acknowledged events can be lost and their offsets reused.`,
+that none lost or damaged its last writes, and that no other machine runs under their names until they have recovered.
+Otherwise acknowledged events can be lost and their offsets reused.`,
 	service.AttestTakeover: `This states that every other data directory with this voter's name is permanently lost, and that
-no running voter's directory comes from a copy of the cluster. If another directory held the last copy
-of an acknowledged event, that event is lost.`,
+no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored
+from an image, held the last copy of an acknowledged event, that event is lost.`,
 }
 
 type recoverOptions struct {
