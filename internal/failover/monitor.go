@@ -190,5 +190,10 @@ func (m *Monitor) GetEvidence(now clock.Instant) Evidence {
 	return evidence
 }
 
+// HasLeaderExited reports whether the leader of term is suspected with ReasonProcessExited.
+func (m *Monitor) HasLeaderExited(term event.Term) bool {
+	return m.suspicion.Reason == ReasonProcessExited && m.suspicion.Term == term
+}
+
 // IsWatching reports whether the monitor has a leader that it does not yet suspect.
 func (m *Monitor) IsWatching() bool { return m.leader != "" && m.suspicion.Reason == ReasonNone }

@@ -33,8 +33,8 @@ func (c *Consensus) ReportDisconnect(now clock.Instant, id raft.VoterID, nonce r
 // updateMonitor keeps the invariant that the monitor watches every leader that the replica follows.
 // Watching only from a heartbeat on would allow this:
 //  1. The leader exits. Its port refuses the witness connections, and the replica suspects it.
-//  2. An append that was still in a socket arrives, and the replica follows that leader again.
-//  3. No heartbeat follows, so the voter refuses pre-votes for the whole pause allowance.
+//  2. A message that was still in a socket arrives, and the replica follows that leader again.
+//  3. No further heartbeat follows, so the voter refuses pre-votes for the whole pause allowance.
 func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 	current := &c.Summary
 	if current.Term != previous.Term || current.Phase != previous.Phase {

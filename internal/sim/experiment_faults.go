@@ -19,10 +19,12 @@ var (
 var namedFaults = map[string]func(load *producers, leader *voter){
 	"none":          func(*producers, *voter) {},
 	"leader-killed": func(_ *producers, leader *voter) { leader.kill() },
-	// The leader's last batches take up to 10 ms, and so may arrive after its port has refused the witness connections.
+	// The leader's last batches and heartbeats take up to 10 ms, and so may arrive after its port has refused the witness connections.
 	"leader-exits-with-queued-batches": func(load *producers, leader *voter) {
 		for _, v := range load.voters {
-			load.network.sendOnStream(route{leader.host, v.host, channelData}, 0, load.drawDuration(0, 10*time.Millisecond), 1, func() {})
+			for _, lane := range []channel{channelControl, channelData} {
+				load.network.sendOnStream(route{leader.host, v.host, lane}, 0, load.drawDuration(0, 10*time.Millisecond), 1, func() {})
+			}
 		}
 		load.schedule(4*time.Millisecond, leader.kill)
 	},

@@ -23,7 +23,7 @@ func TestLateMessageOfAnExitedLeaderDoesNotDelayTheElection(t *testing.T) {
 				s.runFor(settleDelay)
 				s.expectTrue(s.countVoters(func(v *voter) bool { return v.summary.Leader == raft.NoVoter }) == 4, "all others suspect A")
 				s.deliverMessages(late)
-				s.expectTrue(s.b.summary.Leader == s.a.id, "B follows A again")
+				s.expectTrue((s.b.summary.Leader == s.a.id) == (kind == raft.KindHeartbeat), "only a heartbeat withdraws the suspicion")
 				s.allowAllCandidates()
 				deliveredAt := s.now
 				s.waitForLeader()
@@ -67,5 +67,18 @@ func TestDeposedLeaderDoesNotAcknowledgeTheCommitOfItsSuccessor(t *testing.T) {
 		s.deliverMessages(withheld)
 		s.expectTrue(s.a.summary.Commit == s.b.summary.Commit, "A commits the first batch of B")
 		s.runFor(settleDelay)
+	})
+}
+
+// A firewall can reject the witness connections of a leader that is alive.
+func TestVoterThatIsRefusedByALiveLeaderKeepsReplicating(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runFor(settleDelay)
+		s.b.applyReplicaInput(s.b.node.Monitor.ObserveRefusal)
+		s.waitUntil("B suspects A", func() bool { return s.b.summary.Leader == raft.NoVoter })
+		s.commitAppends("after-refusal", 20)
+		s.waitForConvergence()
+		s.expectNoElection()
+		s.expectTrue(s.b.summary.Leader == s.a.id, "B follows A")
 	})
 }
