@@ -127,6 +127,20 @@ func (s *Service) ListEndpoints(role service.Role) []service.Endpoint {
 	return s.node.ListEndpoints(role)
 }
 
+// ReportImpairment tells every member about an impairment of the member name, which may be this one.
+// It lasts until a call with empty evidence, or until either process ends. It never blocks, and
+// repeating it sends nothing. Subscribers are not called for impairments.
+func (s *Service) ReportImpairment(name string, cause service.ImpairmentCause, evidence string) {
+	s.updateNode(func(now clock.Instant) { s.node.ReportImpairment(now, name, cause, evidence) })
+}
+
+// ListImpairments returns the current reports about the member name.
+func (s *Service) ListImpairments(name string) []service.Impairment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.ListImpairments(name)
+}
+
 // Run takes part in gossip until ctx ends, and then announces that this member has left.
 // A later call joins again as a new process.
 func (s *Service) Run(ctx context.Context) {
@@ -200,6 +214,7 @@ func (s *Service) advanceNode(hasBacklog bool) swim.Effects {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
+	s.node.SetFeatureLevel(s.config.Dialer.Identity.FeatureLevel())
 	s.node.SetBacklog(hasBacklog)
 	now := time.Now()
 	effects := s.node.Advance(clock.FromTime(now))

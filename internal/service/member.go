@@ -25,6 +25,8 @@ type Member struct {
 	KafkaAddress string `json:"kafka_address,omitempty"`
 	// Accusations explain a Suspect or Dead state.
 	Accusations []Accusation `json:"accusations,omitempty"`
+	// Impairments name what is wrong with a live member. They do not change State.
+	Impairments []Impairment `json:"impairments,omitempty"`
 }
 
 // Accusation is one member's evidence against another.

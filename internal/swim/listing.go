@@ -42,6 +42,7 @@ func (m *member) getEndpoint() service.Endpoint {
 
 func (n *Node) describeMember(m *member, now clock.Instant) service.Member {
 	described := service.Member{Name: m.Name, Role: m.Role, State: stateNames[m.listedState], Address: m.Address, HTTPURL: m.HTTPURL, KafkaAddress: m.KafkaAddress}
+	described.Impairments = n.ListImpairments(m.Name)
 	if s := n.findSubject(m.Name); s != nil {
 		described.Phi = new(s.detector.Phi(now))
 	}

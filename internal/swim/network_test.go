@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -132,6 +133,7 @@ func (w *network) startProcess(profile Profile) *process {
 		config.SeedAddresses = append(config.SeedAddresses, getTestProfile(index).Address)
 	}
 	p := &process{Node: New(config, w.now), index: len(w.processes), timer: clock.Never}
+	p.SetFeatureLevel(wire.MaxFeatureLevel)
 	w.processes, w.byAddress[profile.Address] = append(w.processes, p), p
 	w.scheduleInput(p, 0, func() {})
 	return p

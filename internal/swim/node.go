@@ -23,6 +23,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -77,10 +78,11 @@ type Effects struct {
 // and at Deadline, the driver calls SetBacklog and Advance, and performs the effects.
 type Node struct {
 	view
-	random    *rand.Rand
-	signer    Signer
-	clusterID event.ClusterID
-	effects   Effects
+	random       *rand.Rand
+	signer       Signer
+	clusterID    event.ClusterID
+	featureLevel wire.FeatureLevel
+	effects      Effects
 	// now is the time of the current input.
 	now clock.Instant
 	// nextRound is clock.Never while no round is needed.
@@ -96,6 +98,7 @@ type Node struct {
 
 	seeds     []seed
 	queue     gossipQueue
+	reports   reportTable
 	health    localHealth
 	conflict  nameConflict
 	observers []*member
@@ -188,6 +191,7 @@ func (n *Node) runTick() {
 			n.startProbe(m, reasonProbeFailed)
 		}
 	}
+	n.renewReports()
 	n.purgeDeparted(n.now)
 	// Pings to departed members end a partition. Each gets about one per tick from the whole cluster.
 	if n.random.IntN(len(n.livePeers.members)+1) < len(n.departedPeers.members) {
@@ -196,7 +200,7 @@ func (n *Node) runTick() {
 }
 
 func (n *Node) needsRound() bool {
-	return n.areRingsStale || n.conflict.holder != nil || n.queue.hasUnsent ||
+	return n.areRingsStale || n.conflict.holder != nil || n.queue.hasUnsent || n.reports.hasNews ||
 		len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
 }
 
@@ -209,6 +213,9 @@ func (n *Node) runRound() {
 	n.advanceConflict()
 	if n.queue.hasUnsent {
 		n.sendGossip()
+	}
+	if n.reports.hasNews {
+		n.sendReports()
 	}
 	if n.areRingsStale {
 		n.updateRings()

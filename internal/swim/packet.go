@@ -40,6 +40,8 @@ const (
 	kindPauseHeartbeat
 	// kindGrace has the rest of the grace period of target, in nanoseconds, as its sequence.
 	kindGrace
+	// kindReports has reports in place of records. It needs feature level 2.
+	kindReports
 	packetKindCount
 )
 
@@ -55,6 +57,7 @@ type packet struct {
 	target    string
 	sender    record
 	records   []record
+	reports   []report
 }
 
 func (p *packet) encode() []byte {
@@ -69,6 +72,9 @@ func (p *packet) encode() []byte {
 	p.sender.encode(&encoder)
 	for i := range p.records {
 		p.records[i].encode(&encoder)
+	}
+	for i := range p.reports {
+		p.reports[i].encode(&encoder)
 	}
 	binary.LittleEndian.PutUint32(encoder.Buffer, crc32.Checksum(encoder.Buffer[checksumBytes:], castagnoliTable))
 	return encoder.Buffer
@@ -92,7 +98,11 @@ func decodePacket(payload []byte) (packet, error) {
 		digest:    decoder.ReadUint64(),
 		target:    decoder.ReadString(),
 		sender:    decodeRecord(decoder),
-		records:   decodeRecords(decoder),
+	}
+	if p.kind == kindReports {
+		p.reports = decodeReports(decoder)
+	} else {
+		p.records = decodeRecords(decoder)
 	}
 	if len(p.target) > maxNameBytes {
 		decoder.Failf("target has %d bytes and the limit is %d", len(p.target), maxNameBytes)

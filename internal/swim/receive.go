@@ -56,6 +56,10 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 		n.handleAccusation(n.findPeer(p.target), sender)
 	case kindGrace:
 		n.handleGrace(&p)
+	case kindReports:
+		if sender != nil {
+			n.mergeReports(p.reports)
+		}
 	}
 }
 
