@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 // Append stores events atomically at consecutive offsets, and returns once they are durable.
@@ -26,29 +28,82 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 	}
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	var receipt Receipt
-	hasUnknownAttempt := false
-	err = c.runAttempts(ctx, func() error {
-		current, err := c.sessions.getAppendSession(ctx)
-		if err != nil {
-			return err
-		}
-		if request.AttemptNumber++; request.AttemptNumber > 1 {
-			c.servers.counters.retries.Add(1)
-		}
-		reply, isSent, err := current.roundTrip(ctx, native.Request{Kind: native.KindAppend, Append: request, SendTime: clock.Now()})
-		if err != nil {
-			hasUnknownAttempt = hasUnknownAttempt || isSent && !isRefusal(err)
-			c.sessions.reportError(current, err)
-		}
-		receipt = reply.Receipt
-		return err
-	})
-	if err != nil {
-		return Receipt{}, newAppendError(requestID, hasUnknownAttempt, err)
-	}
+	call := &appendCall{request: request, changed: notify.NewSignal()}
+	err = c.runAttempts(ctx, c.appendRetries, func() error { return c.attemptAppend(ctx, call) })
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	receipt, err := call.copies.getOutcome(requestID, err)
 	c.view.observeReceipt(requestID, receipt)
-	return receipt, nil
+	return receipt, err
+}
+
+// appendCall is the state of one call of AppendAfter.
+type appendCall struct {
+	request event.Append
+	changed notify.Signal
+
+	mutex  sync.Mutex
+	copies appendCopies
+}
+
+func (a *appendCall) recordResult(number int, receipt Receipt, err error, isSent bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.copies.recordResult(number, receipt, err, isSent)
+	a.changed.Notify()
+}
+
+func (a *appendCall) getCopies() appendCopies {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.copies
+}
+
+// attemptAppend sends one more copy, unless an earlier one has been acknowledged meanwhile.
+func (c *Client) attemptAppend(ctx context.Context, call *appendCall) error {
+	if call.getCopies().isStored {
+		return nil
+	}
+	current, err := c.sessions.getAppendSession(ctx)
+	if err == nil {
+		c.sendCopy(ctx, current, call)
+		err = call.waitForResult(ctx)
+	}
+	if copies := call.getCopies(); c.failFast && copies.isFinalRefusal(err) {
+		return finalError{err}
+	}
+	return err
+}
+
+func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCall) {
+	call.mutex.Lock()
+	number := call.copies.startCopy(&c.servers.counters)
+	call.mutex.Unlock()
+	call.request.AttemptNumber++
+	deadline, _ := ctx.Deadline()
+	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline), Append: call.request, SendTime: clock.Now()}
+	handleResult := func(reply native.Reply, err error, isSent bool) {
+		c.sessions.reportError(current, err)
+		call.recordResult(number, reply.Receipt, err, isSent)
+	}
+	if err := current.startCall(&request, func(reply native.Reply, err error) { handleResult(reply, err, true) }); err != nil {
+		handleResult(native.Reply{}, err, false)
+	}
+}
+
+func (a *appendCall) waitForResult(ctx context.Context) error {
+	for {
+		select {
+		case <-a.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if copies := a.getCopies(); copies.isAcknowledged() {
+			return nil
+		} else if !copies.isAwaited {
+			return copies.err
+		}
+	}
 }
 
 // FindRequest returns where requestID is stored, or [ErrNotFound] if it has not committed.

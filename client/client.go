@@ -37,8 +37,13 @@ type Config struct {
 	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.
 	Timeout time.Duration
 	// SilenceTimeout is how long a server may stay silent, with requests and a ping outstanding,
-	// before the client retries through another. Zero selects DefaultSilenceTimeout.
+	// before the client closes the connection. If another server answers, the client moves much
+	// sooner, by the round trips that it has measured. Zero selects DefaultSilenceTimeout.
 	SilenceTimeout time.Duration
+	// FailFast makes an append, also of a Producer, return a refusal with [ErrNoQuorum] or
+	// [ErrOverloaded] at once. By default it is retried until the deadline, which hides a failover
+	// from the caller. An append that may be stored is retried in either case.
+	FailFast bool
 	// DisableDiscovery restricts the client to Servers.
 	DisableDiscovery bool
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
@@ -61,13 +66,16 @@ func NewDirectoryCredentials(directory string) Credentials {
 
 // Client is a handle to one cluster. It is safe for concurrent use.
 type Client struct {
-	timeout time.Duration
+	timeout  time.Duration
+	failFast bool
 	// ctx ends when the client is closed.
 	ctx      context.Context
 	cancel   context.CancelFunc
 	servers  *serverSet
 	sessions *sessionPool
 	view     view
+	// The budgets are separate, because followers answer queries while appends lack a quorum.
+	appendRetries, queryRetries *retryBudget
 
 	hasConfiguredClusterID bool
 }
@@ -90,7 +98,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, DefaultSilenceTimeout)
-	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout)}
+	client := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), failFast: config.FailFast, appendRetries: newRetryBudget(), queryRetries: newRetryBudget()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -16,7 +17,7 @@ const (
 	connectTimeout = 4 * time.Second
 	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
 	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
-	firstHedgeDelay = 250 * time.Millisecond
+	firstHedgeDelay = 150 * time.Millisecond
 )
 
 // errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
@@ -27,8 +28,13 @@ var errFollower = errors.New("is a follower; appends need the address of a runni
 
 // dialServer connects to address, whether or not that member has joined a cluster.
 func (s *serverSet) dialServer(ctx context.Context, address string) (*session, error) {
+	return s.dialWithTimeout(ctx, address, 0)
+}
+
+// dialWithTimeout is dialServer with a bound on the TCP connect, unless synTimeout is 0.
+func (s *serverSet) dialWithTimeout(ctx context.Context, address string, synTimeout time.Duration) (*session, error) {
 	s.counters.dials.Add(1)
-	conn, err := transport.Dialer{Identity: &s.identity, Resolver: &s.resolver}.Dial(ctx, address, transport.ChannelClient)
+	conn, err := transport.Dialer{Identity: &s.identity, Resolver: &s.resolver, ConnectTimeout: synTimeout}.Dial(ctx, address, transport.ChannelClient)
 	if errors.Is(err, transport.ErrClusterMismatch) {
 		return nil, fmt.Errorf("%w: %w", ErrHistoryMismatch, err)
 	}
@@ -42,8 +48,8 @@ func (s *serverSet) dialServer(ctx context.Context, address string) (*session, e
 }
 
 // openDataSession connects to a member of the pinned cluster, and learns of other members.
-func (s *serverSet) openDataSession(ctx context.Context, address string, preferredRole Role) (*session, error) {
-	opened, err := s.dialServer(ctx, address)
+func (s *serverSet) openDataSession(ctx context.Context, address string, preferredRole Role, synTimeout time.Duration) (*session, error) {
+	opened, err := s.dialWithTimeout(ctx, address, synTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +62,18 @@ func (s *serverSet) openDataSession(ctx context.Context, address string, preferr
 
 func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferredRole Role) error {
 	var discovery native.Discovery
+	startTime := time.Now()
 	if err := opened.fetchDocument(ctx, native.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
 	}
+	opened.role = discovery.Role
+	opened.updateLiveness(func(l *liveness) {
+		if l.recordRoundTrip(time.Since(startTime)); preferredRole == service.RoleGateway {
+			l.pingDelays = appendPingDelays
+		}
+	})
 	s.recordDiscovery(opened.address, discovery)
 	if discovery.Origin != nil {
 		opened.leader = discovery.Origin.Leader
@@ -82,7 +95,7 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 // connectForRole opens a data session to the best server for requests that suit preferredRole.
 func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*session, error) {
 	open := func(ctx context.Context, address string) (*session, error) {
-		return s.openDataSession(ctx, address, preferredRole)
+		return s.openDataSession(ctx, address, preferredRole, 0)
 	}
 	opened, err := s.connectToFirst(ctx, s.listCandidates(preferredRole), open)
 	if errors.Is(err, errFollower) {
@@ -92,9 +105,23 @@ func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*se
 	return opened, err
 }
 
-// connectToFirst tries candidates in order, overlapping slow attempts, and returns the first
-// session that opens.
+// connectToFirst is raceConnections for a client that has no measured round trips to go by.
 func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, open func(context.Context, string) (*session, error)) (*session, error) {
+	return s.raceConnections(ctx, connectionRace{candidates: candidates, open: open, hedgeDelay: firstHedgeDelay, recordFailure: s.recordFailure})
+}
+
+type connectionRace struct {
+	candidates []server
+	open       func(ctx context.Context, address string) (*session, error)
+	// hedgeDelay has the meaning of firstHedgeDelay.
+	hedgeDelay time.Duration
+	// recordFailure gets each candidate that fails or exceeds its hedge delay.
+	recordFailure func(address string)
+}
+
+// raceConnections tries the candidates in order, overlapping slow attempts, and returns the first
+// session that opens.
+func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*session, error) {
 	type result struct {
 		address string
 		session *session
@@ -104,7 +131,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 	defer cancel()
 	results := make(chan result)
 	connect := func(address string) {
-		opened, err := s.attemptConnection(ctx, address, open)
+		opened, err := s.attemptConnection(ctx, address, race.open)
 		select {
 		case results <- result{address, opened, err}:
 		case <-ctx.Done():
@@ -114,7 +141,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 		}
 	}
 	var failure error
-	hedgeDelay := firstHedgeDelay
+	candidates, hedgeDelay := race.candidates, race.hedgeDelay
 	requestPermit := sync.OnceValue(func() <-chan struct{} { return requestHedgePermit(ctx, s.hedgeSlots) })
 	// permit is not nil while a hedge is due and has yet to start.
 	var permit <-chan struct{}
@@ -131,7 +158,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 				return received.session, nil
 			}
 			if !errors.Is(received.err, errFollower) {
-				s.recordFailure(received.address)
+				race.recordFailure(received.address)
 			}
 			failedCount, permit = failedCount+1, nil
 			// The answer of a server explains more than a failed connection.
@@ -139,7 +166,7 @@ func (s *serverSet) connectToFirst(ctx context.Context, candidates []server, ope
 				failure = received.err
 			}
 		case <-hedge:
-			s.recordFailure(candidates[startedCount-1].address)
+			race.recordFailure(candidates[startedCount-1].address)
 			if startedCount < len(candidates) {
 				permit = requestPermit()
 			}

@@ -3,21 +3,21 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	maxIdleReadSessions = 16
-	// Without a quorum every server refuses at once, and each move costs a handshake. Successive
-	// append sessions are therefore kept for a time that doubles between these bounds.
-	minMoveDelay = 100 * time.Millisecond
-	maxMoveDelay = 4 * time.Second
-)
+const maxIdleReadSessions = 16
+
+// Without a quorum every server refuses at once, and each move costs a handshake. Successive
+// append sessions are therefore kept for moveDelays.
+var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
 // sessionPool holds a client's connections. All appends share one. Each read or tail has one to
 // itself, so that a large page or a slow consumer delays nothing else.
@@ -27,7 +27,9 @@ type sessionPool struct {
 	appendSession    atomic.Pointer[session]
 	connecting       singleflight.Group
 	idleReadSessions chan *session
-	// Only the function that connecting runs uses these fields.
+
+	// mutex guards the remaining fields, and the stores to appendSession.
+	mutex              sync.Mutex
 	lastAppendOpenTime time.Time
 	moveDelay          time.Duration
 }
@@ -52,20 +54,11 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 		if current := p.loadAppendSession(); current != nil {
 			return current, nil
 		}
-		opened, err := p.servers.connectVerified(p.servers.ctx, service.RoleGateway, func(ctx context.Context, opened *session) error {
-			ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-			defer cancel()
-			err := p.view.verifyLeader(ctx, opened)
-			if err != nil && ctx.Err() != nil {
-				return newConnectTimeoutError(ctx)
-			}
-			return err
-		})
-		if err == nil {
-			opened.moveDelay = p.takeMoveDelay(opened.openTime)
+		opened, err := p.connectWatched(p.servers.ctx, service.RoleGateway)
+		if err != nil {
+			return opened, err
 		}
-		p.appendSession.Store(opened)
-		return opened, err
+		return p.adoptAppendSession(opened, nil), nil
 	})
 	select {
 	case result := <-results:
@@ -75,13 +68,21 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 	}
 }
 
-func (p *sessionPool) takeMoveDelay(openTime time.Time) time.Duration {
-	p.moveDelay = min(max(2*p.moveDelay, minMoveDelay), maxMoveDelay)
-	if openTime.Sub(p.lastAppendOpenTime) > failurePenalty {
+// adoptAppendSession returns the session for appends, which is opened unless a usable one differs from replaced.
+func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := p.loadAppendSession(); current != nil && current != replaced {
+		opened.close()
+		return current
+	}
+	p.moveDelay = moveDelays.GetDelay(p.moveDelay)
+	if opened.openTime.Sub(p.lastAppendOpenTime) > failurePenalty {
 		p.moveDelay = 0
 	}
-	p.lastAppendOpenTime = openTime
-	return p.moveDelay
+	opened.moveDelay, p.lastAppendOpenTime = p.moveDelay, opened.openTime
+	p.appendSession.Store(opened)
+	return opened
 }
 
 // acquireReadSession returns a session for the caller alone, until releaseReadSession.
@@ -95,14 +96,33 @@ func (p *sessionPool) acquireReadSession(ctx context.Context) (*session, error) 
 			}
 			idle.close()
 		default:
-			return p.servers.connectVerified(ctx, service.RoleFollower, func(ctx context.Context, opened *session) error {
-				if err := p.view.verifyHistory(ctx, opened); err != nil {
-					return err
-				}
-				return p.view.verifyLeader(ctx, opened)
-			})
+			return p.connectWatched(ctx, service.RoleFollower)
 		}
 	}
+}
+
+// connectWatched watches the session from before its verification, during which the server may also stall.
+func (p *sessionPool) connectWatched(ctx context.Context, preferredRole Role) (*session, error) {
+	return p.servers.connectVerified(ctx, preferredRole, func(ctx context.Context, opened *session) error {
+		p.watchSession(opened, preferredRole)
+		return p.verifySession(ctx, opened, preferredRole)
+	})
+}
+
+func (p *sessionPool) verifySession(ctx context.Context, opened *session, preferredRole Role) error {
+	if preferredRole != service.RoleGateway {
+		if err := p.view.verifyHistory(ctx, opened); err != nil {
+			return err
+		}
+		return p.view.verifyLeader(ctx, opened)
+	}
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	err := p.view.verifyLeader(ctx, opened)
+	if err != nil && ctx.Err() != nil {
+		return newConnectTimeoutError(ctx)
+	}
+	return err
 }
 
 // releaseReadSession takes back a session whose last call returned err.
@@ -121,7 +141,7 @@ func (p *sessionPool) releaseReadSession(used *session, err error) {
 
 // reportError directs later calls to another server if err is a failure of the one behind used.
 func (p *sessionPool) reportError(used *session, err error) {
-	if errors.Is(err, ErrNoQuorum) && time.Since(used.openTime) < used.moveDelay {
+	if err == nil || errors.Is(err, ErrNoQuorum) && time.Since(used.openTime) < used.moveDelay {
 		return
 	}
 	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()

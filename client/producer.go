@@ -54,9 +54,13 @@ type Producer struct {
 	sendIndex int
 	// deadline is when retries stop. It is postponed whenever the first append succeeds.
 	deadline time.Time
-	delays   backoff
+	delays   retrySchedule
 	// retryTime, unless zero, is the time before which nothing is sent.
 	retryTime time.Time
+	// needsBudget is true if the next retry waits for the client's retry budget after retryTime.
+	needsBudget bool
+	// lacksQuorum is true from ErrNoQuorum to the next receipt. Meanwhile only the first append is sent.
+	lacksQuorum bool
 	// failure is the error of the append that stopped the producer.
 	failure error
 	// isRunning is true while the sending goroutine exists, which it does only while it has work.

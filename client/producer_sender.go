@@ -14,7 +14,7 @@ type appendState uint8
 
 const (
 	stateWaiting appendState = iota
-	// stateSent lasts from just before an attempt is sent until its result.
+	// stateSent lasts from just before a copy is sent until its result, or until its session is replaced.
 	stateSent
 	stateFinished
 )
@@ -27,8 +27,8 @@ type pendingAppend struct {
 	// link is changed only by the sending goroutine.
 	link chain.Link
 
-	state             appendState
-	hasUnknownAttempt bool
+	state  appendState
+	copies appendCopies
 	// hadPendingPredecessor is true if the latest attempt was sent before its predecessor finished.
 	hadPendingPredecessor bool
 	receipt               Receipt
@@ -39,7 +39,8 @@ type pendingAppend struct {
 }
 
 func (a *pendingAppend) finishWithError(cause error) {
-	a.state, a.err = stateFinished, newAppendError(a.request.RequestID, a.hasUnknownAttempt, cause)
+	a.state = stateFinished
+	a.receipt, a.err = a.copies.getOutcome(a.request.RequestID, cause)
 }
 
 // runSender sends appends and runs callbacks until the queue is empty.
@@ -49,18 +50,41 @@ func (p *Producer) runSender() {
 		if isIdle := p.reportResults(); isIdle {
 			return
 		}
-		var retry <-chan time.Time
-		p.mutex.Lock()
-		if !p.retryTime.IsZero() {
-			retry = time.After(time.Until(p.retryTime))
-		}
-		p.mutex.Unlock()
-		select {
-		case <-p.wake:
-		case <-retry:
-		case <-p.ctx.Done():
-		}
+		p.waitForWork()
 	}
+}
+
+func (p *Producer) waitForWork() {
+	var retry <-chan time.Time
+	var budget retryBudget
+	p.mutex.Lock()
+	if p.needsBudget && !time.Now().Before(p.retryTime) {
+		budget, retry = *p.client.appendRetries, time.After(time.Until(p.deadline)-minAttemptDuration)
+	} else if !p.retryTime.IsZero() {
+		retry = time.After(time.Until(p.retryTime))
+	}
+	p.mutex.Unlock()
+	select {
+	case <-p.wake:
+		return
+	case <-p.ctx.Done():
+		return
+	case <-retry:
+		if budget.earned == nil {
+			return
+		}
+	case <-budget.earned:
+	case <-budget.ticks:
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.needsBudget = false
+}
+
+// appendCopy is one transmission of a pending append.
+type appendCopy struct {
+	*pendingAppend
+	number int
 }
 
 func (p *Producer) sendWaitingAppends() {
@@ -77,25 +101,25 @@ func (p *Producer) sendWaitingAppends() {
 	}
 	// There is no SendTime. The window bounds the backlog, and one refusal would waste all later appends.
 	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline)}
-	for _, pending := range waiting {
+	for _, sent := range waiting {
 		if err == nil {
-			request.Append, request.Link = pending.request, pending.link
+			request.Append, request.Link = sent.request, sent.link
 			err = current.startCall(&request, func(reply native.Reply, err error) {
 				p.client.sessions.reportError(current, err)
-				p.recordAttempt(pending, reply.Receipt, err, err != nil && !isRefusal(err))
+				p.recordResult(sent, reply.Receipt, err, true)
 			})
 		}
 		if err != nil {
-			p.recordAttempt(pending, Receipt{}, err, false)
+			p.recordResult(sent, Receipt{}, err, false)
 		}
 	}
 }
 
 // takeWaitingAppends moves the appends that are due to stateSent, in order.
-func (p *Producer) takeWaitingAppends() (waiting []*pendingAppend, deadline time.Time) {
+func (p *Producer) takeWaitingAppends() (waiting []appendCopy, deadline time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Now().Before(p.retryTime) {
+	if p.needsBudget || time.Now().Before(p.retryTime) {
 		return nil, p.deadline
 	}
 	p.retryTime = time.Time{}
@@ -106,36 +130,47 @@ func (p *Producer) takeWaitingAppends() (waiting []*pendingAppend, deadline time
 		first.finishWithError(addStopReason(first.err, context.DeadlineExceeded))
 		return nil, p.deadline
 	}
-	for ; p.sendIndex < len(p.queue); p.sendIndex++ {
+	for ; p.sendIndex < len(p.queue) && (p.sendIndex == 0 || !p.lacksQuorum); p.sendIndex++ {
 		if pending := p.queue[p.sendIndex]; pending.state == stateWaiting {
 			pending.state, pending.hadPendingPredecessor = stateSent, p.sendIndex > 0
 			pending.link.RaiseSettledCount(p.nextLink.SettledCount)
-			waiting = append(waiting, pending)
+			waiting = append(waiting, appendCopy{pending, pending.copies.startCopy(&p.client.servers.counters)})
 		}
 	}
 	return waiting, p.deadline
 }
 
-func (p *Producer) recordAttempt(pending *pendingAppend, receipt Receipt, err error, isUnknown bool) {
+func (p *Producer) recordResult(sent appendCopy, receipt Receipt, err error, isSent bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if pending.state != stateSent {
-		return // The producer was closed first.
+	if sent.state == stateFinished {
+		return // Another copy was acknowledged, or the producer stopped.
 	}
 	defer p.wake.Notify()
-	pending.receipt, pending.err = receipt, err
-	pending.hasUnknownAttempt = pending.hasUnknownAttempt || isUnknown
-	switch {
-	case err == nil:
-		pending.state = stateFinished
-		p.nextLink.RaiseSettledCount(pending.link.Sequence + 1)
-	case isRetryable(err) || pending.hadPendingPredecessor && errors.Is(err, ErrPredecessorMissing):
-		pending.state, p.sendIndex = stateWaiting, 0
-		if p.retryTime.IsZero() {
-			p.retryTime = time.Now().Add(min(p.delays.takeDelay(), time.Until(p.deadline)))
-		}
+	copies := &sent.copies
+	copies.recordResult(sent.number, receipt, err, isSent)
+	switch err = copies.err; {
+	case copies.isAcknowledged():
+		sent.state, sent.receipt, sent.err = stateFinished, copies.receipt, nil
+		p.nextLink.RaiseSettledCount(sent.link.Sequence + 1)
+		p.lacksQuorum, p.needsBudget = false, false
+		p.client.appendRetries.recordSuccess()
+	case copies.isAwaited || sent.state != stateSent:
+	case p.client.failFast && sent.pendingAppend == p.queue[0] && copies.isFinalRefusal(err):
+		sent.finishWithError(err)
+	case isRetryable(err) || sent.hadPendingPredecessor && errors.Is(err, ErrPredecessorMissing):
+		sent.state, sent.err, p.sendIndex = stateWaiting, err, 0
+		p.scheduleRetryLocked(err)
 	default:
-		pending.finishWithError(err)
+		sent.finishWithError(err)
+	}
+}
+
+func (p *Producer) scheduleRetryLocked(cause error) {
+	p.lacksQuorum = p.lacksQuorum || errors.Is(cause, ErrNoQuorum)
+	if p.retryTime.IsZero() && !errors.Is(cause, errSessionReplaced) {
+		p.retryTime = time.Now().Add(min(p.delays.takeDelay(), time.Until(p.deadline)))
+		p.needsBudget = isRetryable(cause) && needsRetryBudget(cause)
 	}
 }
 
@@ -161,11 +196,14 @@ func (p *Producer) reportResults() (isIdle bool) {
 		}
 	}
 	if len(finished) > 0 {
+		if len(p.queue) > 0 && p.sendIndex < len(p.queue) {
+			p.wake.Notify() // With lacksQuorum, the new first append may be due.
+		}
 		clear(finished) // It shares its array with the queue, which would keep the payloads in memory.
-		p.deadline, p.delays = time.Now().Add(p.client.timeout), backoff{}
+		p.deadline, p.delays = time.Now().Add(p.client.timeout), retrySchedule{}
 	}
 	if len(p.queue) == 0 {
-		p.newest, p.isRunning, p.retryTime = nil, false, time.Time{}
+		p.newest, p.isRunning, p.retryTime, p.needsBudget = nil, false, time.Time{}, false
 	}
 	return !p.isRunning
 }
@@ -176,7 +214,7 @@ func (p *Producer) takeFinishedAppends() []*pendingAppend {
 	count := 0
 	for _, pending := range p.queue {
 		if pending.state == stateSent && p.ctx.Err() != nil {
-			pending.state, pending.hasUnknownAttempt = stateWaiting, true
+			pending.state = stateWaiting
 		}
 		if pending.state == stateWaiting {
 			if reason := p.getStopReasonLocked(); reason != nil {

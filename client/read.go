@@ -68,7 +68,11 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	var received service.Page
-	err := c.runQuery(ctx, func(current *session) error {
+	budget := c.queryRetries
+	if request.Wait > 0 {
+		budget = nil // A long poll may not end for a minute, so it would earn no retry for the others.
+	}
+	read := func(current *session) error {
 		if request.Since.IsZero() {
 			if err := c.checkPosition(ctx, current, request.From); err != nil {
 				return err
@@ -83,8 +87,8 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 		}
 		received = reply.Page
 		return c.view.observePage(received)
-	})
-	if err != nil {
+	}
+	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, read) }); err != nil {
 		return Page{}, err
 	}
 	page, err := decodePage(received)
@@ -94,7 +98,7 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 
 // runQuery retries query on sessions whose history is verified.
 func (c *Client) runQuery(ctx context.Context, query func(*session) error) error {
-	return c.runAttempts(ctx, func() error { return c.attemptQuery(ctx, query) })
+	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, query) })
 }
 
 func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) error {

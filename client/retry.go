@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -20,22 +21,27 @@ const (
 	maxReplyMargin = 250 * time.Millisecond
 )
 
-// backoff produces retry delays: none at first, then exponential with jitter.
-type backoff struct {
+var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
+
+// retrySchedule produces the retry delays of one call: none at first, then those of retryDelays.
+type retrySchedule struct {
 	limit time.Duration
 }
 
-func (b *backoff) takeDelay() time.Duration {
-	delay := b.limit/2 + rand.N(b.limit/2+1)
-	b.limit = min(max(2*b.limit, minRetryDelay), maxRetryDelay)
+func (b *retrySchedule) takeDelay() time.Duration {
+	delay := backoff.AddJitter(b.limit, rand.Float64())
+	b.limit = retryDelays.GetDelay(b.limit)
 	return delay
 }
 
 // scheduleRetry returns the time of the next attempt after lastError, or the final error if
 // lastError is permanent or deadline leaves no time.
-func (b *backoff) scheduleRetry(deadline time.Time, lastError error) (time.Time, error) {
+func (b *retrySchedule) scheduleRetry(deadline time.Time, lastError error) (time.Time, error) {
 	if !isRetryable(lastError) {
 		return time.Time{}, lastError
+	}
+	if errors.Is(lastError, errSessionReplaced) && time.Until(deadline) > 0 {
+		return time.Now(), nil // Another server has just answered.
 	}
 	retryTime := time.Now().Add(b.takeDelay())
 	if deadline.Sub(retryTime) < minAttemptDuration {
@@ -77,12 +83,16 @@ func (c *Client) getStopReason(ctx context.Context) error {
 }
 
 // runAttempts calls attempt until it succeeds, fails permanently, or ctx, which has a deadline, ends.
-func (c *Client) runAttempts(ctx context.Context, attempt func() error) error {
+// budget may be nil.
+func (c *Client) runAttempts(ctx context.Context, budget *retryBudget, attempt func() error) error {
 	deadline, _ := ctx.Deadline()
-	var delays backoff
+	var delays retrySchedule
 	var lastError error
 	for c.getStopReason(ctx) == nil {
 		err := attempt()
+		if budget != nil && isServed(err) {
+			budget.recordSuccess()
+		}
 		if err == nil {
 			return nil
 		}
@@ -97,8 +107,24 @@ func (c *Client) runAttempts(ctx context.Context, attempt func() error) error {
 			return err
 		}
 		c.sleepUntil(ctx, retryTime)
+		if budget != nil && needsRetryBudget(lastError) && !c.waitForRetryBudget(ctx, budget, deadline) {
+			return addStopReason(lastError, context.DeadlineExceeded)
+		}
 	}
 	return addStopReason(lastError, c.getStopReason(ctx))
+}
+
+// waitForRetryBudget returns false if too little time remains before deadline for a retry.
+func (c *Client) waitForRetryBudget(ctx context.Context, budget *retryBudget, deadline time.Time) (hasTime bool) {
+	select {
+	case <-budget.earned:
+	case <-budget.ticks:
+	case <-ctx.Done():
+	case <-c.ctx.Done():
+	case <-time.After(time.Until(deadline) - minAttemptDuration):
+		return false
+	}
+	return true
 }
 
 func (c *Client) sleepUntil(ctx context.Context, wakeTime time.Time) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ const (
 	maxDiscoveredServers = 48
 	// prefetchCount is how many discovered servers of each role are resolved before they are needed.
 	prefetchCount = 3
+	voterRank     = 4
 )
 
 type server struct {
@@ -27,6 +29,8 @@ type server struct {
 	// role is empty while it is unknown.
 	role        Role
 	failureTime time.Time
+	// isLastChoice is set in the result of listCandidates, for a voter or a server on a silent host.
+	isLastChoice bool
 	// needsLookup is set in the result of listCandidates, for a discovered server without a known IP address.
 	needsLookup bool
 }
@@ -44,13 +48,13 @@ func (s *server) getRank(preferredRole Role) int {
 	case s.isConfigured:
 		return 1
 	case s.needsLookup:
-		return 5
+		return voterRank + 1
 	case s.role == preferredRole:
 		return 2
 	case s.role == service.RoleGateway:
 		return 3
 	}
-	return 4
+	return voterRank
 }
 
 // serverSet knows the members that a client can use, and connects to them.
@@ -72,6 +76,9 @@ type serverSet struct {
 	hasConnected     bool
 	refusals         refusalSeries
 	overloadMoveTime time.Time
+	// silentAddress is that of the last server that was replaced, at silenceTime.
+	silentAddress string
+	silenceTime   time.Time
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
@@ -95,25 +102,53 @@ func (s *serverSet) findLocked(address string) *server {
 // listCandidates returns all servers, best first. Among those that failed, the oldest failure is best.
 // Servers that cannot serve the request come last, as sources of other addresses.
 func (s *serverSet) listCandidates(preferredRole Role) []server {
+	return s.listCandidatesAwayFrom(preferredRole, "")
+}
+
+// listCandidatesAwayFrom ranks the servers on the host of silentAddress, and of the last replaced server, behind others.
+func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress string) []server {
 	s.mutex.Lock()
-	candidates := slices.Clone(s.servers)
+	candidates, silentHosts := slices.Clone(s.servers), []string{getHost(silentAddress)}
+	if time.Since(s.silenceTime) <= failurePenalty {
+		silentHosts = append(silentHosts, getHost(s.silentAddress))
+	}
 	s.mutex.Unlock()
 	for i := range candidates {
 		candidates[i].needsLookup = !candidates[i].isConfigured && !s.resolver.IsResolved(candidates[i].address)
+		candidates[i].isLastChoice = candidates[i].getRank(preferredRole) >= voterRank || slices.Contains(silentHosts, getHost(candidates[i].address))
 		if time.Since(candidates[i].failureTime) > failurePenalty {
 			candidates[i].failureTime = time.Time{}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b server) int {
-		switch canUseA, canUseB := canSubstitute(a.role, preferredRole), canSubstitute(b.role, preferredRole); {
-		case canUseA && !canUseB:
-			return -1
-		case !canUseA && canUseB:
-			return 1
-		}
-		return cmp.Or(a.failureTime.Compare(b.failureTime), a.getRank(preferredRole)-b.getRank(preferredRole))
+		return cmp.Or(compareBools(!canSubstitute(a.role, preferredRole), !canSubstitute(b.role, preferredRole)),
+			a.failureTime.Compare(b.failureTime), compareBools(a.isLastChoice, b.isLastChoice), a.getRank(preferredRole)-b.getRank(preferredRole))
 	})
 	return candidates
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// recordSilence is recordFailure for a fault that the server's whole host may have.
+func (s *serverSet) recordSilence(address string) {
+	s.recordFailure(address)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.silentAddress, s.silenceTime = address, time.Now()
 }
 
 func (s *serverSet) recordFailure(address string) {

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -16,7 +19,8 @@ import (
 var errSessionRetired = errors.New("the client closed the connection")
 
 // replyHandler receives a reply or an error, on the session's receiving goroutine. It is called
-// exactly once, except that a tail's handler gets each page before its error.
+// exactly once, except that a tail's handler gets each page before its error. It may also
+// get errSessionReplaced once from abandonCalls, on another goroutine and in any order with its result.
 type replyHandler func(reply native.Reply, err error)
 
 type pendingCall struct {
@@ -33,6 +37,8 @@ type session struct {
 	address  string
 	conn     *transport.Conn
 	openTime time.Time
+	// role is empty unless this is a data session.
+	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.
 	leader service.Endpoint
 	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.
@@ -47,6 +53,7 @@ type session struct {
 	buffer        []byte
 	watchdog      watchdog
 	isRetired     bool
+	isAbandoned   bool
 	// failure is why the connection closed, and matches ErrUnreachable.
 	failure error
 }
@@ -54,7 +61,7 @@ type session struct {
 // startSession takes ownership of conn, and closes it at the latest when ctx ends.
 func startSession(ctx context.Context, address string, conn *transport.Conn, silenceTimeout time.Duration) *session {
 	s := &session{address: address, conn: conn, openTime: time.Now(), calls: make(map[native.CorrelationID]pendingCall)}
-	s.watchdog.silenceTimeout = silenceTimeout
+	s.watchdog.liveness = newLiveness(silenceTimeout)
 	stopClosing := context.AfterFunc(ctx, s.close)
 	go func() {
 		defer stopClosing()
@@ -75,11 +82,17 @@ func startSession(ctx context.Context, address string, conn *transport.Conn, sil
 // and handler is not called.
 func (s *session) startCall(request *native.Request, handler replyHandler) error {
 	s.mutex.Lock()
+	if s.isAbandoned {
+		s.mutex.Unlock()
+		return errSessionReplaced
+	}
+	if len(s.calls) == 0 && s.failure == nil {
+		s.startWatchdogLocked()
+	}
 	err := s.queueLocked(request)
 	if err == nil {
 		s.calls[request.ID] = pendingCall{handler: handler, kind: request.Kind, timeout: request.Timeout + request.Read.Wait}
 		s.peakCallCount = max(s.peakCallCount, len(s.calls))
-		s.armWatchdogLocked()
 	}
 	isPipelined := len(s.calls) > 1
 	s.mutex.Unlock()
@@ -116,7 +129,7 @@ func (s *session) roundTrip(ctx context.Context, request native.Request) (reply 
 		reply native.Reply
 		err   error
 	}
-	results := make(chan result, 1)
+	results := make(chan result, 2) // The handler may also get errSessionReplaced.
 	deadline, _ := ctx.Deadline()
 	request.Timeout = getAttemptTimeout(deadline.Add(-request.Read.Wait))
 	if err := s.startCall(&request, func(reply native.Reply, err error) { results <- result{reply, err} }); err != nil {
@@ -160,7 +173,6 @@ func (s *session) receiveReplies() error {
 func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.watchdog.silentCheckCount = 0
 	if reply.ID == s.watchdog.pingID {
 		return nil, s.finishPingLocked()
 	}
@@ -168,11 +180,14 @@ func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
 	if !exists || !reply.Answers(call.kind) {
 		return nil, fmt.Errorf("unexpected reply of kind %d with correlation ID %d", reply.Kind, reply.ID)
 	}
+	s.watchdog.recordReply(clock.Now())
 	if call.kind == native.KindTail && reply.Kind == native.KindPage {
 		call.deadline = time.Time{}
 		s.calls[reply.ID] = call
 	} else {
-		delete(s.calls, reply.ID)
+		if delete(s.calls, reply.ID); len(s.calls) == 0 {
+			s.stopWatchdogLocked()
+		}
 		s.closeIfDrainedLocked()
 	}
 	return call.handler, nil
@@ -200,10 +215,24 @@ func (s *session) closeIfDrainedLocked() {
 	}
 }
 
-func (s *session) close() {
+// abandonCalls tells the handlers to send their requests elsewhere. The session stays open for
+// their results, which may still make an outcome definite.
+func (s *session) abandonCalls() {
+	s.mutex.Lock()
+	calls := slices.Collect(maps.Values(s.calls))
+	s.isAbandoned, s.watchdog.compare = true, nil
+	s.mutex.Unlock()
+	for _, call := range calls {
+		call.handler(native.Reply{}, errSessionReplaced)
+	}
+}
+
+func (s *session) close() { s.closeWithCause(errSessionRetired) }
+
+func (s *session) closeWithCause(cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.failLocked(errSessionRetired)
+	s.failLocked(cause)
 }
 
 func (s *session) failLocked(cause error) {

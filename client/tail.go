@@ -72,7 +72,7 @@ type tail struct {
 	filter     Filter
 	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
 	deadline time.Time
-	delays   backoff
+	delays   retrySchedule
 }
 
 // runTail returns nil if deliver returns errIterationStopped.
@@ -134,7 +134,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		}
 	}
 	if hasReceivedPage {
-		t.deadline, t.delays = time.Now().Add(t.client.timeout), backoff{limit: minRetryDelay}
+		t.deadline, t.delays = time.Now().Add(t.client.timeout), retrySchedule{limit: minRetryDelay}
 	}
 	return err
 }

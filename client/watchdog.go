@@ -6,83 +6,191 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/capacity"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/native"
 )
 
-// checksPerTimeout is the number of checks in one silence timeout. The first sends a ping.
-const checksPerTimeout = 4
+const (
+	// maxSampleBytes is the most traffic ahead of a ping whose round trip counts as a sample.
+	maxSampleBytes = 16 << 10
+	// maxUntrimmedCallCount is the peak of calls up to which an idle session needs no further check.
+	maxUntrimmedCallCount = 64
+)
 
-// watchdog is the part of a session that detects a server that hangs without closing the
-// connection. It runs only while calls are outstanding.
+// watchdog is the part of a session that drives its liveness. It runs only while calls are outstanding.
 //
 // On a slow link a ping waits behind large requests and its reply behind large pages, so
-// transferred bytes count as progress too. Bytes sent after the ping do not, because the kernel
-// of a paused server keeps acknowledging them.
+// transferred bytes count as progress too. The acknowledgement of the ping and of later bytes
+// does not, because the kernel of a paused server keeps sending those.
 type watchdog struct {
-	silenceTimeout time.Duration
 	// isInHandler is true while a slow consumer, and not the server, may be what delays replies.
 	isInHandler atomic.Bool
 
 	// The session's mutex guards the remaining fields.
-	isArmed bool
+	liveness
+	// compare, unless nil, runs on its own goroutine for actionCompare, one call at a time.
+	compare     func()
+	isComparing bool
+	timer       *time.Timer
+	checkAt     clock.Instant
 	// pingID is 0 while no ping is outstanding.
 	pingID native.CorrelationID
 	// pingEndPosition is the length of the outgoing stream through the outstanding ping.
-	pingEndPosition  uint64
-	transferredBytes uint64
-	silentCheckCount int
+	pingEndPosition uint64
+	// pingStartBytes is the sum of the stream's acknowledged and received bytes when that ping was queued.
+	pingStartBytes                   uint64
+	acknowledgedBytes, receivedBytes uint64
+	isPingBehindConsumer             bool
 }
 
-func (s *session) armWatchdogLocked() {
-	if w := &s.watchdog; !w.isArmed {
-		w.isArmed = true
-		time.AfterFunc(w.silenceTimeout/checksPerTimeout, s.checkLiveness)
-	}
-}
-
-// checkLiveness counts checks and not elapsed time, so a pause of this process accuses no server.
-func (s *session) checkLiveness() {
+// setComparison sets what the session does when its server is suspected.
+func (s *session) setComparison(compare func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.calls = capacity.TrimMap(s.calls, &s.peakCallCount)
+	s.watchdog.compare = compare
+}
+
+// startWatchdogLocked precedes the first call of an idle session.
+func (s *session) startWatchdogLocked() {
+	now := clock.Now()
+	if s.watchdog.startWaiting(now) {
+		s.queuePingLocked(now)
+	}
+	s.scheduleCheckLocked(now)
+}
+
+func (s *session) stopWatchdogLocked() {
+	if s.peakCallCount <= maxUntrimmedCallCount {
+		s.watchdog.timer.Stop()
+	}
+}
+
+func (s *session) scheduleCheckLocked(now clock.Instant) {
 	w := &s.watchdog
-	if w.isArmed = false; s.failure != nil || len(s.calls) == 0 {
+	if w.checkAt = w.getNextCheckTime(now); w.timer == nil {
+		w.timer = time.AfterFunc(w.checkAt.Sub(now), s.checkLiveness)
+	} else {
+		w.timer.Reset(w.checkAt.Sub(now))
+	}
+}
+
+func (s *session) checkLiveness() {
+	s.mutex.Lock()
+	action := s.applyLivenessLocked(clock.Now())
+	s.mutex.Unlock()
+	if action == actionPing {
+		s.conn.Flush()
+	}
+}
+
+func (s *session) applyLivenessLocked(now clock.Instant) livenessAction {
+	if s.calls = capacity.TrimMap(s.calls, &s.peakCallCount); s.failure != nil || len(s.calls) == 0 {
+		return actionWait
+	}
+	w := &s.watchdog
+	w.excludePause(now, clock.MeasurePause(now, w.checkAt))
+	s.observeProgressLocked(now)
+	action := w.takeAction(now, w.canCompare())
+	switch action {
+	case actionPing:
+		s.queuePingLocked(now)
+	case actionCompare:
+		s.startComparisonLocked()
+	case actionClose:
+		s.failLocked(fmt.Errorf("the server has been silent for %s", w.silenceTimeout))
+	case actionWait:
+	}
+	s.scheduleCheckLocked(now)
+	return action
+}
+
+func (w *watchdog) canCompare() bool { return w.compare != nil && !w.isComparing }
+
+func (s *session) startComparisonLocked() {
+	s.watchdog.isComparing = true
+	go func(compare func()) {
+		compare()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.watchdog.isComparing = false
+	}(s.watchdog.compare)
+}
+
+// queuePingLocked treats a ping that does not fit the send queue as sent, and observeProgressLocked repeats it.
+func (s *session) queuePingLocked(now clock.Instant) {
+	w := &s.watchdog
+	progress := s.conn.GetStreamProgress()
+	w.recordPing(now)
+	w.acknowledgedBytes, w.receivedBytes, w.isPingBehindConsumer = progress.AcknowledgedBytes, progress.ReceivedBytes, false
+	w.pingStartBytes = progress.AcknowledgedBytes + progress.ReceivedBytes
+	s.enqueuePingLocked(progress.WrittenBytes)
+}
+
+func (s *session) enqueuePingLocked(writtenBytes uint64) {
+	if s.queueLocked(&native.Request{Kind: native.KindPing}) == nil {
+		s.watchdog.pingID = s.lastID
+	}
+	s.watchdog.pingEndPosition = writtenBytes + uint64(s.conn.QueuedBytes())
+}
+
+// observeProgressLocked reads the kernel's counters, which include replies that this process has yet to read.
+func (s *session) observeProgressLocked(now clock.Instant) {
+	w := &s.watchdog
+	if !w.isPingOutstanding {
 		return
 	}
-	isNewPing := w.pingID == 0 && s.queueLocked(&native.Request{Kind: native.KindPing}) == nil
-	progress := s.conn.GetStreamProgress()
+	progress, isInHandler := s.conn.GetStreamProgress(), w.isInHandler.Load()
 	if w.pingID == 0 {
-		w.pingEndPosition = progress.WrittenBytes + uint64(s.conn.QueuedBytes())
-	}
-	if isNewPing {
-		w.pingID = s.lastID
+		s.enqueuePingLocked(progress.WrittenBytes)
 		s.conn.FlushAsync()
 	}
-	transferredBytes := progress.ReceivedBytes + min(progress.AcknowledgedBytes, w.pingEndPosition)
-	if transferredBytes != w.transferredBytes || w.isInHandler.Load() {
-		w.transferredBytes, w.silentCheckCount = transferredBytes, 0
+	isUploading := progress.AcknowledgedBytes != w.acknowledgedBytes &&
+		(progress.AcknowledgedBytes < w.pingEndPosition || w.acknowledgedBytes+maxSampleBytes < w.pingEndPosition)
+	if isUploading || progress.ReceivedBytes != w.receivedBytes || isInHandler {
+		w.silentSince = now
 	}
-	if w.silentCheckCount++; w.silentCheckCount >= checksPerTimeout {
-		s.failLocked(fmt.Errorf("the server has been silent for %s", w.silenceTimeout))
-		return
-	}
-	s.armWatchdogLocked()
+	w.acknowledgedBytes, w.receivedBytes = progress.AcknowledgedBytes, progress.ReceivedBytes
+	w.isPingBehindConsumer = w.isPingBehindConsumer || isInHandler
 }
 
 // finishPingLocked detects a server that answers pings but not requests. The ping's reply proves
 // that all earlier requests have arrived, and that no earlier reply is still in transit.
 func (s *session) finishPingLocked() error {
-	now := time.Now()
+	w, now := &s.watchdog, time.Now()
 	for id, call := range s.calls {
 		switch {
-		case id > s.watchdog.pingID:
+		case id > w.pingID:
 		case call.deadline.IsZero():
-			call.deadline = now.Add(call.timeout + s.watchdog.silenceTimeout/checksPerTimeout)
+			call.deadline = now.Add(call.timeout + w.silenceTimeout/pingsPerSilenceTimeout)
 			s.calls[id] = call
 		case now.After(call.deadline):
 			return fmt.Errorf("the server did not answer a request within its timeout of %s", call.timeout)
 		}
 	}
-	s.watchdog.pingID = 0
+	isBehindTraffic := w.pingEndPosition+s.conn.GetStreamProgress().ReceivedBytes > w.pingStartBytes+maxSampleBytes
+	w.recordPingReply(clock.FromTime(now), isBehindTraffic || w.isPingBehindConsumer)
+	if w.canCompare() && w.takeSlowComparison(clock.FromTime(now)) {
+		s.startComparisonLocked()
+	}
+	if w.pingID = 0; len(s.calls) > 0 {
+		s.scheduleCheckLocked(clock.FromTime(now))
+	}
 	return nil
+}
+
+// getLiveness returns a copy of the session's liveness, with the progress up to now.
+func (s *session) getLiveness() liveness {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure == nil {
+		s.observeProgressLocked(clock.Now())
+	}
+	return s.watchdog.liveness
+}
+
+// updateLiveness calls update under the session's mutex.
+func (s *session) updateLiveness(update func(*liveness)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.watchdog.liveness)
 }

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/backoff"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/phi"
+)
+
+const (
+	// pingsPerSilenceTimeout is the least rate of pings while calls are outstanding.
+	pingsPerSilenceTimeout = 4
+	// sampleInterval is the least time between pings that only train the model.
+	sampleInterval = time.Second
+	// After minSlowSampleCount round trips in a row above slowRoundTrip, a server is compared with
+	// another, once in comparisonInterval. It may have been slow from the start, and then no ping is late.
+	minSlowSampleCount = 3
+	slowRoundTrip      = 150 * time.Millisecond
+	comparisonInterval = 5 * time.Minute
+)
+
+var (
+	roundTripBounds = phi.Bounds{MinTimeout: 60 * time.Millisecond, MaxTimeout: time.Second, Threshold: 5}
+	// These bound the silence that starts a ping. It grows while pings are answered and calls are
+	// not, as with a slow leader or an idle tail.
+	appendPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 100 * time.Millisecond}
+	readPingDelays   = backoff.Policy{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
+)
+
+// livenessAction is what a session must do after a check.
+type livenessAction uint8
+
+const (
+	actionWait livenessAction = iota
+	actionPing
+	// actionCompare dials another server, which replaces this one if it is measurably faster.
+	actionCompare
+	actionClose
+)
+
+// moveAllowance limits the comparisons of a session and of those that replace it.
+type moveAllowance struct {
+	budget phi.HedgeBudget
+	// slowComparisonAt is the earliest time of a comparison for slowRoundTrip.
+	slowComparisonAt clock.Instant
+}
+
+// liveness judges one server by pings, which the server answers itself. A late call starts a
+// ping and is no evidence, because the leader may be its cause. It reads no clock.
+type liveness struct {
+	silenceTimeout  time.Duration
+	pingDelays      backoff.Policy
+	roundTrips      phi.Model
+	lastRoundTrip   time.Duration
+	slowSampleCount int
+	allowance       moveAllowance
+
+	// silentSince is the last evidence of the server, or the start of the calls if that is later.
+	silentSince clock.Instant
+	pingDelay   time.Duration
+	// pingedAt is the send time of the last ping, and periodicPingAt the latest time of the next.
+	pingedAt, periodicPingAt clock.Instant
+	isPingOutstanding        bool
+	hasPingedSinceReply      bool
+	// comparedSilence is how long the outstanding ping had waited at the last comparison, or 0.
+	comparedSilence time.Duration
+}
+
+func newLiveness(silenceTimeout time.Duration) liveness {
+	return liveness{silenceTimeout: silenceTimeout, pingDelays: readPingDelays, pingDelay: readPingDelays.Min, roundTrips: phi.NewModel(roundTripBounds)}
+}
+
+// startWaiting records a call on an idle session. It reports whether to send a ping with the call,
+// without which a timeout that noise has raised would never fall.
+func (l *liveness) startWaiting(now clock.Instant) (needsSample bool) {
+	l.silentSince, l.periodicPingAt = now, now.Add(l.silenceTimeout/pingsPerSilenceTimeout)
+	return !l.isPingOutstanding && l.lastRoundTrip > 0 && l.roundTrips.GetTimeout() > roundTripBounds.MinTimeout && now.Sub(l.pingedAt) >= sampleInterval
+}
+
+func (l *liveness) recordPing(now clock.Instant) {
+	l.pingedAt, l.periodicPingAt, l.isPingOutstanding = now, now.Add(l.silenceTimeout/pingsPerSilenceTimeout), true
+}
+
+// recordPingReply takes no sample if isQueued, that is if the ping waited for the client's own traffic.
+func (l *liveness) recordPingReply(now clock.Instant, isQueued bool) {
+	if !isQueued {
+		l.recordRoundTrip(now.Sub(l.pingedAt))
+	}
+	l.allowance.budget.RecordRequest()
+	l.silentSince, l.isPingOutstanding, l.comparedSilence = now, false, 0
+}
+
+func (l *liveness) recordRoundTrip(roundTrip time.Duration) {
+	l.roundTrips.Observe(roundTrip)
+	l.lastRoundTrip = max(roundTrip, 1)
+	if l.slowSampleCount++; roundTrip <= slowRoundTrip {
+		l.slowSampleCount = 0
+	}
+}
+
+// takeSlowComparison reports whether to compare a server that answers, but always slowly.
+func (l *liveness) takeSlowComparison(now clock.Instant) bool {
+	if l.slowSampleCount < minSlowSampleCount || now < l.allowance.slowComparisonAt {
+		return false
+	}
+	l.allowance.slowComparisonAt = now.Add(comparisonInterval)
+	return true
+}
+
+func (l *liveness) recordReply(now clock.Instant) {
+	if !l.hasPingedSinceReply {
+		l.pingDelay = max(l.pingDelay/2, l.pingDelays.Min)
+	}
+	l.allowance.budget.RecordRequest()
+	l.silentSince, l.hasPingedSinceReply = now, false
+}
+
+// excludePause keeps a pause of this process out of the server's silence.
+func (l *liveness) excludePause(now clock.Instant, pause time.Duration) {
+	l.silentSince, l.pingedAt = min(l.silentSince.Add(pause), now), min(l.pingedAt.Add(pause), now)
+}
+
+// getPingSilence returns how long the outstanding ping has waited without any progress, or 0.
+func (l *liveness) getPingSilence(now clock.Instant) time.Duration {
+	if !l.isPingOutstanding {
+		return 0
+	}
+	return now.Sub(max(l.silentSince, l.pingedAt))
+}
+
+// getPingTimeout adds a round trip to phi's timeout, in which TCP repairs the loss of one segment.
+func (l *liveness) getPingTimeout() time.Duration {
+	return l.roundTrips.GetTimeout() + l.roundTrips.GetMean()
+}
+
+func (l *liveness) getNextPingTime() clock.Instant {
+	return min(l.silentSince.Add(l.pingDelay+l.roundTrips.GetMean()), l.periodicPingAt)
+}
+
+// getNextCheckTime is valid while calls are outstanding.
+func (l *liveness) getNextCheckTime(now clock.Instant) clock.Instant {
+	if !l.isPingOutstanding {
+		return l.getNextPingTime()
+	}
+	wait := l.getPingTimeout() - l.getPingSilence(now)
+	if wait <= 0 {
+		wait = l.pingDelay
+	}
+	return now.Add(min(wait, l.silenceTimeout/pingsPerSilenceTimeout))
+}
+
+// takeAction is valid while calls are outstanding. It returns actionCompare only if canCompare.
+func (l *liveness) takeAction(now clock.Instant, canCompare bool) livenessAction {
+	silence, mean := l.getPingSilence(now), l.roundTrips.GetMean()
+	switch {
+	case l.isPingOutstanding && now.Sub(l.silentSince) >= l.silenceTimeout:
+		return actionClose
+	case !l.isPingOutstanding && now >= l.getNextPingTime():
+		if now < l.periodicPingAt {
+			l.pingDelay, l.hasPingedSinceReply = l.pingDelays.GetDelay(l.pingDelay), true
+		}
+		return actionPing
+	case canCompare && silence > 2*l.comparedSilence && l.allowance.budget.TryHedge(&l.roundTrips, silence-mean):
+		l.comparedSilence = silence
+		return actionCompare
+	}
+	return actionWait
+}

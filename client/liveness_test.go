@@ -1,0 +1,173 @@
+package client
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// simulatedSession drives a liveness as the watchdog does, with one call at a time.
+type simulatedSession struct {
+	liveness
+	now, pingReplyAt clock.Instant
+	getRoundTrip     func() time.Duration
+
+	pingCount, comparisonCount int
+}
+
+func newSimulatedSession(getRoundTrip func() time.Duration) *simulatedSession {
+	s := &simulatedSession{liveness: newLiveness(DefaultSilenceTimeout), now: clock.Instant(time.Hour), pingReplyAt: clock.Never, getRoundTrip: getRoundTrip}
+	s.pingDelays = appendPingDelays
+	s.recordRoundTrip(getRoundTrip())
+	return s
+}
+
+func (s *simulatedSession) sendPing() {
+	s.recordPing(s.now)
+	s.pingReplyAt, s.pingCount = s.now.Add(s.getRoundTrip()), s.pingCount+1
+}
+
+func (s *simulatedSession) receivePingReply() {
+	s.now, s.pingReplyAt = s.pingReplyAt, clock.Never
+	if s.recordPingReply(s.now, false); s.takeSlowComparison(s.now) {
+		s.comparisonCount++
+	}
+}
+
+// runCall starts a call after idleTime. It returns the wait until the first comparison, or 0.
+func (s *simulatedSession) runCall(idleTime, leaderDelay time.Duration) (comparisonDelay time.Duration) {
+	startAt := s.now.Add(idleTime)
+	if s.pingReplyAt <= startAt {
+		s.receivePingReply()
+	}
+	if s.now = startAt; s.startWaiting(s.now) {
+		s.sendPing()
+	}
+	for replyAt := s.now.Add(s.getRoundTrip() + leaderDelay); ; {
+		checkAt := max(s.getNextCheckTime(s.now), s.now)
+		if s.pingReplyAt <= min(checkAt, replyAt) {
+			s.receivePingReply()
+			continue
+		}
+		if s.now = min(checkAt, replyAt); s.now == replyAt {
+			s.recordReply(s.now)
+			return comparisonDelay
+		}
+		switch s.takeAction(s.now, true) {
+		case actionPing:
+			s.sendPing()
+		case actionCompare:
+			if s.comparisonCount++; comparisonDelay == 0 {
+				comparisonDelay = s.now.Sub(startAt)
+			}
+		case actionClose:
+			return comparisonDelay
+		case actionWait:
+		}
+	}
+}
+
+func (s *simulatedSession) runCalls(count int, idleTime, leaderDelay time.Duration) {
+	for range count {
+		s.runCall(idleTime, leaderDelay)
+	}
+}
+
+// measureDetection silences the server, and returns how long the next call waits for a comparison.
+func (s *simulatedSession) measureDetection() time.Duration {
+	s.getRoundTrip = newRoundTrips(time.Hour, 0)
+	return s.runCall(100*time.Millisecond, 0)
+}
+
+func newRoundTrips(minimum, jitter time.Duration) func() time.Duration {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func() time.Duration { return minimum + time.Duration(random.Float64()*float64(jitter)) }
+}
+
+func TestSilenceIsDetectedEarlyOnAQuietNetworkWithAnyNumberOfSamples(t *testing.T) {
+	for _, callCount := range []int{0, 1, 1000} {
+		s := newSimulatedSession(newRoundTrips(2*time.Millisecond, time.Millisecond))
+		s.runCalls(callCount, 5*time.Second, 15*time.Millisecond)
+		pingCount := s.pingCount
+		if delay := s.measureDetection(); pingCount != 0 || delay == 0 || delay > 120*time.Millisecond {
+			t.Errorf("after %d calls with %d pings, detection took %s; expected no ping and at most 120ms", callCount, pingCount, delay)
+		}
+	}
+}
+
+func TestTimeoutRisesWithJitterAndFallsAfterIt(t *testing.T) {
+	s := newSimulatedSession(newRoundTrips(2*time.Millisecond, 0))
+	s.getRoundTrip = newRoundTrips(2*time.Millisecond, 140*time.Millisecond)
+	s.runCalls(100, 100*time.Millisecond, 15*time.Millisecond)
+	s.comparisonCount, s.allowance = 0, moveAllowance{}
+	if s.runCalls(2000, 100*time.Millisecond, 15*time.Millisecond); s.comparisonCount != 0 {
+		t.Errorf("jitter of 140ms caused %d comparisons with a timeout of %s, expected none", s.comparisonCount, s.getPingTimeout())
+	}
+	s.getRoundTrip = newRoundTrips(2*time.Millisecond, 0)
+	s.runCalls(3000, 100*time.Millisecond, 15*time.Millisecond)
+	if delay := s.measureDetection(); delay == 0 || delay > 120*time.Millisecond {
+		t.Errorf("detection took %s after the jitter had ended, expected at most 120ms", delay)
+	}
+}
+
+func TestSlowLeaderCausesFewPingsAndNoComparison(t *testing.T) {
+	for _, leaderDelay := range []time.Duration{70 * time.Millisecond, 900 * time.Millisecond, 5 * time.Second} {
+		s := newSimulatedSession(newRoundTrips(2*time.Millisecond, time.Millisecond))
+		s.runCalls(100, 0, leaderDelay)
+		if maxPingCount := int(100*leaderDelay/appendPingDelays.Max) + 1; s.comparisonCount != 0 || s.pingCount > maxPingCount {
+			t.Errorf("a leader delay of %s caused %d comparisons and %d pings, expected 0 and at most %d", leaderDelay, s.comparisonCount, s.pingCount, maxPingCount)
+		}
+	}
+}
+
+func TestComparisonsStayWithinTheHedgeBudget(t *testing.T) {
+	const callCount = 5000
+	s := newSimulatedSession(newRoundTrips(time.Millisecond, 0))
+	for i := range callCount {
+		s.roundTrips = newSimulatedSession(newRoundTrips(time.Millisecond, 0)).roundTrips
+		s.getRoundTrip = newRoundTrips(time.Millisecond+time.Duration(i%2)*140*time.Millisecond, 0)
+		s.runCall(time.Second, 0)
+	}
+	if limit := 10 + (callCount+s.pingCount)/50; s.comparisonCount < 10 || s.comparisonCount > limit {
+		t.Errorf("%d calls caused %d comparisons, expected 10 to %d", callCount, s.comparisonCount, limit)
+	}
+}
+
+func TestServerThatWasAlwaysSlowIsComparedOnceInEachInterval(t *testing.T) {
+	s := newSimulatedSession(newRoundTrips(300*time.Millisecond, 0))
+	if s.runCalls(4, 0, 300*time.Millisecond); s.comparisonCount != 1 {
+		t.Errorf("the first calls caused %d comparisons, expected 1", s.comparisonCount)
+	}
+	if s.runCalls(100, comparisonInterval/80, 0); s.comparisonCount != 2 {
+		t.Errorf("there were %d comparisons after one more interval, expected 2", s.comparisonCount)
+	}
+}
+
+func TestOwnPauseIsNoSilence(t *testing.T) {
+	s := newSimulatedSession(newRoundTrips(time.Millisecond, 0))
+	s.startWaiting(s.now)
+	s.recordPing(s.now)
+	dueAt := s.now.Add(10 * time.Millisecond)
+	now := dueAt.Add(time.Minute)
+	s.excludePause(now, clock.MeasurePause(now, dueAt))
+	if action := s.takeAction(now, true); action != actionWait {
+		t.Errorf("the action is %d, expected actionWait", action)
+	}
+}
+
+func TestCandidatesOnASilentHostRankBehindOtherGateways(t *testing.T) {
+	servers := newServerSet(t.Context(), Config{Servers: []string{"127.0.0.1:1", "127.0.0.1:2"}})
+	servers.recordDiscovery("127.0.0.1:1", native.Discovery{Role: service.RoleGateway, Addresses: map[Role][]string{
+		service.RoleGateway: {"127.0.0.2:1"}, service.RoleVoter: {"127.0.0.3:1"},
+	}})
+	servers.recordSilence("127.0.0.1:1")
+	for i, candidate := range servers.listCandidates(service.RoleGateway) {
+		if expected := []string{"127.0.0.2:1", "127.0.0.1:2", "127.0.0.3:1", "127.0.0.1:1"}[i]; candidate.address != expected {
+			t.Errorf("candidate %d is %s, expected %s", i, candidate.address, expected)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// A server that answers is replaced only if confirmationPingCount pings in a row take over
+	// 1.5 times the round trip of the other server, plus minRoundTripGain.
+	confirmationPingCount = 2
+	minRoundTripGain      = 30 * time.Millisecond
+	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
+	handshakeRoundTripCount = 4
+)
+
+// watchSession makes opened move its calls to another server if its own turns out to be the slower.
+func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
+	opened.setComparison(func() { p.compareServers(opened, preferredRole) })
+}
+
+// compareServers dials only now. A standing second connection would double the handshakes of every
+// reconnect storm, and could be to a dead server too; see journal/client-hedging.md.
+func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
+	if p.hasOtherAppendSession(suspect, preferredRole) {
+		if isSilent(suspect) {
+			p.replaceSession(suspect, nil, preferredRole)
+		}
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.servers.ctx, service.DefaultTimeout)
+	defer cancel()
+	other, err := p.servers.connectToAlternative(ctx, suspect, preferredRole)
+	if err != nil {
+		return
+	}
+	if !isSlower(ctx, suspect, other) {
+		other.close()
+		return
+	}
+	other.setComparison(func() {
+		if isSilent(other) {
+			other.close()
+		}
+	})
+	if p.verifySession(ctx, other, preferredRole) != nil {
+		p.servers.recordFailure(other.address)
+		other.close()
+		return
+	}
+	allowance := suspect.getLiveness().allowance
+	other.updateLiveness(func(l *liveness) { l.allowance = allowance })
+	p.watchSession(other, preferredRole)
+	p.replaceSession(suspect, other, preferredRole)
+}
+
+func (p *sessionPool) hasOtherAppendSession(suspect *session, preferredRole Role) bool {
+	current := p.loadAppendSession()
+	return preferredRole == service.RoleGateway && current != nil && current != suspect
+}
+
+// replaceSession makes the callers of suspect repeat their requests on other, or if that is nil on the pool's session.
+func (p *sessionPool) replaceSession(suspect, other *session, preferredRole Role) {
+	p.servers.recordSilence(suspect.address)
+	// A caller that found suspect retired and no replacement would dial a third server.
+	if preferredRole != service.RoleGateway {
+		p.releaseReadSession(other, nil)
+		defer suspect.closeWithCause(errSessionReplaced)
+	} else {
+		if other != nil {
+			p.adoptAppendSession(other, suspect)
+		}
+		defer suspect.abandonCalls()
+	}
+	if suspect.retire() {
+		p.servers.counters.moves.Add(1)
+	}
+}
+
+func isSilent(suspect *session) bool {
+	state := suspect.getLiveness()
+	return state.getPingSilence(clock.Now()) >= state.getPingTimeout()
+}
+
+// isSlower reports whether suspect is still silent after a whole handshake with other, or answers
+// measurably later. One late ping proves nothing, because a lost segment also causes that.
+func isSlower(ctx context.Context, suspect, other *session) bool {
+	if isSilent(suspect) || !suspect.isUsable() {
+		return true
+	}
+	limit := other.getLiveness().lastRoundTrip*3/2 + minRoundTripGain
+	if suspect.getLiveness().lastRoundTrip <= limit || other.role != suspect.role {
+		return false
+	}
+	for range confirmationPingCount {
+		pingCtx, cancel := context.WithTimeout(ctx, limit)
+		_, _, err := suspect.roundTrip(pingCtx, native.Request{Kind: native.KindPing})
+		if cancel(); err == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// connectToAlternative expects the round trips that suspect had. It gives up a host whose kernel
+// does not answer in that time, which costs no handshake, so it gets past many dead hosts quickly.
+func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, preferredRole Role) (*session, error) {
+	candidates := slices.DeleteFunc(s.listCandidatesAwayFrom(preferredRole, suspect.address), func(known server) bool {
+		return known.address == suspect.address || !canSubstitute(known.role, preferredRole)
+	})
+	// After an outage of the client's own link, whichever server is next in line answers first.
+	// Thousands of clients would end up on the voters.
+	if isVoter := func(known server) bool { return known.role == service.RoleVoter && !known.isConfigured }; len(candidates) > 0 && !isVoter(candidates[0]) {
+		candidates = slices.DeleteFunc(candidates, isVoter)
+	}
+	if len(candidates) == 0 {
+		return nil, ErrUnreachable
+	}
+	roundTrips := suspect.getLiveness().roundTrips
+	timeout, mean := roundTrips.GetTimeout(), roundTrips.GetMean()
+	return s.raceConnections(ctx, connectionRace{
+		candidates: candidates,
+		hedgeDelay: timeout + handshakeRoundTripCount*mean,
+		open: func(ctx context.Context, address string) (*session, error) {
+			return s.openDataSession(ctx, address, preferredRole, timeout/2+mean)
+		},
+		recordFailure: func(string) {},
+	})
+}

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	maxRetryBurst = 10
+	// retryInterval spaces the retries of all calls together while none succeeds.
+	retryInterval = 100 * time.Millisecond
+	// retriesPerSuccess doubles the resumed calls in each round trip after an outage.
+	retriesPerSuccess = 2
+)
+
+// retryBudget is shared by the calls of one Client. A call that a server has turned down receives
+// from one of the two channels before it retries.
+type retryBudget struct {
+	earned chan struct{}
+	// ticks costs nothing while no call waits.
+	ticks <-chan time.Time
+}
+
+func newRetryBudget() *retryBudget {
+	budget := &retryBudget{earned: make(chan struct{}, maxRetryBurst), ticks: time.Tick(retryInterval)}
+	budget.addRetries(maxRetryBurst)
+	return budget
+}
+
+func (b *retryBudget) recordSuccess() { b.addRetries(retriesPerSuccess) }
+
+func (b *retryBudget) addRetries(count int) {
+	for range count {
+		select {
+		case b.earned <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// needsRetryBudget exempts a lost connection, after which all its calls must move at once.
+func needsRetryBudget(err error) bool { return !errors.Is(err, ErrUnreachable) }
+
+// isServed reports whether a call that ended with err shows that the cluster serves requests.
+func isServed(err error) bool {
+	return err == nil || isRefusal(err) && !errors.Is(err, ErrOverloaded) && !isServerFailure(err)
+}
