@@ -245,3 +245,18 @@ func TestCopyReplyDoesNotSpreadTheIncarnationsOfAFork(t *testing.T) {
 		}
 	})
 }
+
+// No election replaces the forked tail before E campaigns with it.
+func TestForkedTailDoesNotWinAnElection(t *testing.T) {
+	runScript(t, func(s *script) {
+		forkE(s, 1)
+		s.e.address = fmt.Sprint("copy-", s.e.id) // At any other address it would copy the log first.
+		s.allowCandidates()
+		s.e.disk.isCatchUpStalled = true
+		s.e.start()
+		s.runFor(observationPeriod)
+		s.a.kill()
+		s.startElection(s.e)
+		s.expectNoElection()
+	})
+}
