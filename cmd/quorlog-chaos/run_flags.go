@@ -55,6 +55,7 @@ and a failed one also the members' logs.`,
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
 	flags.IntVar(&config.Rate, "rate", 2000, "appends a second")
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
+	flags.StringVar((*string)(&config.Protocol), "protocol", "", "source of the load: client for Go clients with default settings, or native for the generator's own connections (default: the scenario's choice)")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
 	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
@@ -78,6 +79,8 @@ func (o *runOptions) completeConfig() error {
 		return fmt.Errorf("--followers is %d and --gateways is %d; use 0 or more", config.FollowerCount, config.GatewayCount)
 	case config.Rate < 1:
 		return fmt.Errorf("--rate is %d; use at least 1", config.Rate)
+	case config.Protocol != "" && config.Protocol != loadgen.ProtocolClient && config.Protocol != loadgen.ProtocolNative:
+		return fmt.Errorf("--protocol is %q; use %q or %q", config.Protocol, loadgen.ProtocolClient, loadgen.ProtocolNative)
 	case config.Duration <= 0:
 		return fmt.Errorf("--duration is %v; use a positive duration such as 1m", config.Duration)
 	case o.indexedIDCount < 0 || o.indexedIDCount > chaos.MaxFillerIDCount:

@@ -21,6 +21,9 @@ import (
 	"github.com/quorlog/quorlog/internal/voterstore"
 )
 
+// At peak load, a host of a scenario with hasSharedHosts has 15 gateways.
+const hostCount, minGatewaysPerHost = 40, 4
+
 func startCluster(r *run) (err error) {
 	if r.directory, err = os.MkdirTemp(r.config.DataParent, "quorlog-chaos-"); err != nil {
 		return err
@@ -60,8 +63,8 @@ func (r *run) planCluster() localcluster.Config {
 	if r.scenario.hasLaggingVoter {
 		config.DeferredNames = []string{laggingVoterName}
 	}
-	if r.scenario.usesRelays {
-		config.GatewayCount = max(config.GatewayCount, minRelayedGatewayCount)
+	if r.scenario.hasSharedHosts {
+		config.GatewaysPerHost = max(minGatewaysPerHost, config.GatewayCount/hostCount)
 	}
 	if r.scenario.joinsGateways {
 		for index := range config.GatewayCount * 5 / 6 {

@@ -111,6 +111,7 @@ func (r *run) updateNetwork() error {
 		if active.getConditions != nil {
 			conditions := active.getConditions(r, active.names)
 			total.Drops, total.Caps = append(total.Drops, conditions.Drops...), append(total.Caps, conditions.Caps...)
+			total.Delays = append(total.Delays, conditions.Delays...)
 		}
 	}
 	return r.network.SetConditions(total)

@@ -3,6 +3,8 @@ package chaos
 import (
 	"fmt"
 	"net/netip"
+	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
 	"github.com/quorlog/quorlog/internal/loadgen"
@@ -33,7 +35,43 @@ var (
 	loseFivePercent = fault{name: "lose 5% of packets", keepsMembersAlive: true, getConditions: func(r *run, names []string) netfault.Conditions {
 		return r.buildDrops(names, names, outgoing, 5)
 	}}
+	loseThreePercent = keepMembersAlive(dropPackets("lose 3% of packets", selectMembersAndClients, outgoing, 3))
+	smallLink        = keepMembersAlive(capBandwidth(1))
+	// disconnect also cuts the members off from the clients.
+	disconnect = dropPackets("disconnect", selectMembersAndClients, bothWays, 100)
 )
+
+func keepMembersAlive(original fault) fault {
+	original.keepsMembersAlive = true
+	return original
+}
+
+// vanishMembers kills members whose kernel can no longer report that, as when their hosts lose power.
+func vanishMembers(members selector) step {
+	return chainSteps(injectFault(disconnect, members), injectFault(kill, members))
+}
+
+// delayOutgoing holds each packet that a member sends to another host or to a client.
+func delayOutgoing(delay time.Duration) fault {
+	return fault{name: fmt.Sprintf("send %v late", delay), keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+		peers := r.listIPs(selectMembersAndClients(r))
+		for _, address := range r.listIPs(names) {
+			others := slices.DeleteFunc(slices.Clone(peers), func(peer netip.Addr) bool { return peer == address })
+			conditions.Delays = append(conditions.Delays, netfault.Delay{Sources: []netip.Addr{address}, Destinations: others, Latency: netfault.Latency{Minimum: delay}})
+		}
+		return conditions
+	}}
+}
+
+// degradeClientLinks adds latency to the round trips between the clients and the members, and loses lossPercent each way.
+func degradeClientLinks(latency netfault.Latency, lossPercent int) fault {
+	return fault{name: "slow links to clients", keepsMembersAlive: true, getConditions: func(r *run, names []string) netfault.Conditions {
+		clients := []string{clientsName}
+		conditions := r.buildDrops(names, clients, bothWays, lossPercent)
+		conditions.Delays = []netfault.Delay{{Sources: r.listIPs(clients), Destinations: r.listIPs(names), Latency: latency}}
+		return conditions
+	}}
+}
 
 // dropPackets silently drops percent of the packets between the members and those of peers
 // that are not among them.
@@ -65,6 +103,7 @@ func (r *run) buildDrops(names, peerNames []string, directions direction, percen
 	return conditions
 }
 
+// listIPs returns one address for consecutive members of a host.
 func (r *run) listIPs(names []string) []netip.Addr {
 	addresses := make([]netip.Addr, len(names))
 	for i, name := range names {
@@ -75,5 +114,5 @@ func (r *run) listIPs(names []string) []netip.Addr {
 			addresses[i] = netip.MustParseAddrPort(r.cluster.GetMember(name).Address).Addr()
 		}
 	}
-	return addresses
+	return slices.Compact(addresses)
 }

@@ -18,6 +18,8 @@ const (
 	figureGap = "max_ack_gap_ms"
 	// figureFailed covers the whole run.
 	figureFailed = "failed_count"
+	// figureLostPackets counts the packets that a delay lost because this process fell behind.
+	figureLostPackets = "delay_lost_packet_count"
 
 	// These cover the appends of the Go clients with default settings.
 	figureWorstWait     = "worst_wait_ms"
@@ -46,6 +48,10 @@ func (r *run) measureFigures(startTime, endTime time.Time) error {
 	result, timeline := &r.result, r.result.Load.Timeline
 	r.addLoadFigures(window{start, end}, timeline.Duration)
 	result.Figures[figureElections] = Figure(result.findTerm(end) - result.findTerm(start))
+
+	if count := r.network.CountLostPackets(); count > 0 {
+		result.Figures[figureLostPackets] = Figure(count)
+	}
 
 	changes, err := r.readViewChanges(startTime, endTime)
 	if err != nil {

@@ -11,16 +11,28 @@ import (
 // lostLogTimeout replaces the load's timeout when every later append is expected to fail.
 const lostLogTimeout = 6 * time.Second
 
-// publicClientDivisor makes one in so many appends come from Go clients with default settings.
-const publicClientDivisor = 10
+const (
+	// publicClientDivisor makes one in so many appends of a native load come from Go clients.
+	publicClientDivisor = 10
+	// maxSecondaryRate bounds what native connections add to a load of Go clients. Only they
+	// record each attempt, which the rules about refusals need.
+	maxSecondaryRate = 1000
+)
+
+func (r *run) usesClients() bool {
+	return r.config.Protocol == loadgen.ProtocolClient || r.config.Protocol == "" && r.scenario.usesClients
+}
 
 func (r *run) planLoad() loadgen.Config {
 	publicClientRate := max(1, r.config.Rate/publicClientDivisor)
 	config := loadgen.Config{
 		Credentials: r.cluster.GetClientSource(),
 		Servers:     r.listVoterAddresses(), Payload: r.config.Payload, Seed: r.config.Seed,
-		Rate: max(1, r.config.Rate-publicClientRate), PublicClientRate: publicClientRate,
+		Rate: max(1, r.config.Rate-publicClientRate), SecondaryRate: publicClientRate,
 		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
+	}
+	if r.usesClients() {
+		config.Protocol, config.Rate, config.SecondaryRate = loadgen.ProtocolClient, r.config.Rate, min(config.Rate, maxSecondaryRate)
 	}
 	if r.scenario.losesLog {
 		config.Timeout = lostLogTimeout
@@ -98,10 +110,5 @@ func (r *run) addLoadFigures(measured window, runDuration time.Duration) {
 	gap := timeline.FindLongestGap(measured.start-loadStart, measured.end-loadStart)
 	result.Figures[figureGap] = max(result.Figures[figureGap], convertToMilliseconds(gap.Length))
 	result.Figures[figureFailed] += Figure(result.Load.FailedCount)
-	for prefix, current := range map[string]window{"": measured, controlPrefix: r.controlWindow} {
-		waits := timeline.MeasureWaits(current.start-loadStart, current.end-loadStart)
-		result.Figures[prefix+figureWorstWait] = max(result.Figures[prefix+figureWorstWait], Figure(waits.Worst))
-		result.Figures[prefix+figureSlowAppends] += Figure(waits.SlowCount)
-		result.Figures[prefix+figureClientAppends] += Figure(waits.AppendCount)
-	}
+	r.addWaitFigures(timeline, loadStart, measured)
 }

@@ -24,6 +24,10 @@ const (
 	// which is the reference for latency ratios.
 	warmUpDuration   = time.Second
 	baselineDuration = 2 * time.Second
+	// A load of Go clients gets longer, so that the clients' timeouts have adapted, and the worst
+	// wait of the control window is comparable with that of a fault's.
+	clientWarmUpDuration  = 3 * time.Second
+	clientControlDuration = 4 * time.Second
 	// replayedFollowerCount bounds the followers whose whole log is read at the end.
 	replayedFollowerCount = 3
 )
@@ -39,6 +43,8 @@ type Config struct {
 	FollowerCount, GatewayCount int
 	Rate                        int
 	Payload                     loadgen.Payload
+	// Protocol, unless empty, replaces the scenario's choice between the native and the client protocol.
+	Protocol loadgen.Protocol
 	// IsSecure runs the cluster with TLS and tokens.
 	IsSecure bool
 	// Seed determines the workload and the random choices of faults, but not the timing of processes.
@@ -102,6 +108,10 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	if scenario.maxRate > 0 {
 		config.Rate = min(config.Rate, scenario.maxRate)
 	}
+	config.FollowerCount, config.GatewayCount = max(config.FollowerCount, scenario.minFollowerCount), max(config.GatewayCount, scenario.minGatewayCount)
+	if scenario.usesRelays {
+		config.GatewayCount = max(config.GatewayCount, minRelayedGatewayCount)
+	}
 	var cleanups []func() error
 	if scenario.indexedIDCount > 0 && !scenario.hasHistory {
 		filler, err := BuildFillerLog(ctx, config.DataParent, scenario.indexedIDCount)
@@ -139,10 +149,10 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 
 // executeScenario checks the record also after a failed step, but not after an interruption.
 func (r *run) executeScenario(interruption context.Context) {
-	err := chainSteps(sleepFor(warmUpDuration), expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), recordControlWindow, assignVoterLetters)(r)
+	err := chainSteps(warmUp, expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), recordControlWindow, assignVoterLetters)(r)
 	stepsStart := time.Now()
 	if err == nil {
-		err = chainSteps(r.scenario.steps...)(r)
+		err = countClientActions(chainSteps(r.scenario.steps...))(r)
 	}
 	stepsEnd := time.Now()
 	r.addStepFailure(err)
@@ -168,11 +178,21 @@ func (r *run) executeScenario(interruption context.Context) {
 	}
 }
 
+func warmUp(r *run) error {
+	if r.usesClients() {
+		return sleepFor(clientWarmUpDuration)(r)
+	}
+	return sleepFor(warmUpDuration)(r)
+}
+
 // recordControlWindow omits the last appends before the steps, which the first fault could still delay.
 func recordControlWindow(r *run) error {
-	start := r.getElapsed(clock.Now())
-	r.controlWindow = window{start, start + baselineDuration}
-	return sleepFor(baselineDuration + loadgen.SlowAppendLatency)(r)
+	start, duration := r.getElapsed(clock.Now()), baselineDuration
+	if r.usesClients() {
+		duration = clientControlDuration
+	}
+	r.controlWindow = window{start, start + duration}
+	return sleepFor(duration + loadgen.SlowAppendLatency)(r)
 }
 
 func assignVoterLetters(r *run) error {

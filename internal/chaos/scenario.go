@@ -46,6 +46,12 @@ type Scenario struct {
 	appendsToVoters bool
 	// usesRelays makes the gateways use relays, which they otherwise do only across hosts.
 	usesRelays bool
+	// hasSharedHosts gives the gateways of each of up to hostCount hosts one IP address.
+	hasSharedHosts bool
+	// usesClients sends the load through Go clients with default settings, unless Config.Protocol is set.
+	usesClients bool
+	// minFollowerCount and minGatewayCount raise the counts of Config.
+	minFollowerCount, minGatewayCount int
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
 	hasMemoryDisks bool
 	// windowBytes, unless 0, turns archiving on. It is the local window unless Config.WindowBytes is set.
@@ -56,9 +62,14 @@ type Scenario struct {
 	losesLog bool
 }
 
+func (s Scenario) addTarget(target Target) Scenario {
+	s.Targets = append(slices.Clip(s.Targets), target)
+	return s
+}
+
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, slowScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

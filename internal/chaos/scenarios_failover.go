@@ -38,9 +38,10 @@ var failoverScenarios = []Scenario{
 		injectFault(kill, firstLeader), expectNewLeader, expectProgress, repeatSteps(2,
 			injectFor(toleratedPause, pause, selectLeader), sleepFor(1200*time.Millisecond),
 			injectFor(toleratedPause, stallFsync, selectLeader), sleepFor(500*time.Millisecond))),
-	newLeaderChangeScenario("leader-killed", "The leader is killed.", 150, injectFault(kill, firstLeader)),
+	newLeaderChangeScenario("leader-killed", "The leader is killed.", 150, injectFault(kill, firstLeader)).
+		addTarget(targetAtMost(figureAddedWait, 100)),
 	newLeaderChangeScenario("leader-host-vanishes", "The leader dies, and no packet reports it.", 450,
-		injectFault(isolate, firstLeader), injectFault(kill, firstLeader)),
+		injectFault(isolate, firstLeader), injectFault(kill, firstLeader)).addTarget(targetAtMost(figureAddedWait, 250)),
 	newLeaderChangeScenario("leader-links-drop", "All links of the leader drop silently.", 450, injectFault(isolate, firstLeader)),
 	newLeaderChangeScenario("leader-paused-permanently", "The leader is paused and does not resume.", 1300, injectFault(pause, firstLeader)),
 	{
@@ -84,7 +85,7 @@ var failoverScenarios = []Scenario{
 // for longer than the pause allowance, so that a second election would be counted.
 func newLeaderChangeScenario(name, description string, maxGapMilliseconds Figure, steps ...step) Scenario {
 	return Scenario{
-		Name: name, Description: description,
+		Name: name, Description: description, usesClients: true,
 		Targets: []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, maxGapMilliseconds)},
 		steps:   append(steps, expectNewLeader, expectProgress, sleepFor(1500*time.Millisecond)),
 	}

@@ -62,6 +62,14 @@ var loadScenarios = []Scenario{
 		steps:            []step{restrictCPUs(firstLeader), applyOverload, measurePeakMemory},
 	},
 	{
+		Name:             "overload-voters",
+		Description:      "All voters share one CPU, and get twice the load that they can then take.",
+		Targets:          []Target{noElection},
+		maxRate:          1000,
+		overloadsCluster: true,
+		steps:            []step{restrictCPUs(allVoters), applyOverload},
+	},
+	{
 		Name:             "overload-burst",
 		Description:      "After overload-leader, producers that retry offer a quarter more than its best goodput for 8 s.",
 		Targets:          []Target{noFailedAppend, noElection},

@@ -20,7 +20,7 @@ const (
 	settlingDuration = 1500 * time.Millisecond
 )
 
-var stabilityTargets = []Target{noElection, targetExactly(figureFalseDeaths, 0)}
+var stabilityTargets = []Target{noElection, noFalseDeath}
 
 var membershipScenarios = slices.Concat(
 	listMemberFailureScenarios(service.RoleVoter, selectVoters("B")),
@@ -29,7 +29,8 @@ var membershipScenarios = slices.Concat(
 	[]Scenario{{
 		Name:        "no-fault",
 		Description: "Nothing fails, in the windows of the *-killed scenarios. It shows the noise of p99_ratio.",
-		Targets:     []Target{noElection, noFalseSuspicion, unchangedP99},
+		Targets:     []Target{noElection, noFalseSuspicion, unchangedP99, targetAtMost(figureHedged, 2)},
+		usesClients: true,
 		steps:       []step{compareLatency(killCount, killDuration, sleepFor(killDuration))},
 	}, {
 		Name:        "gossip-packet-loss",
@@ -70,22 +71,29 @@ func listMemberFailureScenarios(role service.Role, member selector) []Scenario {
 		return compareLatency(roundCount, duration, chainSteps(measureDetection(member), injectFault(injected, member), sleepFor(duration)),
 			healMembers(member), expectReadyCluster, sleepFor(settlingDuration))
 	}
+	targets := []Target{noElection, unchangedP99}
+	if role == service.RoleGateway {
+		targets = append(targets, noFailedAppend, gatewayFaultWait)
+	}
 	return []Scenario{{
 		Name:        fmt.Sprintf("%s-killed", role),
 		Description: fmt.Sprintf("One %s, not the leader, is killed, five times.", role),
-		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 1000)},
+		Targets:     append([]Target{targetAtMost(figureDetection, 1000)}, targets...),
+		usesClients: true,
 		logsViews:   true,
 		steps:       []step{repeatFault(killCount, killDuration, kill)},
 	}, {
 		Name:        fmt.Sprintf("%s-paused", role),
 		Description: fmt.Sprintf("One %s, not the leader, is paused for 5.5 s, twice.", role),
-		Targets:     []Target{noElection, unchangedP99, targetAtMost(figureDetection, 5000)},
+		Targets:     append([]Target{targetAtMost(figureDetection, 5000)}, targets...),
+		usesClients: true,
 		logsViews:   true,
 		steps:       []step{repeatFault(2, 5500*time.Millisecond, pause)},
 	}, {
 		Name:        fmt.Sprintf("%s-silent", role),
 		Description: fmt.Sprintf("All links of one %s, not the leader, drop silently.", role),
 		Targets:     []Target{noElection, targetAtMost(figureDetection, 5000)},
+		usesClients: true,
 		logsViews:   true,
 		steps:       []step{measureDetection(member), injectFault(isolate, member), sleepFor(5500 * time.Millisecond)},
 	}}

@@ -45,6 +45,26 @@ func selectNames(names ...string) selector { return func(*run) []string { return
 
 func selectAllMembers(r *run) []string { return r.cluster.ListMembers().ListNames() }
 
+func selectMembersAndClients(r *run) []string { return append(selectAllMembers(r), clientsName) }
+
+// selectUnion takes selectors that have no member in common.
+func selectUnion(selectors ...selector) selector {
+	return func(r *run) (names []string) {
+		for _, current := range selectors {
+			names = append(names, current(r)...)
+		}
+		return names
+	}
+}
+
+// selectHosts names every member that shares an IP address with one of members.
+func selectHosts(members selector) selector {
+	return func(r *run) []string {
+		hosts := r.listIPs(members(r))
+		return filterNames(selectAllMembers(r), func(name string) bool { return slices.Contains(hosts, r.listIPs([]string{name})[0]) })
+	}
+}
+
 func (r *run) listNames(role service.Role) []string {
 	return r.cluster.ListMembers().FilterByRole(role).ListNames()
 }

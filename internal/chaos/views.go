@@ -16,7 +16,7 @@ import (
 const (
 	figureFalseSuspicions = "false_suspicion_count"
 	figureFalseDeaths     = "false_death_count"
-	// figureDetection is the time until 99% of the other members list a member as dead.
+	// figureDetection is the time until 99% of the other members list all failed members as dead.
 	figureDetection = "listed_dead_p99_ms"
 	figureMerge     = "view_merge_ms"
 	figureJoin      = "join_ms"
@@ -86,14 +86,17 @@ func measureDetection(member selector) step {
 	return func(r *run) error {
 		start, names := time.Now(), member(r)
 		r.addMeasurement(func(observed *observations) {
-			delays := map[string]time.Duration{}
-			for _, change := range slices.Backward(observed.viewChanges) {
-				if change.state == service.Dead && slices.Contains(names, change.peer) && change.time.After(start) {
-					delays[change.observer] = change.time.Sub(start)
+			// An observer's delay is the time until it has listed every one of names as dead.
+			listedNames, delays := map[string][]string{}, map[string]time.Duration{}
+			for _, change := range observed.viewChanges {
+				if listed := listedNames[change.observer]; change.state == service.Dead && change.time.After(start) && slices.Contains(names, change.peer) && !slices.Contains(listed, change.peer) {
+					if listedNames[change.observer] = append(listed, change.peer); len(listed)+1 == len(names) {
+						delays[change.observer] = change.time.Sub(start)
+					}
 				}
 			}
 			detection := Figure(math.Inf(1))
-			if requiredCount := int(math.Ceil(0.99 * float64(r.result.MemberCount-1))); len(delays) >= requiredCount {
+			if requiredCount := int(math.Ceil(0.99 * float64(r.result.MemberCount-len(names)))); len(delays) >= requiredCount {
 				detection = convertToMilliseconds(slices.Sorted(maps.Values(delays))[requiredCount-1])
 			}
 			r.result.Figures[figureDetection] = max(r.result.Figures[figureDetection], detection)

@@ -30,15 +30,16 @@ append failed.`,
 	connection, flags := addConnectionFlags(command), command.Flags()
 	flags.IntVar(&config.Rate, "rate", 5000, "appends a second")
 	flags.DurationVar(&config.Duration, "duration", 10*time.Second, "length of the load")
-	flags.IntVar(&config.Producers, "producers", 0, "producer connections (default 9,000 from a rate of 70,000, and fewer below it)")
+	flags.IntVar(&config.Producers, "producers", 0, "producer connections or Go clients (default 9,000 from a rate of 70,000, and fewer below it)")
 	flags.IntVar(&config.Readers, "readers", 0, "tailing readers in all (default one on each follower)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(loadgen.PayloadJSON), "content of the events: json or random")
-	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, or http with one request at a time on each connection")
+	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, http with one request at a time on each connection, or client for a Go client with default settings each")
 	var eventSize eventSizeFlag
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
 	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
 	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
 	flags.StringVar(&config.MemberHost, "member-host", "", "use only the gateways and followers that advertise `HOST`, to run one instance on each host")
+	intervalLength := flags.Duration("interval", 0, "add the waits and a latency histogram of each such interval of the wall clock to --json")
 	isJSON := flags.Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		switch {
@@ -46,6 +47,10 @@ append failed.`,
 			return fmt.Errorf("--duration is %s; use a positive duration such as 10s", config.Duration)
 		case flags.Changed("producers") && config.Producers < 1:
 			return fmt.Errorf("--producers is %d; use at least 1", config.Producers)
+		case flags.Changed("interval") && (*intervalLength < 10*time.Millisecond || *intervalLength%time.Millisecond != 0):
+			return fmt.Errorf("--interval is %s; use whole milliseconds, and at least 10ms", *intervalLength)
+		case flags.Changed("interval") && !*isJSON:
+			return errors.New("--interval needs --json")
 		case config.Readers < 0:
 			return fmt.Errorf("--readers is %d; use 0 or more", config.Readers)
 		case flags.Changed("readers") && config.Readers == 0:
@@ -64,6 +69,9 @@ append failed.`,
 		case result.Timeline == nil:
 			return err
 		case *isJSON:
+			if *intervalLength > 0 {
+				result.Intervals = result.Timeline.ListWaitIntervals(*intervalLength)
+			}
 			return errors.Join(printJSON(command.OutOrStdout(), result), err, result.Err())
 		default:
 			return errors.Join(printBenchResult(command.OutOrStdout(), result), err, result.Err())
@@ -77,7 +85,7 @@ func printBenchResult(output io.Writer, result loadgen.Result) error {
 	if result.IsVerified {
 		verdict = fmt.Sprintf("yes, %d events read back", result.VerifiedEventCount)
 	}
-	return printTable(output, [][]string{
+	rows := [][]string{
 		{"load", fmt.Sprintf("%d/s for %.1f s, %s events, %d %s producers, %d readers",
 			result.Rate, result.DurationSeconds, result.Payload, result.ProducerCount, result.Protocol, result.ReaderCount)},
 		{"acknowledged", fmt.Sprintf("%d, at %.0f/s", result.AcknowledgedCount, result.AcknowledgedPerSecond)},
@@ -87,6 +95,10 @@ func printBenchResult(output io.Writer, result loadgen.Result) error {
 		{"longest gap", result.MaxAckGap.String()},
 		{"follower lag", fmt.Sprintf("p99 %v", result.FollowerLagP99)},
 		{"leader changes", fmt.Sprint(result.LeaderChangeCount)},
-		{"verified", verdict},
-	})
+	}
+	if counts := result.Clients; counts != nil {
+		rows = append(rows, []string{"Go clients", fmt.Sprintf("%d appends over %v, %d hedges (%.2f%%), %d moves, %d retries", result.SlowAppendCount, loadgen.SlowAppendLatency,
+			counts.HedgeCount, 100*float64(counts.HedgeCount)/float64(max(1, result.AcknowledgedCount)), counts.MoveCount, counts.RetryCount)})
+	}
+	return printTable(output, append(rows, []string{"verified", verdict}))
 }

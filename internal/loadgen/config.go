@@ -29,6 +29,9 @@ const (
 	ProtocolNative Protocol = "native"
 	// ProtocolHTTP has one request in flight on each connection.
 	ProtocolHTTP Protocol = "http"
+	// ProtocolClient gives each producer a Go client with default settings. The other two use the generator's
+	// own connections, which are cheaper and record every attempt, but have their own timeouts and choice of servers.
+	ProtocolClient Protocol = "client"
 )
 
 const (
@@ -57,12 +60,12 @@ type Config struct {
 	Credentials credentials.ClientSource
 	// Rate is the mean number of new appends a second. Resent duplicates are additional.
 	Rate int
-	// PublicClientRate is the mean number of further appends a second that Go clients with default
-	// settings send. They are verified, and Timeline.MeasureWaits has their only figures.
-	PublicClientRate int
+	// SecondaryRate is the mean number of further appends a second, sent with ProtocolClient, or with
+	// ProtocolNative if that is Protocol. They are verified, and are in no latency figure but Timeline.MeasureWaits.
+	SecondaryRate int
 	// Duration is the length of the load. With 0 it lasts until the context ends.
 	Duration time.Duration
-	// Producers is the connection count. The default is proportional to Rate, up to PeakProducers.
+	// Producers is the count of connections or of Go clients. The default is proportional to Rate, up to PeakProducers.
 	Producers int
 	// Readers is the total count of tailing readers. The default is one on each follower.
 	Readers int
@@ -90,8 +93,12 @@ type Config struct {
 	Progress io.Writer
 }
 
+func countDefaultProducers(rate int) int {
+	return max(min(rate, PeakRate)*PeakProducers/PeakRate, minDefaultProducers)
+}
+
 func (c *Config) applyDefaults() {
-	c.Producers = cmp.Or(c.Producers, max(min(c.Rate, PeakRate)*PeakProducers/PeakRate, minDefaultProducers))
+	c.Producers = cmp.Or(c.Producers, countDefaultProducers(c.Rate))
 	c.Payload = cmp.Or(c.Payload, PayloadJSON)
 	c.Protocol = cmp.Or(c.Protocol, ProtocolNative)
 	c.Timeout = cmp.Or(c.Timeout, defaultTimeout)
@@ -115,8 +122,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("producers is %d; use at least 1", c.Producers)
 	case c.Payload != PayloadJSON && c.Payload != PayloadRandom:
 		return fmt.Errorf("payload is %q; use %q or %q", c.Payload, PayloadJSON, PayloadRandom)
-	case c.Protocol != ProtocolNative && c.Protocol != ProtocolHTTP:
-		return fmt.Errorf("protocol is %q; use %q or %q", c.Protocol, ProtocolNative, ProtocolHTTP)
+	case c.Protocol != ProtocolNative && c.Protocol != ProtocolHTTP && c.Protocol != ProtocolClient:
+		return fmt.Errorf("protocol is %q; use %q, %q or %q", c.Protocol, ProtocolNative, ProtocolHTTP, ProtocolClient)
+	case c.Protocol == ProtocolClient && c.SkipsRetries:
+		return fmt.Errorf("protocol is %q, which always retries; use %q with --no-retry", c.Protocol, ProtocolNative)
 	case c.EventBytes != 0 && (c.EventBytes < minEventBytes || c.EventBytes > event.MaxEventBytes):
 		return fmt.Errorf("event size is %d; use %d to %d bytes", c.EventBytes, minEventBytes, event.MaxEventBytes)
 	case c.Timeout < 0:
@@ -128,11 +137,15 @@ func (c *Config) validate() error {
 func (c *Config) checkDescriptorLimit() error {
 	// A connection has two descriptors while it moves to its shard.
 	reservedDescriptors := uint64(128 + min(c.Producers, maxConcurrentDials))
+	connectionCount := uint64(c.Producers)
+	if c.Protocol == ProtocolClient {
+		connectionCount *= 2 // A Go client may keep a connection to a second server.
+	}
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return fmt.Errorf("read the file descriptor limit: %w", err)
 	}
-	if required := uint64(c.Producers) + uint64(max(c.Readers, 0)) + reservedDescriptors; required > limit.Cur {
+	if required := connectionCount + uint64(max(c.Readers, 0)) + reservedDescriptors; required > limit.Cur {
 		return fmt.Errorf("%d producers and their readers need %d file descriptors and the limit is %d; raise it with ulimit -n, or use fewer producers or readers",
 			c.Producers, required, limit.Cur)
 	}

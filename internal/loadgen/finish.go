@@ -49,7 +49,7 @@ func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
 func (g *Generator) waitForTails() error {
 	endOffset, err := g.fetchEndOffset(g.ctx)
 	for _, current := range g.readers {
-		if err == nil && current.kind == readerTail {
+		if err == nil && (current.kind == readerTail || current.kind == readerClientTail) {
 			err = current.waitForOffset(g.ctx, endOffset, g.config.Timeout)
 		}
 	}
@@ -58,6 +58,11 @@ func (g *Generator) waitForTails() error {
 
 func (g *Generator) stopClients() {
 	g.cancel()
+	for _, current := range g.producers {
+		if current.client != nil {
+			current.client.Close()
+		}
+	}
 	g.clients.Wait()
 	closeShards(g.shards)
 }
@@ -73,7 +78,6 @@ func (g *Generator) collectRecord() *history.Record {
 	if g.config.IsMixed {
 		record.ClockOrigin = event.Timestamp(time.Now().Add(-clock.Now().Sub(0)).UnixNano())
 	}
-	record.Attempts.AddList(&g.public.attempts, 0)
 	for _, current := range g.streams {
 		record.Attempts.AddList(&current.attempts, 0)
 		maps.Copy(record.Predecessors, current.predecessors)

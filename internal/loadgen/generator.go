@@ -43,12 +43,13 @@ type Generator struct {
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
 	fallbackServerCount int
 	shards              []*shard
-	streams             []*stream
-	public              publicClients
-	dialSlots           chan struct{}
-	firstOffset         event.Offset
-	startTime           clock.Instant
-	digests             digestCache
+	// producers are those of all shards, in the order of their first dials.
+	producers   []*producer
+	streams     []*stream
+	dialSlots   chan struct{}
+	firstOffset event.Offset
+	startTime   clock.Instant
+	digests     digestCache
 	// connectDuration is the time that all producers took to connect. It is final once clients have ended.
 	connectDuration time.Duration
 	// heapBallast is never accessed. It spaces out garbage collections; see allocateBallast.
@@ -94,7 +95,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	g := &Generator{
 		credentials: loaded,
 		config:      config,
-		workload:    workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, hasMultipleEvents: config.IsMixed && config.Protocol == ProtocolNative},
+		workload:    workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
 		protocol:    newNativeProtocol(config.getAttemptTimeout()),
 		dialSlots:   make(chan struct{}, maxConcurrentDials),
 	}
@@ -111,12 +112,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g.selectServers(ctx)
-	g.shards = newShards(g)
-	for i, s := range g.shards {
-		if err := s.poller.open(); err != nil {
-			closeShards(g.shards[:i])
-			return nil, err
-		}
+	if err := g.createShards(); err != nil {
+		closeShards(g.shards)
+		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	for _, voter := range g.topology[service.RoleVoter] {
@@ -141,17 +139,21 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 
 // startDials returns a channel that gets an element for each producer's first connection.
 func (g *Generator) startDials() <-chan struct{} {
-	connected, start := make(chan struct{}, g.config.Producers), clock.Now()
+	connected, start := make(chan struct{}, len(g.producers)), clock.Now()
 	g.connectDuration = infiniteLatency
 	var connectedCount, lastRank atomic.Int64
-	for range min(g.config.Producers, maxConcurrentDials) {
+	for range min(len(g.producers), maxConcurrentDials) {
 		g.clients.Go(func() {
-			for rank := int(lastRank.Add(1)) - 1; rank < g.config.Producers; rank = int(lastRank.Add(1)) - 1 {
-				current := g.shards[rank%len(g.shards)].producers[rank/len(g.shards)]
-				if current.connect(current.homeServerIndex, 0); g.ctx.Err() != nil {
+			for rank := int(lastRank.Add(1)) - 1; rank < len(g.producers); rank = int(lastRank.Add(1)) - 1 {
+				if current := g.producers[rank]; current.client != nil {
+					current.connectClient()
+				} else {
+					current.connect(current.homeServerIndex, 0)
+				}
+				if g.ctx.Err() != nil {
 					return
 				}
-				if int(connectedCount.Add(1)) == g.config.Producers {
+				if int(connectedCount.Add(1)) == len(g.producers) {
 					g.connectDuration = clock.Now().Sub(start)
 				}
 				connected <- struct{}{}
@@ -162,13 +164,13 @@ func (g *Generator) startDials() <-chan struct{} {
 }
 
 func (g *Generator) waitForProducers(ctx context.Context, connected <-chan struct{}) error {
-	for connectedCount := range g.config.Producers {
+	for connectedCount := range len(g.producers) {
 		select {
 		case <-connected:
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(g.config.Timeout):
-			return fmt.Errorf("only %d of %d producers connected within %v: %s", connectedCount, g.config.Producers, g.config.Timeout, g.describeLastError())
+			return fmt.Errorf("only %d of %d producers connected within %v: %s", connectedCount, len(g.producers), g.config.Timeout, g.describeLastError())
 		}
 	}
 	return nil
@@ -187,9 +189,6 @@ func (g *Generator) startLoad() {
 	if g.config.IsMixed {
 		g.startPolls()
 		g.startStreams()
-	}
-	if g.config.PublicClientRate > 0 {
-		g.startPublicClients()
 	}
 	var printer sync.WaitGroup
 	ctx, cancel := context.WithCancel(g.ctx)

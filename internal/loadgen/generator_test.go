@@ -26,7 +26,7 @@ func runSuccessfully(ctx context.Context, t *testing.T, config Config) Result {
 }
 
 func TestCorrectClusterIsVerified(t *testing.T) {
-	for _, protocol := range []Protocol{ProtocolNative, ProtocolHTTP} {
+	for _, protocol := range []Protocol{ProtocolNative, ProtocolHTTP, ProtocolClient} {
 		t.Run(string(protocol), func(t *testing.T) {
 			var progress bytes.Buffer
 			config := new(fakeCluster).startServers(t)
@@ -193,7 +193,8 @@ func TestRefusalsAreFinalWithoutRetries(t *testing.T) {
 
 func TestAppendsOfUnconnectedProducersAreSpreadEvenly(t *testing.T) {
 	g := &Generator{config: Config{Rate: 1, Producers: 1000}, servers: make([]service.Member, 10), protocol: newNativeProtocol(time.Second)}
-	s := newShards(g)[0]
+	g.addShards(g.config.Rate, g.config.Producers, false, false)
+	s := g.shards[0]
 	s.connectedEnd = 10
 	for _, connected := range s.producers[:s.connectedEnd] {
 		connected.conn = new(nativeConn)

@@ -88,23 +88,37 @@ func (s *shard) scheduleRepeat(original operation, kind operationKind, due clock
 	})
 }
 
+// recordAttempt also completes the operation, unless the attempt has failed.
+func (s *shard) recordAttempt(current operation, attempt history.Attempt) (hasFailed bool) {
+	s.attempts.Add(attempt)
+	switch {
+	case attempt.Outcome == history.Acknowledged:
+		if s.isMixedOriginal(current) && s.random.Float64() < conflictShare {
+			s.scheduleRepeat(current, kindAltered, attempt.End)
+		}
+		s.completeOperation(current, attempt.End.Sub(current.intendedTime))
+	case attempt.Outcome == history.Conflict && current.kind == kindAltered:
+		s.openCount--
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *shard) isMixedOriginal(current operation) bool {
+	return s.generator.config.IsMixed && current.kind == kindOriginal
+}
+
 // finishAttempt records an outcome, and then completes the operation or schedules its retry.
 func (s *shard) finishAttempt(current operation, reply appendReply, now clock.Instant) {
 	outcome := classifyOutcome(reply.err)
-	s.attempts.Add(history.Attempt{
+	hasFailed := s.recordAttempt(current, history.Attempt{
 		Start: current.attemptStart, End: now, Append: current.number, Outcome: outcome, IsAltered: current.kind == kindAltered,
 		Offset: reply.receipt.Offset, EventCount: uint16(reply.receipt.Count), IsDuplicate: reply.receipt.Duplicate,
 	})
-	isMixedOriginal := s.generator.config.IsMixed && current.kind == kindOriginal
 	switch {
-	case outcome == history.Acknowledged:
-		if isMixedOriginal && s.random.Float64() < conflictShare {
-			s.scheduleRepeat(current, kindAltered, now)
-		}
-		s.completeOperation(current, now.Sub(current.intendedTime))
-	case outcome == history.Conflict && current.kind == kindAltered:
-		s.openCount--
-	case outcome == history.Refused && isMixedOriginal && current.attemptCount == 1 && s.random.Float64() < abandonShare:
+	case !hasFailed:
+	case outcome == history.Refused && s.isMixedOriginal(current) && current.attemptCount == 1 && s.random.Float64() < abandonShare:
 		s.openCount--
 		s.abandonedCount++
 	case s.generator.config.SkipsRetries:

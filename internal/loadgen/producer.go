@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 
+	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/notify"
 )
@@ -19,6 +20,8 @@ type producer struct {
 	index int
 	// homeServerIndex and serverIndex are indexes in Generator.servers.
 	homeServerIndex int
+	// client replaces the connection, and all fields below, in a shard of public clients.
+	client *client.Client
 
 	// The shard's mutex guards the fields below. conn is nil while disconnected.
 	conn         appendConn

@@ -3,94 +3,140 @@ package loadgen
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/history"
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// SlowAppendLatency is the latency above which Waits counts an append as slow.
-const SlowAppendLatency = 100 * time.Millisecond
+const (
+	// configuredServerCount is the length of a public client's list of servers.
+	configuredServerCount = 3
+	// maxIdleCallerCount exceeds the calls that a shard has in flight without a fault.
+	maxIdleCallerCount = 512
+)
 
-// publicClients sends Config.PublicClientRate through client.Client.Append with default settings.
-// The shards have their own timeouts and choice of servers, so only these appends show what an
-// application waits. The client retries by itself, so the record has one attempt for each call.
-type publicClients struct {
-	mutex    sync.Mutex
-	attempts history.List[history.Attempt]
-	samples  history.List[sample]
+// callerPool runs the blocking calls of a shard's public clients. It reuses goroutines, because a
+// new one grows its stack several times on the way through TLS to the socket.
+type callerPool struct {
+	operations chan operation
+	idleCount  atomic.Int32
 }
 
-// Waits summarizes the latencies of the appends of public clients.
-type Waits struct {
-	// Worst is infinite if an append failed, and 0 if there was none.
-	Worst                  Milliseconds
-	AppendCount, SlowCount int
-}
-
-// startPublicClients starts at least one client for each server, with the mean rate of a producer at peak load or less.
-func (g *Generator) startPublicClients() {
-	homeServers := g.servers[:len(g.servers)-g.fallbackServerCount]
-	clientCount := max(len(homeServers), g.config.PublicClientRate*PeakProducers/PeakRate)
-	for index := range clientCount {
-		g.senders.Go(func() {
-			g.runPublicClient(homeServers[index%len(homeServers)].Address, float64(g.config.PublicClientRate)/float64(clientCount))
-		})
+// createClients gives each producer of s a Go client with default settings. Its servers are the
+// producer's home server, and then random others.
+func (s *shard) createClients() {
+	g := s.generator
+	for _, current := range s.producers {
+		addresses := []string{g.servers[current.homeServerIndex].Address}
+		for len(addresses) < min(configuredServerCount, len(g.servers)) {
+			if address := g.servers[rand.IntN(len(g.servers))].Address; !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+		current.client = g.newClient(client.Config{Servers: addresses, Timeout: g.config.Timeout})
 	}
 }
 
-// runPublicClient starts each append at its Poisson arrival, whether or not earlier ones have returned.
-func (g *Generator) runPublicClient(address string, rate float64) {
-	connection := g.newClient(client.Config{Servers: []string{address}})
-	defer connection.Close()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for arrival := g.startTime; ; {
-		arrival = arrival.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
-		if !g.sleepUntilArrival(arrival) {
+// connectClient appends until one append succeeds or the generator stops, because a Go client
+// connects on first use. Those appends are verified, and are in no figure.
+func (p *producer) connectClient() {
+	s, g := p.shard, p.shard.generator
+	for isActive := true; isActive; isActive = notify.Sleep(g.ctx, redialDelay) {
+		attempt := s.callClient(operation{number: g.allocateNumber(), producerIndex: int32(p.index)}, new(eventBuffer))
+		s.mutex.Lock()
+		s.attempts.Add(attempt)
+		s.mutex.Unlock()
+		if attempt.Outcome == history.Acknowledged {
 			return
 		}
-		intendedTime := arrival
-		calls.Go(func() { g.appendPublicly(connection, intendedTime) })
 	}
 }
 
-// sleepUntilArrival returns false, and may return early, if the load ends before arrival.
-func (g *Generator) sleepUntilArrival(arrival clock.Instant) bool {
-	const maxSleepDuration = 100 * time.Millisecond
-	for clock.Now() < min(arrival, g.getEndTime()) {
-		time.Sleep(min(arrival.Sub(clock.Now()), maxSleepDuration))
-	}
-	return arrival < g.getEndTime()
-}
-
-func (g *Generator) appendPublicly(connection *client.Client, intendedTime clock.Instant) {
-	ctx, cancel := context.WithTimeout(g.ctx, g.config.Timeout)
-	defer cancel()
-	number, start := g.allocateNumber(), clock.Now()
-	receipt, err := connection.Append(ctx, g.workload.formatRequestID(number), g.workload.generateEvents(number, new(eventBuffer))...)
-	attempt, latency := describeClientAttempt(number, start, receipt, err), infiniteLatency
-	if err == nil {
-		latency = attempt.End.Sub(intendedTime)
-	}
-	g.public.mutex.Lock()
-	defer g.public.mutex.Unlock()
-	g.public.attempts.Add(attempt)
-	g.public.samples.Add(sample{intendedTime: intendedTime, latency: latency})
-}
-
-// MeasureWaits covers the appends of public clients whose intended send time is in [start, end).
-func (t *Timeline) MeasureWaits(start, end time.Duration) (waits Waits) {
-	for current := range t.publicSamples.All() {
-		if elapsed := current.intendedTime.Sub(t.startTime); elapsed < start || elapsed >= end {
-			continue
+// runClients is run for a shard of public clients. It starts each call at its arrival, whether
+// or not earlier ones have returned.
+func (s *shard) runClients() {
+	pool := &callerPool{operations: make(chan operation)}
+	defer close(pool.operations)
+	var due []operation
+	for isDone := false; !isDone; {
+		s.mutex.Lock()
+		now, endTime := clock.Now(), s.generator.getEndTime()
+		s.admitDueOperations(now, endTime)
+		due, s.backlog = s.backlog, due[:0]
+		isDone = now >= endTime && s.openCount == 0
+		s.mutex.Unlock()
+		for _, current := range due {
+			select {
+			case pool.operations <- current:
+			default:
+				go s.runCaller(pool, current)
+			}
 		}
-		waits.Worst = max(waits.Worst, ToMilliseconds(current.latency))
-		if waits.AppendCount++; current.latency > SlowAppendLatency {
-			waits.SlowCount++
+		wakeTime := now.Add(maxSleep)
+		if s.nextArrival < endTime {
+			wakeTime = min(wakeTime, max(s.nextArrival, now.Add(minStepInterval)))
+		}
+		time.Sleep(wakeTime.Sub(clock.Now()))
+	}
+}
+
+func (s *shard) runCaller(pool *callerPool, current operation) {
+	var buffer eventBuffer
+	for isOpen := true; isOpen; pool.idleCount.Add(-1) {
+		s.finishCall(current, s.callClient(current, &buffer))
+		if isOpen = pool.idleCount.Add(1) <= maxIdleCallerCount; isOpen {
+			current, isOpen = <-pool.operations
 		}
 	}
-	return waits
+}
+
+// callClient returns one attempt for the whole call, within which the client retries and hedges.
+func (s *shard) callClient(current operation, buffer *eventBuffer) history.Attempt {
+	g, start := s.generator, clock.Now()
+	// With the generator's context, every call would lock that context twice. Close ends the calls.
+	receipt, err := s.producers[current.producerIndex].client.Append(context.Background(), g.workload.formatRequestID(current.number), s.generateEvents(current, buffer)...)
+	attempt := describeClientAttempt(current.number, start, receipt, err)
+	if attempt.IsAltered = current.kind == kindAltered; err != nil && attempt.Outcome != history.Conflict {
+		g.recordError(err)
+	}
+	return attempt
+}
+
+// finishCall completes the operation. It is not retried, so that every error of a default client is a failure.
+func (s *shard) finishCall(current operation, attempt history.Attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordSendDelay(current, attempt.Start)
+	if s.recordAttempt(current, attempt) {
+		s.completeOperation(current, infiniteLatency)
+	}
+}
+
+// ClientCounts sums client.Statistics over the public clients that append.
+type ClientCounts struct {
+	HedgeCount int64 `json:"hedge_count"`
+	MoveCount  int64 `json:"move_count"`
+	RetryCount int64 `json:"retry_count"`
+	DialCount  int64 `json:"dial_count"`
+}
+
+// SumClientCounts covers the time since Start.
+func (g *Generator) SumClientCounts() (sum ClientCounts) {
+	for _, s := range g.shards {
+		for _, current := range s.producers {
+			if current.client != nil {
+				statistics := current.client.GetStatistics()
+				sum.HedgeCount += statistics.HedgeCount
+				sum.MoveCount += statistics.MoveCount
+				sum.RetryCount += statistics.RetryCount
+				sum.DialCount += statistics.DialCount
+			}
+		}
+	}
+	return sum
 }

@@ -20,13 +20,14 @@ func TestWaitsShowOneSlowGatewayToPublicClients(t *testing.T) {
 		}
 	}
 	config := cluster.startServers(t)
-	config.Rate, config.PublicClientRate = 200, 400
+	config.Rate, config.SecondaryRate = 200, 400
 	result := runSuccessfully(t.Context(), t, config)
 	waits := result.Timeline.MeasureWaits(0, config.Duration)
 	if waits.Worst < ToMilliseconds(delay) || !waits.Worst.IsFinite() || waits.SlowCount == 0 || waits.AppendCount < waits.SlowCount {
 		t.Errorf("waits are %+v, expected a worst of at least %v", waits, delay)
 	}
-	if sentCount := waits.AppendCount + result.AcknowledgedCount; result.VerifiedEventCount != sentCount {
+	// Each client connects with one more append.
+	if sentCount := waits.AppendCount + countDefaultProducers(config.SecondaryRate) + result.AcknowledgedCount; result.VerifiedEventCount != sentCount {
 		t.Errorf("%d events were verified, expected the %d of the shards and the public clients", result.VerifiedEventCount, sentCount)
 	}
 	if later := result.Timeline.MeasureWaits(config.Duration, time.Hour); later != (Waits{}) {

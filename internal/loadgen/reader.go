@@ -33,6 +33,7 @@ type readerKind string
 const (
 	// readerTail is the reader of the standard workload, whose lag is reported.
 	readerTail         readerKind = "tail"
+	readerClientTail   readerKind = "tail of a Go client"
 	readerReplay       readerKind = "replay"
 	readerLeaderPoll   readerKind = "leader reads"
 	readerFollowerPoll readerKind = "follower reads"

@@ -34,7 +34,9 @@ type Result struct {
 	UnknownAttemptCount int `json:"unknown_attempt_count"`
 
 	Latency
-	MaxAckGap Milliseconds `json:"max_ack_gap_ms"`
+	// SlowAppendCount counts the appends that failed or took longer than SlowAppendLatency.
+	SlowAppendCount int          `json:"slow_append_count"`
+	MaxAckGap       Milliseconds `json:"max_ack_gap_ms"`
 	// FollowerLagP99 counts from an event's acknowledgement to its arrival at a tailing reader.
 	FollowerLagP99 Milliseconds `json:"follower_lag_p99_ms"`
 	// SendDelayP99 is the part of the latency that passed before the generator could send.
@@ -58,6 +60,11 @@ type Result struct {
 	LeaderReadCount    int `json:"leader_read_count,omitempty"`
 	OrderedAppendCount int `json:"ordered_append_count,omitempty"`
 
+	// Clients is nil unless Protocol is ProtocolClient.
+	Clients *ClientCounts `json:"clients,omitempty"`
+	// Intervals is for the caller to fill, from Timeline.ListWaitIntervals.
+	Intervals []WaitInterval `json:"intervals,omitempty"`
+
 	// Timeline is nil only if the load never started.
 	Timeline *Timeline `json:"-"`
 }
@@ -77,7 +84,7 @@ func (r *Result) Err() error {
 func (g *Generator) buildResult(record *history.Record) Result {
 	violations := make(chan []history.Violation)
 	go func() { violations <- record.Check() }()
-	timeline := g.buildTimeline()
+	timeline := g.buildTimeline(record.BuildFrontier())
 	result := Result{
 		Rate: g.config.Rate, ProducerCount: g.config.Producers, Payload: g.config.Payload, Protocol: g.config.Protocol,
 		DurationSeconds:              timeline.Duration.Seconds(),
@@ -92,8 +99,15 @@ func (g *Generator) buildResult(record *history.Record) Result {
 		OrderedAppendCount:           len(record.Predecessors),
 		Timeline:                     timeline,
 	}
+	var waits Waits
+	for current := range timeline.samples.All() {
+		waits.addLatency(current.latency)
+	}
+	if result.SlowAppendCount = waits.SlowCount; g.config.Protocol == ProtocolClient {
+		result.Clients = new(g.SumClientCounts())
+	}
 	g.addAttemptFigures(&result, record)
-	g.addReaderFigures(&result, record.BuildFrontier())
+	g.addReaderFigures(&result, timeline.frontier)
 	if record.Log != nil {
 		result.VerifiedEventCount = record.Log.Events.Len()
 	}
@@ -104,7 +118,10 @@ func (g *Generator) buildResult(record *history.Record) Result {
 func (g *Generator) addAttemptFigures(result *Result, record *history.Record) {
 	var sendDelays, refusalDelays []time.Duration
 	for _, s := range g.shards {
-		result.FailedCount += s.failedCount
+		// A Go client does not retry every refusal, so a secondary one's failures appear only in the waits.
+		if !s.isPublic || !s.isSecondary {
+			result.FailedCount += s.failedCount
+		}
 		result.AbandonedCount += s.abandonedCount
 		for delay := range s.sendDelays.All() {
 			sendDelays = append(sendDelays, *delay)

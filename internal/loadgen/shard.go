@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/native"
 )
@@ -40,7 +41,9 @@ const (
 // shard generates the Poisson arrivals of some producers, and serves their connections from one goroutine.
 type shard struct {
 	generator *Generator
-	producers []*producer
+	// isPublic means that the producers have Go clients, and isSecondary that they send Config.SecondaryRate.
+	isPublic, isSecondary bool
+	producers             []*producer
 	// cumulativeRates[i] is the total appends a second of producers 0 to i.
 	cumulativeRates []float64
 	poller          poller
@@ -72,38 +75,73 @@ type transmission struct {
 	operation
 }
 
-// newShards deals the producers to shards in Zipf rank order, and spreads them evenly over the servers.
-func newShards(g *Generator) []*shard {
+// createShards sets g.shards and g.producers. After an error, g.shards has those to close.
+func (g *Generator) createShards() error {
 	config := &g.config
-	shards := make([]*shard, max(1, min(1+config.Rate/ratePerShard, config.Producers/minProducersPerShard, runtime.GOMAXPROCS(0)/2, 8)))
+	isPublic := config.Protocol == ProtocolClient
+	g.addShards(config.Rate, config.Producers, isPublic, false)
+	if config.SecondaryRate > 0 {
+		producerCount := countDefaultProducers(config.SecondaryRate)
+		if !isPublic {
+			// The waits then cover every server.
+			producerCount = max(producerCount, len(g.servers)-g.fallbackServerCount)
+		}
+		g.addShards(config.SecondaryRate, producerCount, !isPublic, true)
+	}
+	for i, s := range g.shards {
+		if s.isPublic {
+			s.createClients()
+		} else if err := s.poller.open(); err != nil {
+			g.shards = g.shards[:i]
+			return err
+		}
+	}
+	return nil
+}
+
+// addShards deals producers to new shards in Zipf rank order, and spreads them evenly over the servers.
+func (g *Generator) addShards(totalRate, producerCount int, isPublic, isSecondary bool) {
+	config := &g.config
+	shards := make([]*shard, max(1, min(1+totalRate/ratePerShard, producerCount/minProducersPerShard, runtime.GOMAXPROCS(0)/2, 8)))
 	for i := range shards {
-		shards[i] = &shard{generator: g, random: rand.New(rand.NewPCG(config.Seed, uint64(i)))}
+		shards[i] = &shard{generator: g, isPublic: isPublic, isSecondary: isSecondary, random: rand.New(rand.NewPCG(config.Seed, uint64(len(g.shards)+i)))}
 	}
 	totalWeight := 0.0
-	for rank := range config.Producers {
+	for rank := range producerCount {
 		totalWeight += math.Pow(float64(rank+1), -zipfExponent)
 	}
 	homeServerCount := len(g.servers) - g.fallbackServerCount
 	serverIndex := int(config.Seed % uint64(homeServerCount))
 	for i, s := range shards {
 		rate := 0.0
-		for rank := i; rank < config.Producers; rank += len(shards) {
-			rate += float64(config.Rate) * math.Pow(float64(rank+1), -zipfExponent) / totalWeight
+		for rank := i; rank < producerCount; rank += len(shards) {
+			rate += float64(totalRate) * math.Pow(float64(rank+1), -zipfExponent) / totalWeight
 			s.cumulativeRates = append(s.cumulativeRates, rate)
 			s.producers = append(s.producers, &producer{shard: s, index: len(s.producers), homeServerIndex: serverIndex})
 			serverIndex = (serverIndex + 1) % homeServerCount
 		}
 	}
-	return shards
+	for rank := range producerCount {
+		g.producers = append(g.producers, shards[rank%len(shards)].producers[rank/len(shards)])
+	}
+	g.shards = append(g.shards, shards...)
 }
 
 // run returns once the load has ended and every operation is complete.
 func (s *shard) run() {
+	s.nextArrival = s.generator.startTime
+	s.advanceArrival()
+	if s.isPublic {
+		s.runClients()
+	} else {
+		s.runConnections()
+	}
+}
+
+func (s *shard) runConnections() {
 	var transmissions []transmission
 	var buffers connBuffers
 	nextHangCheck := s.generator.startTime
-	s.nextArrival = s.generator.startTime
-	s.advanceArrival()
 	for isDone := false; !isDone; {
 		s.mutex.Lock()
 		readable := s.poller.listReadable(s.getStepLimit())
@@ -163,7 +201,9 @@ func (s *shard) close() {
 			current.conn.getSocket().close()
 		}
 	}
-	s.poller.close()
+	if !s.isPublic {
+		s.poller.close()
+	}
 }
 
 func (s *shard) getRate() float64 { return s.cumulativeRates[len(s.cumulativeRates)-1] }
@@ -216,9 +256,7 @@ func (s *shard) assignBacklog(transmissions []transmission, now clock.Instant) [
 		current.lastServerIndex = uint16(selected.serverIndex)
 		if current.attemptCount == 0 && current.kind == kindOriginal {
 			current.firstServerIndex = current.lastServerIndex
-			if current.number%sendDelayPeriod == 1 {
-				s.sendDelays.Add(now.Sub(current.intendedTime))
-			}
+			s.recordSendDelay(current, now)
 		}
 		current.attemptStart = now
 		current.attemptCount++
@@ -253,13 +291,25 @@ func (s *shard) selectProducer(current operation) (selected *producer) {
 	return selected
 }
 
+func (s *shard) recordSendDelay(current operation, sendTime clock.Instant) {
+	if current.kind == kindOriginal && current.number%sendDelayPeriod == 1 {
+		s.sendDelays.Add(sendTime.Sub(current.intendedTime))
+	}
+}
+
+// generateEvents returns the events to send for current. They alias buffer.
+func (s *shard) generateEvents(current operation, buffer *eventBuffer) []event.Event {
+	events := s.generator.workload.generateEvents(current.number, buffer)
+	if current.kind == kindAltered {
+		events[len(events)-1].Data[0]++
+	}
+	return events
+}
+
 func (s *shard) writeTransmissions(transmissions []transmission, buffers *connBuffers) {
 	contents := &s.generator.workload
 	for _, current := range transmissions {
-		events := contents.generateEvents(current.number, &buffers.events)
-		if current.kind == kindAltered {
-			events[len(events)-1].Data[0]++
-		}
+		events := s.generateEvents(current.operation, &buffers.events)
 		buffers.attemptNumber = uint32(current.attemptCount)
 		current.conn.queueAppend(current.id, contents.formatRequestID(current.number), events, buffers)
 	}

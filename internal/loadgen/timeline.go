@@ -14,7 +14,7 @@ import (
 type sample struct {
 	intendedTime clock.Instant
 	latency      time.Duration
-	// serverIndex identifies the server of the first attempt.
+	// serverIndex identifies the server of the first attempt, or a Go client's first configured one.
 	serverIndex uint16
 }
 
@@ -30,6 +30,8 @@ type Timeline struct {
 	publicSamples history.List[sample]
 	servers       []service.Member
 	leaderships   []history.Leadership
+	readers       []*reader
+	frontier      history.Frontier
 	// acknowledgementTimes is sorted, and has one element for each acknowledged append.
 	acknowledgementTimes []time.Duration
 }
@@ -51,10 +53,15 @@ type Gap struct {
 	Start, Length time.Duration
 }
 
-func (g *Generator) buildTimeline() *Timeline {
-	t := &Timeline{Duration: g.getEndTime().Sub(g.startTime), startTime: g.startTime, servers: g.servers, leaderships: g.leaderships, publicSamples: g.public.samples}
+func (g *Generator) buildTimeline(frontier history.Frontier) *Timeline {
+	t := &Timeline{Duration: g.getEndTime().Sub(g.startTime), startTime: g.startTime, servers: g.servers, leaderships: g.leaderships, readers: g.readers, frontier: frontier}
 	for _, s := range g.shards {
-		t.samples.AddList(&s.samples, 0)
+		if !s.isSecondary {
+			t.samples.AddList(&s.samples, 0)
+		}
+		if s.isPublic {
+			t.publicSamples.AddList(&s.samples, 0)
+		}
 	}
 	t.acknowledgementTimes = t.listAcknowledgementTimes(slices.Repeat([]bool{true}, len(t.servers)))
 	return t

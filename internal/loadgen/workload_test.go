@@ -52,7 +52,8 @@ func TestEventsFollowTheSizeMix(t *testing.T) {
 func TestPeakLoadIsSpreadOverTheGateways(t *testing.T) {
 	g := &Generator{config: Config{Rate: PeakRate}, servers: make([]service.Member, 600)}
 	g.config.applyDefaults()
-	shards := newShards(g)
+	g.addShards(g.config.Rate, g.config.Producers, false, false)
+	shards := g.shards
 	producerCounts, totalRate := map[int]int{}, 0.0
 	for _, s := range shards {
 		totalRate += s.getRate()

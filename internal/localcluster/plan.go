@@ -49,6 +49,8 @@ type Config struct {
 	// HasDistinctIPs gives each member its own loopback IP, for firewall rules to match.
 	// Clusters with different ports get different IPs.
 	HasDistinctIPs bool
+	// GatewaysPerHost, with HasDistinctIPs, makes so many consecutive gateways share one IP. The default is 1.
+	GatewaysPerHost int
 	// Archive is for every voter. Start creates it if it is a directory.
 	Archive archive.Options
 	// IsSecure gives every member credentials.
@@ -87,7 +89,9 @@ func (c Config) getAddress(index int) netip.AddrPort {
 	port := uint16(c.BasePort + portsPerPair*index)
 	ip := [4]byte{127, 0, 0, 1}
 	if c.HasDistinctIPs {
-		ip = [4]byte{127, 1, byte(port >> 8), byte(port)}
+		indexInHost := max(0, index-c.VoterCount-c.FollowerCount) % max(1, c.GatewaysPerHost)
+		hostPort := port - uint16(portsPerPair*indexInHost)
+		ip = [4]byte{127, 1, byte(hostPort >> 8), byte(hostPort)}
 	}
 	return netip.AddrPortFrom(netip.AddrFrom4(ip), port)
 }

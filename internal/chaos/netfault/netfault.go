@@ -1,14 +1,17 @@
-// Package netfault drops and throttles loopback traffic by IP address, with nft, ip and tc.
+// Package netfault drops, delays and throttles loopback traffic by IP address, with nft, ip and tc.
 // It changes the whole network namespace, so it must only be used after sandbox.Initialize.
 package netfault
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os/exec"
 	"strings"
 )
+
+const deleteTablesScript = "add table ip chaos\ndelete table ip chaos\nadd table netdev chaos\ndelete table netdev chaos\n"
 
 // Drop discards Percent of the packets from any of Sources to any of Destinations.
 type Drop struct {
@@ -18,31 +21,42 @@ type Drop struct {
 
 // Conditions is a set of faults. The zero value is a healthy network.
 type Conditions struct {
-	Drops []Drop
-	Caps  []Cap
+	Drops  []Drop
+	Caps   []Cap
+	Delays []Delay
 }
 
 // Network holds the conditions in effect. The zero value matches a healthy network.
 type Network struct {
-	dropRules string
-	caps      []Cap
+	tables                            string
+	caps                              []Cap
+	delayLines                        map[Latency]*delayLine
+	startedLineCount, lostPacketCount int
 }
 
-// SetConditions replaces all earlier conditions. Without drops or caps, the respective kernel
-// hook is removed and costs nothing.
+// SetConditions replaces all earlier conditions. Without drops, delays or caps, the respective
+// kernel hook is removed and costs nothing.
 func (n *Network) SetConditions(conditions Conditions) error {
-	if rules := formatDropRules(conditions.Drops); rules != n.dropRules {
-		script := "add table ip chaos\ndelete table ip chaos\n"
-		if rules != "" {
-			// A drop on output would fail the sender's system call with EPERM.
-			script += "table ip chaos {\nchain input {\ntype filter hook input priority 0\n" + rules + "}\n}\n"
-		}
-		if err := runScript(script, "nft", "-f", "-"); err != nil {
+	delayRules, err := n.formatDelayRules(conditions.Delays)
+	if err != nil {
+		return err
+	}
+	// A drop on output would fail the sender's system call with EPERM.
+	tables := formatTable("ip", "input", formatDropRules(conditions.Drops)) + formatTable("netdev", "ingress device lo", delayRules)
+	if tables != n.tables {
+		if err := runScript(deleteTablesScript+tables, "nft", "-f", "-"); err != nil {
 			return err
 		}
-		n.dropRules = rules
+		n.tables = tables
 	}
-	return n.setCaps(conditions.Caps)
+	return errors.Join(n.closeUnusedLines(conditions.Delays), n.setCaps(conditions.Caps))
+}
+
+func formatTable(family, hook, rules string) string {
+	if rules == "" {
+		return ""
+	}
+	return fmt.Sprintf("table %s chaos {\nchain faults {\ntype filter hook %s priority 0\n%s}\n}\n", family, hook, rules)
 }
 
 func runScript(script, program string, arguments ...string) error {
@@ -57,16 +71,25 @@ func runScript(script, program string, arguments ...string) error {
 func formatDropRules(drops []Drop) string {
 	var rules strings.Builder
 	for _, drop := range drops {
-		if len(drop.Sources) == 0 || len(drop.Destinations) == 0 {
+		match := formatMatch(drop.Sources, drop.Destinations)
+		if match == "" {
 			continue
 		}
-		fmt.Fprintf(&rules, "ip saddr { %s } ip daddr { %s } ", joinAddresses(drop.Sources), joinAddresses(drop.Destinations))
+		rules.WriteString(match)
 		if drop.Percent < 100 {
 			fmt.Fprintf(&rules, "numgen random mod 100 < %d ", drop.Percent)
 		}
 		rules.WriteString("drop\n")
 	}
 	return rules.String()
+}
+
+// formatMatch returns "" if no packet can match.
+func formatMatch(sources, destinations []netip.Addr) string {
+	if len(sources) == 0 || len(destinations) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("ip saddr { %s } ip daddr { %s } ", joinAddresses(sources), joinAddresses(destinations))
 }
 
 func joinAddresses(addresses []netip.Addr) string {

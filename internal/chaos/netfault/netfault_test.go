@@ -1,7 +1,9 @@
 package netfault
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"log"
 	"net"
@@ -130,5 +132,76 @@ func TestUsedNamespaceIsRejected(t *testing.T) {
 	}
 	if sandbox.Initialize() == nil {
 		t.Error("Initialize accepted a namespace whose loopback interface is up")
+	}
+}
+
+func TestDelayHoldsPacketsInOrder(t *testing.T) {
+	const packetCount = 100
+	latency := Latency{Minimum: 200 * time.Millisecond, Jitter: 50 * time.Millisecond}
+	setConditions := prepareNetwork(t, "nft")
+	setConditions(Conditions{Delays: []Delay{{Sources: []netip.Addr{firstIP}, Destinations: []netip.Addr{secondIP}, Latency: latency}}})
+	sender, receiver := listenUDP(t, firstIP), listenUDP(t, secondIP)
+	start := time.Now()
+	for index := range byte(packetCount) {
+		if _, err := sender.WriteTo([]byte{index}, receiver.LocalAddr()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := receiver.SetReadDeadline(start.Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	for index := range byte(packetCount) {
+		packet := make([]byte, 1)
+		if _, err := receiver.Read(packet); err != nil || packet[0] != index || time.Since(start) < latency.Minimum {
+			t.Fatalf("packet %d arrived at index %d after %v with error %v, expected at least %v", packet[0], index, time.Since(start), err, latency.Minimum)
+		}
+	}
+}
+
+func TestDelayIsOneWayAndHealingDeliversHeldPackets(t *testing.T) {
+	setConditions := prepareNetwork(t, "nft")
+	setConditions(Conditions{Delays: []Delay{{Sources: []netip.Addr{firstIP}, Destinations: []netip.Addr{secondIP}, Latency: Latency{Minimum: 10 * time.Minute}}}})
+	sender, receiver := listenUDP(t, firstIP), listenUDP(t, secondIP)
+	if _, err := sender.WriteTo([]byte{0}, receiver.LocalAddr()); err != nil {
+		t.Fatal(err)
+	}
+	if forward, reverse := measureDeliveredPercent(t, firstIP, secondIP), measureDeliveredPercent(t, secondIP, firstIP); forward != 0 || reverse != 100 {
+		t.Errorf("%d%% arrived forward and %d%% in reverse, expected 0%% and 100%%", forward, reverse)
+	}
+	setConditions(Conditions{})
+	if err := receiver.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := receiver.Read(make([]byte, 1)); err != nil {
+		t.Errorf("the held packet did not arrive after healing: %v", err)
+	}
+}
+
+// The stream is long enough for TCP to send packets of the maximum size, with segmentation offload.
+func TestDelayCarriesALongStreamIntact(t *testing.T) {
+	setConditions := prepareNetwork(t, "nft")
+	setConditions(Conditions{Delays: []Delay{{Sources: []netip.Addr{firstIP}, Destinations: []netip.Addr{secondIP}, Latency: Latency{Minimum: 5 * time.Millisecond}}}})
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: secondIP.AsSlice()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	sender, err := net.DialTCP("tcp", &net.TCPAddr{IP: firstIP.AsSlice()}, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sent := make([]byte, 32<<20)
+	_, _ = rand.Read(sent) // It never fails.
+	go func() {
+		defer sender.Close()
+		_, _ = sender.Write(sent) // The receiver checks the content.
+	}()
+	receiver, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	if received, err := io.ReadAll(receiver); err != nil || !bytes.Equal(received, sent) {
+		t.Errorf("received %d bytes with error %v, expected the %d that were sent", len(received), err, len(sent))
 	}
 }
