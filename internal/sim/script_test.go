@@ -159,8 +159,11 @@ func (s *script) allowAllCandidates() { s.mayCampaign = func(*voter) bool { retu
 // startElection gives every voter evidence against its leader, and lets only candidate campaign.
 func (s *script) startElection(candidate *voter) {
 	s.allowCandidates(candidate)
+	electionCount := len(s.checker.leaders)
 	s.runFor(settleDelay) // A heartbeat in flight would refute the evidence.
-	s.accuseLeader()
+	if len(s.checker.leaders) == electionCount {
+		s.accuseLeader()
+	}
 }
 
 // electLeader requires that a majority no longer receives messages from the previous leader.
