@@ -24,11 +24,11 @@ func ScaleThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(scaler.limit)
 	for usedCores := 0.0; scaler.limit > 1; {
 		runtime.GOMAXPROCS(scaler.selectThreadCount(usedCores))
-		startTime, startCPUTime := time.Now(), getCPUTime()
+		startTime, startCPUTime := time.Now(), GetCPUTime()
 		if !notify.Sleep(ctx, threadScalingInterval) {
 			return
 		}
-		usedCores = float64(getCPUTime()-startCPUTime) / float64(time.Since(startTime))
+		usedCores = float64(GetCPUTime()-startCPUTime) / float64(time.Since(startTime))
 	}
 }
 
@@ -45,7 +45,8 @@ func (s *threadScaler) selectThreadCount(usedCores float64) int {
 	return s.limit
 }
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the CPU time that this process has used.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -82,6 +82,9 @@ func newServeCommand() *cobra.Command {
 	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
 	flags.Var((*byteSize)(&config.IndexMemoryBytes), "index-memory", "memory for a voter's request ID index")
+	// A pause of 900 ms then delays appends for about 100 ms instead of all of it. It is off because an isolated
+	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/adaptive-failover.md.
+	flags.BoolVar(&config.ReplacesPausedLeader, "replace-paused-leader", false, "on every voter: replace a paused leader after about 100 ms instead of 1.1 s")
 	// s2 and none save CPU time at the leader and at readers. They are not the default because they need
 	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")

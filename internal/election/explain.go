@@ -24,6 +24,7 @@ var predicates = map[raft.NoticeKind]string{
 	raft.NoticeQuorumLost:         "resigned: no majority answered",
 	raft.NoticeDiskStalled:        "started a transfer: its disk is stalled",
 	raft.NoticeUnfitToLead:        "started a transfer: its log or request ID index needs repair",
+	raft.NoticeLeaderSlow:         "started a transfer: it is slow",
 	raft.NoticeTransferred:        "transferred leadership to PEER",
 	kindLeaderHeardAgain:          "heard PEER again",
 	kindPauseTolerated:            "tolerated a pause of PEER",
@@ -43,6 +44,9 @@ func ExplainEpisode(episode service.Election) []string {
 			e.Evidence = episode.Events[0].Evidence
 		}
 		predicate = strings.ReplaceAll(predicate, "PEER", e.Peer) + formatEvidence(e.Evidence)
+		if e.SlowLeader != nil {
+			predicate += " (" + e.SlowLeader.Describe() + ")"
+		}
 		if votersByPredicate[predicate] == nil {
 			lines = append(lines, predicate)
 		}

@@ -28,7 +28,7 @@ func isTermStart(e service.ElectionEvent) bool {
 // getLeader returns the leader of e.Term, or "" if e does not show it.
 func getLeader(e service.ElectionEvent) string {
 	switch {
-	case hasKind(e, raft.NoticeElected, raft.NoticeQuorumLost, raft.NoticeTransferred, raft.NoticeDiskStalled, raft.NoticeUnfitToLead):
+	case hasKind(e, raft.NoticeElected, raft.NoticeQuorumLost, raft.NoticeTransferred, raft.NoticeDiskStalled, raft.NoticeUnfitToLead, raft.NoticeLeaderSlow):
 		return e.Voter
 	case hasKind(e, raft.NoticeLeaderRecognized, raft.NoticeLeaderSuspected, raft.NoticeLeaderSilent, raft.NoticeLeaderResigned,
 		kindLeaderHeardAgain, kindPauseTolerated):
@@ -80,12 +80,15 @@ func splitEpisodes(events []service.ElectionEvent) [][]service.ElectionEvent {
 	var episodes, pauses [][]service.ElectionEvent
 	suspectingVoters := map[string]bool{}
 	hasTermEnded := false
+	var previous service.ElectionEvent
 	for _, e := range events {
 		if hasKind(e, kindPauseTolerated) {
 			pauses = addEvent(pauses, e, false)
 			continue
 		}
-		episodes = addEvent(episodes, e, hasTermEnded || len(suspectingVoters) > 0)
+		// The transfer of a slow leader can end long after its start.
+		followsSlowLeader := hasKind(previous, raft.NoticeLeaderSlow) && hasKind(e, raft.NoticeTransferred, raft.NoticeLeaderResigned)
+		episodes, previous = addEvent(episodes, e, hasTermEnded || len(suspectingVoters) > 0 || followsSlowLeader), e
 		switch {
 		case hasKind(e, raft.NoticeLeaderSuspected, raft.NoticeLeaderSilent):
 			suspectingVoters[e.Voter] = true

@@ -62,6 +62,13 @@ func (r *Recorder) RecordNotice(notice raft.Notice, peer string) {
 	r.events = appendBounded(r.events, added, maxEventCount)
 }
 
+// RecordSlowLeader adds the raft.NoticeLeaderSlow of term, with its evidence.
+func (r *Recorder) RecordSlowLeader(term event.Term, evidence service.SlowVoter) {
+	added := r.newEvent(raft.NoticeLeaderSlow, term, evidence.Alternative)
+	added.SlowLeader = &evidence
+	r.events = appendBounded(r.events, added, maxEventCount)
+}
+
 // RecordHeartbeat adds the pause that a heartbeat ends, if any. Call it before the heartbeat
 // resets the evidence.
 func (r *Recorder) RecordHeartbeat(now clock.Instant, term event.Term, leader string) {

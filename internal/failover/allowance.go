@@ -7,15 +7,20 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// RaisedAllowanceDuration is how long a silent kernel gets PauseAllowance after a leader that was
-// deposed for its silence turned out to be alive.
-const RaisedAllowanceDuration = 5 * time.Minute
+const (
+	// RaisedAllowanceDuration is how long every silence gets PauseAllowance after an election that
+	// PauseAllowance would have prevented.
+	RaisedAllowanceDuration = 5 * time.Minute
+	// maxTransientOutage is PauseAllowance plus the time to reconnect. A longer outage causes an
+	// election with any allowance, so a raised one would only delay the next failover.
+	maxTransientOutage = 2 * time.Second
+)
 
 // allowancePolicy detects elections that a transient outage of the leader's host caused.
 type allowancePolicy struct {
 	// processNonces holds the latest nonce of each voter.
 	processNonces map[string]uint64
-	// silent is the latest leader whose kernel was silent, until it sends again.
+	// silent is the latest leader that got less than PauseAllowance, until it sends again.
 	silent      *silentLeader
 	raisedUntil clock.Instant
 }
@@ -24,14 +29,15 @@ type silentLeader struct {
 	name         string
 	term         event.Term
 	processNonce uint64
+	silenceStart clock.Instant
 	// resumedAt is when the same process sent its next message, or clock.Never.
 	resumedAt clock.Instant
 }
 
 func (p *allowancePolicy) isRaised(now clock.Instant) bool { return now < p.raisedUntil }
 
-func (p *allowancePolicy) recordSilence(leader string, term event.Term) {
-	p.silent = &silentLeader{name: leader, term: term, processNonce: p.processNonces[leader], resumedAt: clock.Never}
+func (p *allowancePolicy) recordSilence(leader string, term event.Term, silenceStart clock.Instant) {
+	p.silent = &silentLeader{name: leader, term: term, processNonce: p.processNonces[leader], silenceStart: silenceStart, resumedAt: clock.Never}
 }
 
 // recordHeartbeat discards a silence that the leader survived: no election resulted from it.
@@ -48,7 +54,9 @@ func (p *allowancePolicy) recordMessage(now clock.Instant, name string, processN
 		return
 	}
 	silent.resumedAt = min(silent.resumedAt, now)
-	if currentTerm > silent.term {
+	if silent.resumedAt.Sub(silent.silenceStart) > maxTransientOutage {
+		p.silent = nil
+	} else if currentTerm > silent.term {
 		p.raisedUntil, p.silent = silent.resumedAt.Add(RaisedAllowanceDuration), nil
 	}
 }

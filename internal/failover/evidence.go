@@ -13,6 +13,8 @@ const (
 	ReasonProcessExited Reason = "process_exited"
 	// ReasonHostSilent means that neither the leader's process nor its kernel answers.
 	ReasonHostSilent Reason = "host_silent"
+	// ReasonPaused means that phi was high for a Monitor that replaces a paused leader.
+	ReasonPaused Reason = "paused"
 	// ReasonPauseExceeded means that heartbeats were missing for the whole pause allowance.
 	ReasonPauseExceeded Reason = "pause_exceeded"
 )
@@ -43,6 +45,6 @@ type Evidence struct {
 	// SilenceMilliseconds is the time since the last heartbeat, without the observer's own pauses.
 	SilenceMilliseconds int64       `json:"silence_ms"`
 	Kernel              KernelState `json:"kernel"`
-	// IsAllowanceRaised is true while a silent kernel gets the whole pause allowance.
+	// IsAllowanceRaised is true while every silence gets the whole pause allowance.
 	IsAllowanceRaised bool `json:"allowance_raised"`
 }

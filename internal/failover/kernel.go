@@ -15,7 +15,7 @@ const (
 	ProbeInterval = raft.HeartbeatInterval
 	// minSilentProbes is how many consecutive probes must be unacknowledged. It is a count and not
 	// a duration, so that time in which the observer did not run is no evidence.
-	minSilentProbes = 6
+	minSilentProbes = 4
 )
 
 // kernelView is what the witness connections to one leader have shown.

@@ -4,13 +4,14 @@
 // leader's kernel is a second witness:
 //
 //	connection reset, and redial refused   the process is dead     suspect at once
-//	phi high, and the kernel is silent     host or link is down    suspect after SilentAllowance
+//	phi high, and the kernel is silent     host or link is down    suspect after three timeouts of phi
 //	phi high, and the kernel acknowledges  the process is paused   suspect after PauseAllowance
 //
 // A Monitor does no I/O, starts no goroutine and reads no clock. Package witness drives it.
 package failover
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,16 +22,19 @@ import (
 )
 
 const (
-	// SilentAllowance is how long both the leader's process and its kernel may be silent.
-	SilentAllowance = 300 * time.Millisecond
 	// PauseAllowance is how long the leader's process may be silent.
 	PauseAllowance = raft.PauseAllowance
-	// A Tick that is late by ownPauseThreshold shows that the observer did not run.
-	ownPauseThreshold = 50 * time.Millisecond
+	// kernelTimeoutCount is how many timeouts of phi, plus a round trip, the leader's kernel has to
+	// acknowledge a probe. On a LAN, Linux delays an acknowledgement by up to 40 ms.
+	kernelTimeoutCount = 2
+	// unmeasuredRoundTrip applies to a leader that answers no delay probes, as in v0.1.0.
+	unmeasuredRoundTrip = 150 * time.Millisecond
+	// pausedTimeoutCount is how many timeouts of phi a leader may pause if ReplacesPausedLeader is set.
+	pausedTimeoutCount = 2
 )
 
-// phiConfig starts the probes 81 ms after the last of a regular series of heartbeats.
-var phiConfig = phi.Config{Interval: raft.HeartbeatInterval, MinStandardDeviation: 10 * time.Millisecond, Threshold: 8}
+// heartbeatBounds start the probes 50 ms after the last of a regular series of heartbeats.
+var heartbeatBounds = phi.Bounds{MinTimeout: 2 * raft.HeartbeatInterval, MaxTimeout: 300 * time.Millisecond, Threshold: 8}
 
 // Action is what a Tick asks of the driver.
 type Action uint8
@@ -46,10 +50,17 @@ const (
 
 // Monitor is one voter's judgement of the leader. It is not safe for concurrent use.
 type Monitor struct {
+	// ReplacesPausedLeader suspects a leader whose kernel acknowledges too, unless the allowance is raised.
+	ReplacesPausedLeader bool
+	// RoundTrip is the shortest recent round trip to the leader, or 0 if none was measured.
+	RoundTrip time.Duration
+
 	term event.Term
 	// leader is empty while there is none to watch.
-	leader   string
-	detector *phi.Detector
+	leader string
+	// intervals is fitted to the leader's heartbeats. heartbeatAt is clock.Never before the first.
+	intervals   phi.Model
+	heartbeatAt clock.Instant
 	// silenceStart is the last heartbeat's arrival, plus the observer's pauses since then.
 	silenceStart clock.Instant
 	// unansweredDuration is how long the heartbeats before silenceStart had no majority's answer.
@@ -74,8 +85,11 @@ func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader st
 	}
 	unansweredDuration := m.unansweredDuration + now.Sub(m.silenceStart)
 	isNewLeader = m.WatchLeader(now, term, leader)
-	m.detector.ObserveHeartbeat(now)
-	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
+	if m.heartbeatAt != clock.Never {
+		// Reads cause extra heartbeats, and those that queued during a pause arrive together.
+		m.intervals.Observe(max(now.Sub(m.heartbeatAt), raft.HeartbeatInterval))
+	}
+	m.heartbeatAt, m.checkAt = now, now.Add(m.intervals.GetTimeout())
 	if isUnanswered && !isNewLeader {
 		m.unansweredDuration = unansweredDuration
 	}
@@ -88,12 +102,12 @@ func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader st
 func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string) (isNewLeader bool) {
 	if isNewLeader = term != m.term || leader != m.leader; isNewLeader {
 		m.ClearLeader()
-		m.term, m.leader, m.detector = term, leader, phi.New(phiConfig, now)
+		m.term, m.leader, m.intervals, m.heartbeatAt = term, leader, phi.NewModel(heartbeatBounds), clock.Never
+		m.intervals.Observe(raft.HeartbeatInterval)
 	}
-	m.detector.ResetSilence(now)
 	m.allowance.recordHeartbeat(term)
 	m.silenceStart, m.suspicion, m.unansweredDuration = now, Evidence{}, 0
-	m.checkAt = min(m.detector.Deadline(), now.Add(PauseAllowance))
+	m.checkAt = now.Add(m.intervals.GetTimeout())
 	m.kernel.probeCount, m.kernel.unacknowledgedCount = 0, 0
 	return isNewLeader
 }
@@ -101,8 +115,8 @@ func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string)
 // ClearLeader stops watching until the next WatchLeader. The driver closes its witness connections.
 func (m *Monitor) ClearLeader() {
 	// The other voters can depose a silent leader just before this one would suspect it.
-	if m.IsWatching() && m.kernel.getState() == KernelSilent {
-		m.allowance.recordSilence(m.leader, m.term)
+	if m.IsWatching() && (m.kernel.unacknowledgedCount > 1 || m.ReplacesPausedLeader && m.kernel.probeCount > 0) {
+		m.allowance.recordSilence(m.leader, m.term, m.silenceStart)
 	}
 	m.leader, m.kernel = "", kernelView{}
 }
@@ -120,11 +134,17 @@ func (m *Monitor) ObserveVoter(now clock.Instant, name string, processNonce uint
 	m.allowance.recordMessage(now, name, processNonce, m.term)
 }
 
+// ObserveOwnElection records that this voter leads term, in which it watches nobody.
+func (m *Monitor) ObserveOwnElection(term event.Term) { m.term = term }
+
 // ObserveOwnDeposition records that this voter was deposed while it still led. It saw no silence,
 // but is itself the proof that the deposed leader was alive.
 func (m *Monitor) ObserveOwnDeposition(now clock.Instant) {
 	m.allowance.raisedUntil = now.Add(RaisedAllowanceDuration)
 }
+
+// GetRaisedUntil returns the end of the raised allowance, which may be in the past.
+func (m *Monitor) GetRaisedUntil() clock.Instant { return m.allowance.raisedUntil }
 
 // NextDeadline returns when Tick next has work, or clock.Never. Any input may change it.
 func (m *Monitor) NextDeadline() clock.Instant {
@@ -140,9 +160,8 @@ func (m *Monitor) Tick(now clock.Instant) Action {
 		return ActionNone
 	}
 	// Heartbeats may be waiting in the sockets of an observer that was paused.
-	if delay := now.Sub(m.checkAt); delay >= ownPauseThreshold {
-		m.silenceStart = m.silenceStart.Add(delay)
-		m.detector.ResetSilence(m.silenceStart)
+	if pause := clock.MeasurePause(now, m.checkAt); pause > 0 {
+		m.silenceStart, m.heartbeatAt = m.silenceStart.Add(pause), clock.Never
 	}
 	reason, verdictAt := m.getVerdict(now)
 	if now < verdictAt {
@@ -153,26 +172,29 @@ func (m *Monitor) Tick(now clock.Instant) Action {
 	}
 	m.suspicion = m.GetEvidence(now)
 	m.suspicion.Reason = reason
-	if m.suspicion.Kernel == KernelSilent {
-		m.allowance.recordSilence(m.leader, m.term)
+	if reason == ReasonHostSilent || reason == ReasonPaused {
+		m.allowance.recordSilence(m.leader, m.term, m.silenceStart)
 	}
 	return ActionSuspect
 }
 
 // getVerdict returns why and when the leader is suspected if the evidence does not change.
 func (m *Monitor) getVerdict(now clock.Instant) (Reason, clock.Instant) {
-	pauseEnd := m.silenceStart.Add(PauseAllowance)
+	timeout, pauseEnd := m.intervals.GetTimeout(), m.silenceStart.Add(PauseAllowance)
 	switch m.kernel.getState() {
 	case KernelRefusing, KernelOtherProcess:
 		return ReasonProcessExited, now
 	case KernelSilent:
-		silentEnd := max(m.silenceStart, m.kernel.acknowledgedAt).Add(SilentAllowance)
+		silentEnd := max(m.silenceStart.Add(timeout), m.kernel.acknowledgedAt).Add(kernelTimeoutCount*timeout + cmp.Or(m.RoundTrip, unmeasuredRoundTrip))
 		if m.allowance.isRaised(now) {
 			// A leader that cannot receive sends heartbeats until TCP's first retransmission timeout.
 			// It resigns PauseAllowance after the last answer, when no connection can deliver that.
 			silentEnd = max(silentEnd, pauseEnd.Add(-m.unansweredDuration))
 		}
 		return ReasonHostSilent, min(pauseEnd, silentEnd)
+	}
+	if m.ReplacesPausedLeader && !m.allowance.isRaised(now) {
+		return ReasonPaused, m.silenceStart.Add(pausedTimeoutCount * timeout)
 	}
 	return ReasonPauseExceeded, pauseEnd
 }
@@ -185,7 +207,7 @@ func (m *Monitor) GetEvidence(now clock.Instant) Evidence {
 	}
 	evidence := Evidence{Leader: m.leader, Term: m.term, Kernel: m.kernel.getState(), IsAllowanceRaised: m.allowance.isRaised(now)}
 	if m.leader != "" {
-		evidence.Phi, evidence.SilenceMilliseconds = m.detector.Phi(now), now.Sub(m.silenceStart).Milliseconds()
+		evidence.Phi, evidence.SilenceMilliseconds = m.intervals.GetPhi(now.Sub(m.silenceStart)), now.Sub(m.silenceStart).Milliseconds()
 	}
 	return evidence
 }

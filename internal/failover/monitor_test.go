@@ -7,12 +7,15 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/raft"
 )
 
 const (
 	leaderProcessID = 1
 	firstNonce      = 1
 	toleratedPause  = 900 * time.Millisecond
+	// quietAllowance is how long a host may be silent after regular heartbeats on a LAN.
+	quietAllowance = 150 * time.Millisecond
 )
 
 // harness drives a Monitor in virtual time.
@@ -29,6 +32,7 @@ type harness struct {
 // newHarness returns a harness that follows leader a in term 1.
 func newHarness(t *testing.T) *harness {
 	h := &harness{Monitor: NewMonitor(), t: t}
+	h.RoundTrip = 100 * time.Microsecond
 	h.followLeader(1, "a")
 	return h
 }
@@ -38,7 +42,7 @@ func (h *harness) followLeader(term event.Term, leader string) {
 	h.isKernelSilent = false
 	for i := range 40 {
 		if i > 0 {
-			h.advanceTime(phiConfig.Interval)
+			h.advanceTime(raft.HeartbeatInterval)
 		}
 		h.ObserveVoter(h.now, leader, firstNonce)
 		if h.ObserveHeartbeat(h.now, term, leader, false) {
@@ -121,7 +125,7 @@ func TestRefusedRedialSuspectsAtOnceAndAgainAfterALateHeartbeat(t *testing.T) {
 	h.requireSuspicion(ReasonProcessExited, KernelRefusing, 0)
 	h.ObserveHeartbeat(h.now, 1, "a", false)
 	h.advanceTime(time.Minute)
-	h.requireSuspicion(ReasonProcessExited, KernelRefusing, 80*time.Millisecond)
+	h.requireSuspicion(ReasonProcessExited, KernelRefusing, 50*time.Millisecond)
 }
 
 func TestRedialSuspectsOnlyAnotherProcess(t *testing.T) {
@@ -141,7 +145,7 @@ func TestUnreachablePortIsNoEvidenceWhileHeartbeatsArrive(t *testing.T) {
 		h.ObserveHeartbeat(h.now, 2, "b", false)
 		h.ObserveRefusal(h.now)
 		h.ObserveAccusation(h.now, "b")
-		h.advanceTime(phiConfig.Interval)
+		h.advanceTime(raft.HeartbeatInterval)
 	}
 	h.requireNoSuspicion()
 }
@@ -151,7 +155,7 @@ func TestSilentKernelSuspectsOnceForEachSilence(t *testing.T) {
 	for range 3 {
 		h.hasNewSegment = true // A keepalive from before the silence must not postpone the verdict.
 		h.cutLink(time.Minute)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
 		h.followLeader(1, "a")
 	}
 }
@@ -159,8 +163,8 @@ func TestSilentKernelSuspectsOnceForEachSilence(t *testing.T) {
 func TestAcknowledgingKernelGetsThePauseAllowance(t *testing.T) {
 	h := newHarness(t)
 	for range 10 {
-		h.advanceTime(toleratedPause - 250*time.Millisecond)
-		h.cutLink(250 * time.Millisecond)
+		h.advanceTime(toleratedPause - 90*time.Millisecond)
+		h.cutLink(90 * time.Millisecond)
 		h.followLeader(1, "a")
 	}
 	h.requireNoSuspicion()
@@ -169,15 +173,19 @@ func TestAcknowledgingKernelGetsThePauseAllowance(t *testing.T) {
 }
 
 func TestLongestDelayedAcknowledgementIsNoSilence(t *testing.T) {
-	const maxAcknowledgementDelay = 200 * time.Millisecond // Linux's TCP_DELACK_MAX.
-	h := newHarness(t)
-	h.advanceTime(h.NextDeadline().Sub(h.now))
-	for range toleratedPause / maxAcknowledgementDelay {
-		h.cutLink(maxAcknowledgementDelay)
-		h.hasNewSegment = true
+	// Linux delays an acknowledgement by the round trip, but by at least 40 and at most 200 ms.
+	for _, roundTrip := range []time.Duration{100 * time.Microsecond, 30 * time.Millisecond, 80 * time.Millisecond} {
+		h := newHarness(t)
+		h.RoundTrip = roundTrip
+		h.advanceTime(h.NextDeadline().Sub(h.now))
+		interval := roundTrip + max(roundTrip, 40*time.Millisecond)
+		for range toleratedPause / interval {
+			h.cutLink(interval)
+			h.hasNewSegment = true
+		}
+		h.cutLink(ProbeInterval)
+		h.requireNoSuspicion()
 	}
-	h.cutLink(ProbeInterval)
-	h.requireNoSuspicion()
 }
 
 func TestOneSilentConnectionIsNoEvidence(t *testing.T) {
@@ -189,14 +197,14 @@ func TestOneSilentConnectionIsNoEvidence(t *testing.T) {
 }
 
 func TestOwnPauseIsNoEvidence(t *testing.T) {
-	for _, earlierSilence := range []time.Duration{0, 100 * time.Millisecond, 240 * time.Millisecond} {
+	for _, earlierSilence := range []time.Duration{0, 60 * time.Millisecond, 90 * time.Millisecond} {
 		h := newHarness(t)
 		h.cutLink(earlierSilence)
 		h.now = h.now.Add(time.Minute)
 		h.cutLink(10 * time.Millisecond)
 		h.requireNoSuspicion()
-		h.cutLink(SilentAllowance)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+		h.cutLink(quietAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
 	}
 }
 
@@ -211,7 +219,7 @@ func TestClearedAndFormerLeadersAreNotWatched(t *testing.T) {
 
 func TestAllowanceRisesAfterALiveLeaderWasDeposed(t *testing.T) {
 	// The shorter silence ends when the others elect b, before this voter's own verdict.
-	for _, silence := range []time.Duration{280 * time.Millisecond, 320 * time.Millisecond} {
+	for _, silence := range []time.Duration{quietAllowance - 20*time.Millisecond, quietAllowance + 20*time.Millisecond} {
 		h := newHarness(t)
 		h.cutLink(silence)
 		h.suspicions = nil
@@ -226,7 +234,7 @@ func TestAllowanceRisesAfterALiveLeaderWasDeposed(t *testing.T) {
 		h.requireSuspicion(ReasonHostSilent, KernelSilent, PauseAllowance)
 		h.followLeader(2, "b")
 		h.cutLink(toleratedPause)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
 	}
 }
 
@@ -240,11 +248,11 @@ func TestDeposedLeaderRaisesItsOwnAllowance(t *testing.T) {
 func TestAllowanceStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
 	h := newHarness(t)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
 	h.followLeader(2, "b")
 	h.ObserveVoter(h.now, "a", firstNonce+1)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, SilentAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
 }
 
 func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
@@ -253,10 +261,67 @@ func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
 	for _, heartbeatCount := range []int{5, 40, 0} {
 		h.followLeader(1, "a")
 		for range heartbeatCount {
-			h.advanceTime(phiConfig.Interval)
+			h.advanceTime(raft.HeartbeatInterval)
 			h.ObserveHeartbeat(h.now, 1, "a", true)
 		}
 		h.cutLink(2 * PauseAllowance)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(SilentAllowance, PauseAllowance-time.Duration(heartbeatCount)*phiConfig.Interval))
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(quietAllowance, PauseAllowance-time.Duration(heartbeatCount)*raft.HeartbeatInterval))
 	}
+}
+
+func TestAllowanceStaysShortAfterALongOutage(t *testing.T) {
+	h := newHarness(t)
+	h.cutLink(toleratedPause)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	for range 10 {
+		h.followLeader(2, "b")
+	}
+	h.ObserveVoter(h.now, "a", firstNonce)
+	h.cutLink(toleratedPause)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+}
+
+// No constant timeout passes: it would have to be below 175 ms and above 400 ms.
+func TestAllowanceFollowsTheJitterOfHeartbeats(t *testing.T) {
+	const outage = 400 * time.Millisecond
+	h := newHarness(t)
+	for range 100 {
+		for _, interval := range []time.Duration{100 * time.Millisecond, 0, 0, 0} {
+			h.advanceTime(interval)
+			h.ObserveHeartbeat(h.now, 1, "a", false)
+		}
+	}
+	h.cutLink(outage)
+	h.requireNoSuspicion()
+	for range 10 {
+		h.followLeader(1, "a")
+	}
+	h.cutLink(outage)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+}
+
+func TestLeaderWithoutAMeasuredRoundTripGetsMoreTime(t *testing.T) {
+	h := newHarness(t)
+	h.RoundTrip = 0
+	h.cutLink(time.Minute)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance+unmeasuredRoundTrip)
+}
+
+func TestSwitchReplacesAPausedLeaderOnceInFiveMinutes(t *testing.T) {
+	h := newHarness(t)
+	h.ReplacesPausedLeader = true
+	h.advanceTime(toleratedPause)
+	h.requireSuspicion(ReasonPaused, KernelAcknowledging, 100*time.Millisecond)
+	h.ObserveVoter(h.now, "a", firstNonce)
+	h.followLeader(2, "b")
+	h.ObserveVoter(h.now, "a", firstNonce)
+	for start := h.now; h.now.Sub(start) < RaisedAllowanceDuration-2*time.Second; h.followLeader(2, "b") {
+		h.advanceTime(toleratedPause)
+	}
+	h.requireNoSuspicion()
+	for range 10 {
+		h.followLeader(2, "b")
+	}
+	h.advanceTime(toleratedPause)
+	h.requireSuspicion(ReasonPaused, KernelAcknowledging, 100*time.Millisecond)
 }

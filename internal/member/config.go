@@ -59,6 +59,8 @@ type Config struct {
 	// AllowsUnpinnedReads is as in service.HistoryGuard.
 	AllowsUnpinnedReads bool
 
+	// ReplacesPausedLeader makes a voter suspect a paused leader after about 100 ms instead of 1.1 s.
+	ReplacesPausedLeader bool
 	// ReadWallClock is a voter's source of timestamps. Nil selects time.Now.
 	ReadWallClock func() time.Time
 	// SystemResolver looks up the host names of other members. It is nil except in tests.

@@ -49,6 +49,16 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 		w.writeGauge("quorlog_commit_blocker", "1 on the leader for each voter that a stalled commit waits for.", 1,
 			prometheus.Labels{"voter": blocker.Name, "cause": blocker.Cause})
 	}
+	for _, slow := range status.SlowVoters {
+		labels := prometheus.Labels{"voter": slow.Name, "cause": string(slow.Cause)}
+		w.writeGauge("quorlog_slow_voter", "1 for each voter that a majority measures as slower than another.", 1, labels)
+		w.writeGauge("quorlog_slow_voter_round_trip_seconds", "The round trip from a majority to a slow voter.", slow.Measured.RoundTripMilliseconds/1000, labels)
+		w.writeGauge("quorlog_slow_voter_loss_ratio", "The packet loss between a majority and a slow voter.", slow.Measured.LossRatio, labels)
+		w.writeGauge("quorlog_slow_voter_paused_seconds", "The pauses of a slow voter in the last two minutes.", float64(slow.Measured.PausedMilliseconds)/1000, labels)
+	}
+	if status.Role == service.RoleVoter {
+		w.writeGauge("quorlog_transfer_hold_down_seconds", "The time until a slow leader may transfer leadership again.", float64(status.TransferHoldDownSeconds), nil)
+	}
 	w.writeFlag("quorlog_is_leader", "1 on the leader.", status.State == service.StateLeader)
 	w.writeGauge("quorlog_term", "The highest term that this member knows.", float64(status.Term), nil)
 	w.writeGauge("quorlog_end_offset", "The end of this member's committed log.", float64(status.EndOffset), nil)

@@ -9,14 +9,20 @@ import (
 	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/slowleader"
 )
 
-// Consensus connects a voter's replica to its failover monitor. The driver gives inputs to
-// Consensus where it has a method for them, and otherwise to Replica or Monitor. It calls
-// TakeEffects after each input.
+// Consensus connects a voter's replica to its failover monitor and its slow leader policy. The driver gives inputs to
+// Consensus where it has a method for them, and otherwise to Replica, Monitor or Policy.
+// It calls TakeEffects after each input.
 type Consensus struct {
 	Replica *raft.Replica
 	Monitor *failover.Monitor
+	Policy  *slowleader.Policy
+	// ReplacesPausedLeader is the switch of failover.Monitor. A hold-down suspends it.
+	ReplacesPausedLeader bool
+	// SlowTransfer is the evidence of this voter's latest raft.NoticeLeaderSlow.
+	SlowTransfer slowleader.Comparison
 	// Summary is the replica's state at the last TakeEffects. The driver must not change it.
 	Summary raft.Summary
 
@@ -26,12 +32,18 @@ type Consensus struct {
 	// witnessTarget is the leader whose kernel the driver probes, or raft.NoVoter.
 	witnessTarget       raft.VoterID
 	hasNewWitnessTarget bool
-	effects             Effects
+	// isTransferringAsSlow is true during the transfer that SlowTransfer caused.
+	isTransferringAsSlow bool
+	// inputAt is the time of the last input, and longPauseEndedAt that of the last one after PauseAllowance without any.
+	inputAt, longPauseEndedAt clock.Instant
+	effects                   Effects
 }
 
 // Effects is the work that an input left for the driver.
 type Effects struct {
 	raft.Effects
+	// Probes go only to voters that speak wire.Version2.
+	Probes []slowleader.Probe
 	// Previous is the Summary before the input.
 	Previous raft.Summary
 	// Controls go to Sequencing in order, after Committed has been published.
@@ -48,13 +60,19 @@ type Effects struct {
 func NewConsensus(config raft.Config, names []string, now clock.Instant, image raft.DiskImage) *Consensus {
 	return &Consensus{
 		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(),
+		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseAllowance),
 		Summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
 		names:   names, self: config.Self, witnessTarget: raft.NoVoter,
 	}
 }
 
 // Tick advances time. The driver calls it every raft.TickInterval.
-func (c *Consensus) Tick(now clock.Instant) { c.Replica.Tick(now) }
+func (c *Consensus) Tick(now clock.Instant, usage slowleader.CPUUsage) {
+	c.Replica.Tick(now)
+	if c.Policy.Tick(now, usage) {
+		c.applyMeasurements(now)
+	}
+}
 
 // IsFromLeader reports whether the sender of message is already known as the leader of its term.
 func (c *Consensus) IsFromLeader(message *raft.Message) bool {
@@ -89,6 +107,7 @@ func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 	effects.IsAnnouncementDue = current.Term != previous.Term || current.Leader != previous.Leader ||
 		current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled
 	c.updateMonitor(now, previous)
+	c.updatePolicy(effects)
 	effects.HasNewWitnessTarget, effects.WitnessTarget, c.hasNewWitnessTarget = c.hasNewWitnessTarget, c.witnessTarget, false
 	return effects
 }

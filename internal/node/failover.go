@@ -41,7 +41,15 @@ func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 		c.Monitor.ClearLeader()
 		c.setWitnessTarget(raft.NoVoter)
 	}
-	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring {
+	if current.IsServing && !previous.IsServing {
+		c.Monitor.ObserveOwnElection(current.Term)
+	}
+	if clock.MeasurePause(now, c.inputAt) >= raft.PauseAllowance {
+		c.longPauseEndedAt = now
+	}
+	c.inputAt = now
+	// No allowance would have prevented the deposition that follows a long pause.
+	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring && now.Sub(c.longPauseEndedAt) >= raft.PauseAllowance {
 		c.Monitor.ObserveOwnDeposition(now)
 	}
 	if c.isFollowing() && !c.Monitor.IsWatching() && c.Monitor.WatchLeader(now, current.Term, c.names[current.Leader]) {

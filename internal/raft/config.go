@@ -18,8 +18,6 @@ const (
 	presenceInterval = 200 * time.Millisecond
 	// resendInterval is how often an unanswered request is repeated.
 	resendInterval = 50 * time.Millisecond
-	// ownPauseThreshold is the gap between inputs from which a voter assumes that it was paused.
-	ownPauseThreshold = 100 * time.Millisecond
 )
 
 // Limits bound a voter's memory and the leader's traffic, in bytes.

@@ -43,6 +43,7 @@ const (
 	NoticeQuorumLost         NoticeKind = "quorum_lost"
 	NoticeDiskStalled        NoticeKind = "disk_stalled"
 	NoticeUnfitToLead        NoticeKind = "unfit_to_lead"
+	NoticeLeaderSlow         NoticeKind = "leader_slow"
 	NoticeTransferred        NoticeKind = "transferred"
 )
 

@@ -3,6 +3,7 @@ package raft
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
@@ -11,9 +12,8 @@ const (
 	rankDelay = 15 * time.Millisecond
 	// yieldDelay is how long a voter lets another candidate go first.
 	yieldDelay = 60 * time.Millisecond
-	// electionTimeout is the time that a campaign gets. It doubles with each consecutive failure.
-	electionTimeout     = 200 * time.Millisecond
-	maxTimeoutDoublings = 4
+	// electionTimeout is the time that a first campaign gets.
+	electionTimeout = 200 * time.Millisecond
 	// startupDelay lets a restarted voter receive a working leader's heartbeat before it supports an election.
 	startupDelay = 200 * time.Millisecond
 	// preVoteLifetime bounds how old the evidence of a pre-vote majority can be.
@@ -21,6 +21,9 @@ const (
 	// maxCandidateDiskDelay keeps a voter with a stalled disk from starting a term that it cannot finish.
 	maxCandidateDiskDelay = 250 * time.Millisecond
 )
+
+// electionBackoff gives more time to a campaign after consecutive failures.
+var electionBackoff = backoff.Policy{Min: electionTimeout, Max: 16 * electionTimeout}
 
 // election is a voter's state while it knows no leader. It is reset for each term.
 type election struct {
@@ -150,7 +153,7 @@ func (r *Replica) releaseVote() {
 	if !r.isPassed(e.voteWritten) {
 		return
 	}
-	timeout := electionTimeout << min(e.failureCount, maxTimeoutDoublings)
+	timeout := electionBackoff.GetNthDelay(e.failureCount)
 	e.voteWritten, e.failureCount = 0, e.failureCount+1
 	r.awaitLeader(timeout)
 	e.candidacyAt = e.candidacyAt.Add(time.Duration(r.config.Random.Int64N(int64(timeout / 2))))

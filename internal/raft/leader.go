@@ -24,6 +24,8 @@ type leading struct {
 	// unblockedAt is when a batch last committed, or a responsive majority last had every batch.
 	unblockedAt clock.Instant
 	transfer    transfer
+	// isSlow marks the voters that succeed only if no other can.
+	isSlow [MaxVoters]bool
 }
 
 func (r *Replica) becomeLeader() {

@@ -265,13 +265,17 @@ func (r *Replica) leaveRoles() {
 	r.election = election{failureCount: r.election.failureCount}
 }
 
-// advanceTime discounts this process's own pauses, during which silence proves nothing.
+// advanceTime discounts this process's own pauses, during which neither a peer's silence nor a
+// pending disk write proves anything.
 func (r *Replica) advanceTime(now clock.Instant) {
-	if gap := now.Sub(r.now); gap > ownPauseThreshold {
-		pause := gap - HeartbeatInterval
+	if pause := clock.MeasurePause(now, r.now.Add(TickInterval)); pause > 0 {
+		for i := range r.writes.pending {
+			r.writes.pending[i].issuedAt = r.writes.pending[i].issuedAt.Add(pause)
+		}
 		r.following.contactAt = r.following.contactAt.Add(pause)
 		if r.leading != nil {
 			r.leading.unblockedAt = r.leading.unblockedAt.Add(pause)
+			r.leading.transfer.discountPause(pause)
 		}
 		for _, id := range r.peerIDs {
 			r.contacts[id].expiresAt = r.contacts[id].expiresAt.Add(pause)

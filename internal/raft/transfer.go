@@ -2,6 +2,7 @@ package raft
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 const (
 	// TransferTimeout bounds how long proposals pause for a transfer that does not complete.
 	TransferTimeout = 500 * time.Millisecond
+	// maxSlowDrainDuration is how long a slow leader waits for its batches to commit. Behind a
+	// saturated link they can need seconds.
+	maxSlowDrainDuration = 250 * time.Millisecond
 	// maxLeaderDiskDelay is how long a leader commits on the other disks before it transfers.
 	maxLeaderDiskDelay = 3 * time.Second
 	// maxLeaderUnfitDuration is how long a leader waits for its own repair before it transfers. It
@@ -25,14 +29,40 @@ const (
 // outcome is left unknown. The driver proposes nothing while Summary.IsTransferring is true.
 type transfer struct {
 	isActive bool
-	// successor is NoVoter unless an operator named one.
+	// successor is NoVoter unless one was named.
 	successor VoterID
+	// isSlowLeader lets the leader resign after maxSlowDrainDuration, with uncommitted batches.
+	isSlowLeader bool
 	// round is the first heartbeat round after the request.
-	round    ReadRound
-	deadline clock.Instant
-	retryAt  clock.Instant
+	round     ReadRound
+	startedAt clock.Instant
+	retryAt   clock.Instant
 	// fitAt is when the leader was last fit to lead.
 	fitAt clock.Instant
+}
+
+func (t *transfer) discountPause(pause time.Duration) {
+	t.startedAt, t.fitAt = t.startedAt.Add(pause), t.fitAt.Add(pause)
+}
+
+// StartSlowTransfer is StartTransfer for a leader that is measurably slower than successor.
+func (r *Replica) StartSlowTransfer(now clock.Instant, successor VoterID) bool {
+	if !r.CanSucceed(successor) || r.leading.transfer.isActive {
+		return false
+	}
+	r.addNotice(NoticeLeaderSlow, successor)
+	r.leading.transfer.isSlowLeader = r.StartTransfer(now, successor)
+	return r.leading.transfer.isSlowLeader
+}
+
+// CanSucceed reports whether this voter leads, and the other voter id could take over.
+func (r *Replica) CanSucceed(id VoterID) bool { return r.leading != nil && r.canSucceed(id) }
+
+// SetSlowVoters lowers the rank of the marked voters, for as long as this voter leads.
+func (r *Replica) SetSlowVoters(isSlow [MaxVoters]bool) {
+	if r.leading != nil {
+		r.leading.isSlow = isSlow
+	}
 }
 
 // StartTransfer begins a transfer to successor, which is another voter, or to the best one if it
@@ -43,7 +73,7 @@ func (r *Replica) StartTransfer(now clock.Instant, successor VoterID) bool {
 		return false
 	}
 	t := &r.leading.transfer
-	t.isActive, t.successor, t.deadline, t.retryAt = true, successor, now.Add(TransferTimeout), now.Add(transferRetryDelay)
+	t.isActive, t.isSlowLeader, t.successor, t.startedAt, t.retryAt = true, false, successor, now, now.Add(transferRetryDelay)
 	if t.round = r.heartbeatRound + 1; successor != NoVoter {
 		r.broadcastHeartbeat()
 	}
@@ -61,13 +91,19 @@ func (r *Replica) canVote(id VoterID) bool {
 		r.isReplicating(id) && r.contacts[id].flags.Has(FlagTrusted) && r.leading.progress[id].durableIndex >= r.log.commitIndex
 }
 
-// rankSuccessors orders the other voters: those that can lead first, most complete log first.
+// rankSuccessors orders the other voters: a named successor, then those that can lead, with slow
+// ones last, and otherwise the most complete log first.
 func (r *Replica) rankSuccessors() []VoterID {
 	getScore := func(id VoterID) event.Index {
-		if !r.canSucceed(id) {
+		switch t := &r.leading.transfer; {
+		case !r.canSucceed(id):
 			return 0
+		case t.isActive && t.successor == id:
+			return math.MaxUint64
+		case r.leading.isSlow[id]:
+			return 1
 		}
-		return 1 + r.leading.progress[id].durableIndex
+		return 2 + r.leading.progress[id].durableIndex
 	}
 	return slices.SortedStableFunc(slices.Values(r.peerIDs), func(a, b VoterID) int { return cmp.Compare(getScore(b), getScore(a)) })
 }
@@ -78,8 +114,9 @@ func (r *Replica) tickTransfer() {
 		t.fitAt = r.now
 	}
 	if t.isActive {
-		t.isActive = r.now < t.deadline
+		t.isActive = r.now.Sub(t.startedAt) < TransferTimeout
 		r.finishTransfer()
+		r.abandonDrain()
 		return
 	}
 	switch {
@@ -109,6 +146,20 @@ func (r *Replica) finishTransfer() {
 	if r.canSucceed(successor) && r.leading.progress[successor].durableIndex == r.log.commitIndex {
 		r.addNotice(NoticeTransferred, successor)
 		r.resignLeadership(successor)
+	}
+}
+
+// abandonDrain ends the transfer of a slow leader with an election. The successor has the first rank, but
+// wins only if its log is complete enough. The leader's own log is ahead, so it needs a majority of the others.
+func (r *Replica) abandonDrain() {
+	if r.leading == nil {
+		return
+	}
+	t := &r.leading.transfer
+	if t.isActive && t.isSlowLeader && r.now.Sub(t.startedAt) >= maxSlowDrainDuration &&
+		r.canSucceed(t.successor) && r.leading.progress[t.successor].answeredRound >= t.round && r.countPeers(r.canSucceed) >= r.majority {
+		r.addNotice(NoticeTransferred, t.successor)
+		r.resignLeadership(NoVoter)
 	}
 }
 

@@ -69,6 +69,8 @@ type ElectionEvent struct {
 	// Peer is the leader, candidate or successor concerned.
 	Peer     string          `json:"peer,omitempty"`
 	Evidence *LeaderEvidence `json:"evidence,omitempty"`
+	// SlowLeader is why Voter started a transfer to Peer, in an event of the kind "leader_slow".
+	SlowLeader *SlowVoter `json:"slow_leader,omitempty"`
 	// CommitGapMilliseconds is the time from the voter's last commit of an earlier term to its
 	// first commit of Term. It includes any time in which the log was idle.
 	CommitGapMilliseconds float64 `json:"commit_gap_ms,omitempty"`
@@ -82,6 +84,6 @@ type LeaderEvidence struct {
 	SilenceMilliseconds int64   `json:"silence_ms"`
 	// Kernel is what TCP showed of the leader's host.
 	Kernel string `json:"kernel"`
-	// IsAllowanceRaised is true if a silent kernel had the whole pause allowance.
+	// IsAllowanceRaised is true if every silence had the whole pause allowance.
 	IsAllowanceRaised bool `json:"allowance_raised"`
 }

@@ -48,6 +48,10 @@ type Status struct {
 	IsCommitStalled bool `json:"commit_stalled,omitempty"`
 	// CommitBlockers is set on the leader while IsCommitStalled is.
 	CommitBlockers []CommitBlocker `json:"commit_blockers,omitempty"`
+	// SlowVoters is set on voters. It lists those that a majority now measures as slower than another voter.
+	SlowVoters []SlowVoter `json:"slow_voters,omitempty"`
+	// TransferHoldDownSeconds is, on voters, how long a slow leader would not transfer leadership.
+	TransferHoldDownSeconds int64 `json:"transfer_hold_down_seconds,omitempty"`
 	// WaitingFor names the voters whose absence blocks this member. It is never nil.
 	WaitingFor []string `json:"waiting_for"`
 	// IsReady is true when the member can serve the requests of its role.

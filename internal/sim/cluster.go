@@ -33,6 +33,8 @@ type settings struct {
 	hasPromptIndex bool
 	// hasLocalClients sends a part of the appends to the voters' own APIs.
 	hasLocalClients bool
+	// replacesPausedLeader is the switch of node.Consensus.
+	replacesPausedLeader bool
 }
 
 type cluster struct {

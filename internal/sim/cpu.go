@@ -39,7 +39,7 @@ func (h *host) runDutyCycle(cpuChangeCount int, isPause bool) {
 // runInput runs an action, and keeps the process busy for its cost.
 func (h *host) runInput(run func()) {
 	if processID := h.processID; h.cpu.inputCost > 0 {
-		h.isBusy = true
+		h.isBusy, h.unreportedCPUTime = true, h.unreportedCPUTime+h.cpu.inputCost
 		h.cluster.schedule(h.cpu.inputCost, func() {
 			if h.processID == processID {
 				h.isBusy = false

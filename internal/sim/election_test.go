@@ -165,7 +165,7 @@ func TestLeaderThatHearsBareMajorityStays(t *testing.T) {
 func TestToleratedPausesCauseNoElection(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.runUnderLoad(func() {
-			for _, paused := range [][]*voter{{s.a}, {s.a}, {s.b}, {s.b, s.c, s.d}, s.voters} {
+			for _, paused := range [][]*voter{{s.a}, {s.b}, {s.b}, {s.b, s.c, s.d}, s.voters, s.voters} {
 				applyToEach((*voter).pause, paused...)
 				s.runFor(toleratedPause)
 				applyToEach((*voter).resume, paused...)

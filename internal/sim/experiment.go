@@ -31,6 +31,8 @@ type Experiment struct {
 	AppendsPerSecond int
 	// The fault begins after WarmUp, and the load ends Duration later.
 	WarmUp, Duration time.Duration
+	// ReplacesPausedLeader is the switch of node.Consensus, on all voters.
+	ReplacesPausedLeader bool
 }
 
 // Measurement is what the producers of one run saw. A wait lasts from an append's first attempt
@@ -63,6 +65,7 @@ func (e Experiment) Run(seed uint64, trace io.Writer) (measured Measurement, err
 		return measured, fmt.Errorf("the fault is %q at %d appends a second, expected a positive rate and one of %v", e.FaultName, e.AppendsPerSecond, ListFaultNames())
 	}
 	c := newCluster(rand.New(rand.NewPCG(seed, 0)), getExperimentSettings(), trace)
+	c.replacesPausedLeader = e.ReplacesPausedLeader
 	err = c.runChecked(func() {
 		c.network.networkConditions = networkConditions{maxDelay: 500 * time.Microsecond, isOrdered: true}
 		c.startAll()

@@ -10,9 +10,11 @@ import (
 const toleratedPause = 900 * time.Millisecond
 
 var (
-	lateLink  = linkConditions{delay: 50 * time.Millisecond}
-	halfCPU   = cpuConditions{runDuration: 50 * time.Millisecond, pauseDuration: 50 * time.Millisecond}
-	noisyLink = linkConditions{jitter: 5 * time.Millisecond, packetLossRatio: 0.005}
+	lateLink      = linkConditions{delay: 50 * time.Millisecond}
+	halfCPU       = cpuConditions{runDuration: 50 * time.Millisecond, pauseDuration: 50 * time.Millisecond}
+	stutteringCPU = cpuConditions{runDuration: 250 * time.Millisecond, pauseDuration: 250 * time.Millisecond}
+	tenthCPU      = cpuConditions{runDuration: 10 * time.Millisecond, pauseDuration: 90 * time.Millisecond}
+	noisyLink     = linkConditions{jitter: 5 * time.Millisecond, packetLossRatio: 0.005}
 )
 
 // namedFaults holds the faults of an Experiment. Each lasts to its end, unless it is a single event.
@@ -39,18 +41,24 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 	"leader-keeps-pausing": func(_ *producers, leader *voter) {
 		leader.setCPU(cpuConditions{runDuration: 2*time.Second - toleratedPause, pauseDuration: toleratedPause})
 	},
-	"leader-late":     func(_ *producers, leader *voter) { leader.egress.linkConditions = lateLink },
-	"leader-lossy":    func(_ *producers, leader *voter) { leader.egress.packetLossRatio = 0.03 },
-	"leader-half-cpu": func(_ *producers, leader *voter) { leader.setCPU(halfCPU) },
+	"leader-late":          func(_ *producers, leader *voter) { leader.egress.linkConditions = lateLink },
+	"leader-lossy":         func(_ *producers, leader *voter) { leader.egress.packetLossRatio = 0.03 },
+	"leader-half-cpu":      func(_ *producers, leader *voter) { leader.setCPU(halfCPU) },
+	"leader-stutters":      func(_ *producers, leader *voter) { leader.setCPU(stutteringCPU) },
+	"leader-tenth-cpu":     func(_ *producers, leader *voter) { leader.setCPU(tenthCPU) },
+	"leader-tiny-link":     func(load *producers, leader *voter) { leader.egress.bytesPerSecond = load.getLeaderByteRate() * 7 / 10 },
+	"leader-lossy-ingress": func(_ *producers, leader *voter) { leader.ingress.packetLossRatio = 0.03 },
 	"leader-slow-cpu": func(load *producers, leader *voter) {
 		leader.setCPU(cpuConditions{inputCost: load.getSaturatingInputCost()})
 	},
-	"leader-small-link": func(load *producers, leader *voter) { leader.egress.bytesPerSecond = load.getLeaderByteRate() },
-	"every-leader-late": func(load *producers, _ *voter) { load.delayCurrentLeader() },
-	"all-voters-late": func(load *producers, _ *voter) {
-		for _, v := range load.voters {
-			v.egress.linkConditions = lateLink
-		}
+	"leader-small-link":     func(load *producers, leader *voter) { leader.egress.bytesPerSecond = load.getLeaderByteRate() },
+	"every-leader-late":     func(load *producers, _ *voter) { load.delayCurrentLeader() },
+	"every-leader-pauses":   func(load *producers, _ *voter) { load.pauseCurrentLeader() },
+	"all-voters-late":       func(load *producers, _ *voter) { load.setVoterLinks(lateLink) },
+	"all-voters-lossy":      func(load *producers, _ *voter) { load.setVoterLinks(linkConditions{packetLossRatio: 0.015}) },
+	"all-voters-very-lossy": func(load *producers, _ *voter) { load.setVoterLinks(linkConditions{packetLossRatio: 0.05}) },
+	"all-voters-small-links": func(load *producers, _ *voter) {
+		load.setVoterLinks(linkConditions{bytesPerSecond: load.getLeaderByteRate()})
 	},
 	"overload": func(load *producers, _ *voter) {
 		load.appendsPerSecond *= 8
@@ -73,6 +81,12 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 // ListFaultNames returns the values of Experiment.FaultName, sorted.
 func ListFaultNames() []string { return slices.Sorted(maps.Keys(namedFaults)) }
 
+func (c *cluster) setVoterLinks(conditions linkConditions) {
+	for _, v := range c.voters {
+		v.egress.linkConditions = conditions
+	}
+}
+
 func (c *cluster) getNextVoter(v *voter) *voter { return c.voters[(int(v.id)+1)%c.voterCount] }
 
 // getLeaderByteRate is what the leader sends with the largest batches: each append to each other voter, and its reply.
@@ -85,6 +99,15 @@ func (p *producers) getLeaderByteRate() int64 {
 func (p *producers) getSaturatingInputCost() time.Duration {
 	const inputsPerAppend = 4
 	return time.Second / time.Duration(inputsPerAppend*p.appendsPerSecond)
+}
+
+// pauseCurrentLeader pauses whichever voter leads, every 2 s.
+func (c *cluster) pauseCurrentLeader() {
+	if leader := c.findLeader(); leader != nil {
+		leader.pause()
+		c.schedule(toleratedPause, leader.resume)
+	}
+	c.schedule(2*time.Second, c.pauseCurrentLeader)
 }
 
 // delayCurrentLeader moves the fault with the leadership.

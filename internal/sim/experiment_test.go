@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	faultPattern     = flag.String("faults", "", "TestExperiments runs the faults whose names match this regular expression, each with -seeds seeds")
-	appendsPerSecond = flag.Int("rate", 500, "the appends a second of TestExperiments")
-	warmUpDuration   = flag.Duration("warm-up", 3*time.Second, "how long TestExperiments applies the load before the fault")
-	loadDuration     = flag.Duration("duration", 7*time.Second, "how long TestExperiments applies the load from the fault's onset")
+	faultPattern         = flag.String("faults", "", "TestExperiments runs the faults whose names match this regular expression, each with -seeds seeds")
+	appendsPerSecond     = flag.Int("rate", 500, "the appends a second of TestExperiments")
+	warmUpDuration       = flag.Duration("warm-up", 3*time.Second, "how long TestExperiments applies the load before the fault")
+	replacesPausedLeader = flag.Bool("replace-paused-leader", false, "TestExperiments sets this switch on all voters")
+	loadDuration         = flag.Duration("duration", 7*time.Second, "how long TestExperiments applies the load from the fault's onset")
 )
 
 // measurements holds one Measurement for each seed.
@@ -96,7 +97,7 @@ func TestExperiments(t *testing.T) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "median / maximum\tworst wait ms\tp99 before\tp99\tp99 from 3 s\tappends\tover 100 ms\tretries\tleader changes\tfalse deaths\tworst seed")
 	for _, name := range names {
-		experiment := Experiment{FaultName: name, AppendsPerSecond: *appendsPerSecond, WarmUp: *warmUpDuration, Duration: *loadDuration}
+		experiment := Experiment{FaultName: name, AppendsPerSecond: *appendsPerSecond, WarmUp: *warmUpDuration, Duration: *loadDuration, ReplacesPausedLeader: *replacesPausedLeader}
 		if *seedCount == 1 {
 			_, _ = experiment.Run(*firstSeed, os.Stdout) // runExperiment reports the error.
 		}

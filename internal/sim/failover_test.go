@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
@@ -42,7 +41,7 @@ func TestEvidenceOfTheLeadersKernelDecidesTheWait(t *testing.T) {
 		{"none", 0, 10 * time.Millisecond, 0},
 		{"leader-killed", 0, slowWait, 1},
 		{"leader-exits-with-queued-batches", 0, slowWait, 1},
-		{"leader-vanishes", 50 * time.Millisecond, 2 * failover.SilentAllowance, 1},
+		{"leader-vanishes", 50 * time.Millisecond, 250 * time.Millisecond, 1},
 		{"leader-paused", toleratedPause - 50*time.Millisecond, toleratedPause + 20*time.Millisecond, 0},
 	} {
 		for index, measured := range measureFault(t, test.faultName, 1500*time.Millisecond, 10) {

@@ -35,6 +35,8 @@ type host struct {
 	cpu             cpuConditions
 	cpuChangeCount  int
 	isBusy          bool
+	// unreportedCPUTime is the cost of the inputs since a voter's last tick.
+	unreportedCPUTime time.Duration
 }
 
 func (h *host) getTime() clock.Instant { return h.cluster.now.Add(h.clockJump) }

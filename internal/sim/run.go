@@ -81,5 +81,6 @@ func drawSettings(random *rand.Rand) settings {
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
 		maxDiskDelay:   drawElement(random, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 		maxWakeupDelay: drawElement(random, 0, time.Millisecond, 5*time.Millisecond), hasLocalClients: random.IntN(5) == 0,
+		replacesPausedLeader: random.IntN(5) == 0,
 	}
 }

@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/slowleader"
 )
 
 const (
@@ -19,6 +19,8 @@ const (
 // stream is one direction of a TCP connection. It delivers in order, so later messages wait behind a lost one.
 type stream struct {
 	inFlight []streamMessage
+	// packets counts the segments since the sender last read it.
+	packets slowleader.PacketCounts
 }
 
 type streamMessage struct {
@@ -33,9 +35,16 @@ type streamMessage struct {
 func (n *network) sendOnStream(path route, payloadBytes int, transitTime time.Duration, deliveryRatio float64, deliver func()) {
 	c, s := n.cluster, &n.streams[path.from.index][path.to.index][path.channel]
 	added := streamMessage{arrivalAt: c.now.Add(transitTime), deliver: deliver}
+	segmentCount := 1 + payloadBytes/tcpSegmentBytes
+	s.packets.SentCount += uint64(segmentCount)
 	if deliveryRatio < 1 {
 		roundTrip := transitTime + n.getMeanDelay(path.reverse())
-		added.isLost = !c.drawChance(math.Pow(deliveryRatio, float64(1+payloadBytes/tcpSegmentBytes)))
+		for range segmentCount {
+			if !c.drawChance(deliveryRatio) {
+				added.isLost = true
+				s.packets.LostCount++
+			}
+		}
 		for count := 0; added.isLost && count < maxRetransmissionCount && (count == 0 || !c.drawChance(deliveryRatio)); count++ {
 			added.arrivalAt = added.arrivalAt.Add((roundTrip + minRetransmissionTimeout) << count)
 		}

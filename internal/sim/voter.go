@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/slowleader"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -74,7 +75,9 @@ func (v *voter) startVoter() {
 		v.applyReplicaInput(func(now clock.Instant) { v.node.ObserveMember(now, changed) })
 	})
 	v.applyReplicaInput(func(clock.Instant) {})
-	v.scheduleRepeatedly(raft.TickInterval, func() { v.applyReplicaInput(v.node.Tick) })
+	v.scheduleRepeatedly(raft.TickInterval, v.tickNode)
+	v.node.ReplacesPausedLeader = c.replacesPausedLeader
+	v.scheduleRepeatedly(slowleader.PacketCountInterval, v.reportPackets)
 	v.scheduleRepeatedly(backgroundInterval, v.runBackgroundWork)
 }
 
@@ -90,6 +93,9 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	}
 	for _, message := range effects.Replies {
 		v.sendMessage(sender, &message)
+	}
+	for _, probe := range effects.Probes {
+		v.sendProbe(probe)
 	}
 	for _, notice := range effects.Notices {
 		c.tracef("%s %s, term %d, peer %d", v.name, notice.Kind, notice.Term, notice.Peer)

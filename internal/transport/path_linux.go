@@ -13,6 +13,17 @@ func (c *Conn) IsLocal() bool {
 	return remote.IsLoopback() || remote.Equal(c.socket.LocalAddr().(*net.TCPAddr).IP)
 }
 
+// GetSegmentCounts returns how many segments with data the kernel has sent, and how many of them were
+// retransmissions that the peer has not reported as duplicates. Both are 0 for a closed connection.
+func (c *Conn) GetSegmentCounts() (sentCount, lostCount uint32) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			sentCount, lostCount = info.Data_segs_out, info.Total_retrans-info.Dsack_dups
+		}
+	})
+	return sentCount, lostCount
+}
+
 // GetKernelSilence returns how overdue the peer kernel's acknowledgement is, given that the caller
 // wrote sinceWrite ago. It is not positive while the peer's process is merely paused: its kernel
 // then acknowledges all that is in flight, and closes the window.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/event"
@@ -72,7 +73,7 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: raft.DefaultLimits,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, names, clock.Now(), image)
-	c.replica = c.node.Replica
+	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader
 	c.adoptClusterID()
 	return c
 }
@@ -86,6 +87,7 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 	c.adoptClusterID()
 	effects := c.node.TakeEffects(now)
 	conns := c.links.queueMessages(connArray[:0], &effects.Effects)
+	conns = c.links.queueProbes(conns, effects.Probes)
 	if len(effects.Writes) > 0 {
 		c.writes = append(c.writes, effects.Writes...)
 		c.writesQueued.Notify()
@@ -206,8 +208,10 @@ func (c *consensus) getLeadership() service.Leadership {
 func (c *consensus) runClock(ctx context.Context) {
 	ticker := time.NewTicker(raft.TickInterval)
 	defer ticker.Stop()
+	meter := cpuMeter{usedDuration: budget.GetCPUTime()}
 	for notify.Wait(ctx, ticker.C) {
-		c.applyInput(c.node.Tick)
+		usage := meter.measureUsage()
+		c.applyInput(func(now clock.Instant) { c.node.Tick(now, usage) })
 	}
 }
 
@@ -242,6 +246,12 @@ func (c *consensus) listElectionEvents() []service.ElectionEvent {
 }
 
 func (c *consensus) recordNotice(notice raft.Notice) {
+	if notice.Kind == raft.NoticeLeaderSlow {
+		evidence := c.node.SlowTransfer.Describe(c.names)
+		c.elections.RecordSlowLeader(notice.Term, evidence)
+		c.logger.Warn("transferring leadership, because this voter is slow", "term", notice.Term, "cause", evidence.Cause, "evidence", evidence.Describe())
+		return
+	}
 	c.elections.RecordNotice(notice, c.getName(notice.Peer))
 	c.logger.Info("election event", "event", notice.Kind, "term", notice.Term, "peer", c.getName(notice.Peer))
 }

@@ -180,6 +180,12 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 			}
 			continue
 		}
+		if frame.Kind == frameProbe {
+			if err := l.consensus.receiveProbe(id, frame.Payload); err != nil {
+				return err
+			}
+			continue
+		}
 		message, err := raft.DecodeMessage(frame.Payload)
 		if err != nil {
 			return err

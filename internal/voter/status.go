@@ -90,6 +90,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
 	}
 	c.addCommitBlockersLocked(status)
+	c.addSlowVotersLocked(status)
 	for id, name := range c.names {
 		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
 		listed.Address = cmp.Or(c.links.peers[id][laneControl].statedAddress, listed.Address)

@@ -8,17 +8,15 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// The redial delay starts low, because a dying process closes its sockets one at a time: its
+// redialBackoff starts low, because a dying process closes its sockets one at a time: its
 // listener can accept a redial and reset it, and only the next one is refused.
-const (
-	minRedialDelay = time.Millisecond
-	maxRedialDelay = 250 * time.Millisecond
-)
+var redialBackoff = backoff.Policy{Min: time.Millisecond, Max: 250 * time.Millisecond}
 
 // target is one period of watching one leader.
 type target struct {
@@ -40,13 +38,13 @@ func (w *Watcher) maintainConnection(ctx context.Context, leader *target) {
 	for {
 		start := time.Now()
 		w.runConnection(ctx, leader)
-		if time.Since(start) > maxRedialDelay {
+		if time.Since(start) > redialBackoff.Max {
 			delay = 0
 		}
 		if !notify.Sleep(ctx, delay) {
 			return
 		}
-		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
+		delay = redialBackoff.GetDelay(delay)
 	}
 }
 

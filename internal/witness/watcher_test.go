@@ -148,7 +148,7 @@ func TestDroppedSegmentsMeanASilentHostAndCauseARedial(t *testing.T) {
 		}
 	}
 	f.stopHeartbeats()
-	f.requireSuspicion(t, failover.ReasonHostSilent, failover.KernelSilent, failover.SilentAllowance)
+	f.requireSuspicion(t, failover.ReasonHostSilent, failover.KernelSilent, 300*time.Millisecond)
 	for range failover.ConnectionCount {
 		receiveValue(t, f.leaderConns)
 	}

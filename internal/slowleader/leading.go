@@ -1,0 +1,154 @@
+package slowleader
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/backoff"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+const (
+	// minSlowDuration precedes a trial, during which the leader must stay slow. Together they outlast the
+	// effect of one pause: delayWindow, and the backlog.
+	minSlowDuration = time.Second
+	// A pause of minIsolatedPause restarts minSlowDuration. Such pauses count by their total instead.
+	minIsolatedPause = 400 * time.Millisecond
+	// pauseEvidenceLifetime is how long after its own pause a leader acts on the total.
+	pauseEvidenceLifetime = 10 * time.Second
+	// minReportedDuration exceeds the time that a transfer takes if nothing prevents it.
+	minReportedDuration = 3 * time.Second
+	// trialTimeout includes the wait of the result in the candidate's queue.
+	trialTimeout = trialDuration + time.Second
+)
+
+// retryBackoff separates the attempts of one leader. A trial costs bandwidth, and a transfer that fails pauses appends.
+var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}
+
+// leading is the state of one term's leader.
+type leading struct {
+	// latest is the comparison at the last report.
+	latest Comparison
+	// slowSince is clock.Never unless some voter has been better at each report since then.
+	// eligibleSince also requires that neither the leader's CPU load nor a hold-down forbade a transfer.
+	slowSince, eligibleSince clock.Instant
+	// initialCommittedBytes is load.committedBytes at eligibleSince.
+	initialCommittedBytes  uint64
+	pauseEvidenceExpiresAt clock.Instant
+
+	// requested is the comparison before the trial that began at requestedAt. Its Cause is empty without one.
+	requested   Comparison
+	requestedAt clock.Instant
+	// failedCandidate is the voter of the last attempt, or raft.NoVoter.
+	failedCandidate raft.VoterID
+	retryAt         clock.Instant
+	retryDelay      time.Duration
+}
+
+func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {
+	if pause >= minPause {
+		l.pauseEvidenceExpiresAt = now.Add(pauseEvidenceLifetime)
+	}
+	if pause >= minIsolatedPause {
+		l.slowSince, l.eligibleSince, l.requested = clock.Never, clock.Never, Comparison{}
+	}
+}
+
+func (l *leading) finishAttempt(now clock.Instant, candidate raft.VoterID) {
+	if now.Sub(l.retryAt) > retryBackoff.Max {
+		l.retryDelay = 0
+	}
+	l.retryDelay = retryBackoff.GetDelay(l.retryDelay)
+	l.requested, l.failedCandidate, l.retryAt = Comparison{}, candidate, now.Add(l.retryDelay)
+}
+
+// SetLeading reports that this voter has started or stopped serving as the leader.
+func (p *Policy) SetLeading(isLeading bool) {
+	if p.leading = nil; isLeading {
+		p.leading = &leading{slowSince: clock.Never, eligibleSince: clock.Never, failedCandidate: raft.NoVoter}
+	}
+}
+
+// Decide returns a Comparison with a Cause if the leader should now transfer to its Alternative.
+// canSucceed reports whether a voter may take over.
+func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
+	l := p.leading
+	current := p.findAlternative(p.self, canSucceed)
+	if l.latest = current; current.Cause == "" {
+		l.slowSince = clock.Never
+	} else {
+		l.slowSince = min(l.slowSince, p.now)
+	}
+	if current.Cause == "" || p.load.isCPUBound() || p.GetHoldDown() > 0 {
+		l.eligibleSince = clock.Never
+		if l.requested.Cause != "" {
+			l.finishAttempt(p.now, l.requested.Alternative)
+		}
+		return Comparison{}
+	}
+	if l.eligibleSince == clock.Never {
+		l.eligibleSince, l.initialCommittedBytes = p.now, p.load.committedBytes
+	}
+	switch {
+	case p.now < l.retryAt:
+	case current.Cause == service.SlowPauses:
+		// A process that did not run was not delayed by its load, so no trial is needed.
+		l.finishAttempt(p.now, current.Alternative)
+		return current
+	case l.requested.Cause != "":
+		return p.checkTrial()
+	case p.now.Sub(l.eligibleSince) >= minSlowDuration:
+		l.requested, l.requestedAt = current, p.now
+		request := p.newProbe(current.Alternative)
+		request.IsUrgent, request.TrialID = true, uint64(p.now)
+		// The rate from before the leader became slow would be too low if a rise of the load is the cause.
+		bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
+		request.TrialBytesPerSecond = 1 + uint64(trialLoadFactor*bytesPerSecond)
+		p.probes = append(p.probes, request)
+	}
+	return Comparison{}
+}
+
+// checkTrial holds the candidate under load to the limit that the leader exceeded.
+func (p *Policy) checkTrial() Comparison {
+	l := p.leading
+	requested := l.requested
+	report := &p.peers[requested.Alternative].report
+	hasResult := report.TrialID == uint64(l.requestedAt)
+	if !hasResult && p.now.Sub(l.requestedAt) < trialTimeout {
+		return Comparison{}
+	}
+	l.finishAttempt(p.now, requested.Alternative)
+	isFast := hasResult && report.TrialDelay <= requested.alternative.getDelayLimit()
+	if !isFast || requested.Cause == service.SlowPacketLoss && lossFactor*p.getMaxLossRatio(requested.Alternative) > requested.slow.lossRatio {
+		return Comparison{}
+	}
+	return requested
+}
+
+// Obstacle is why a slow leader has not transferred.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	ObstacleNone Obstacle = iota
+	ObstacleHoldDown
+	ObstacleCPUBound
+	// ObstacleNoSuccessor means that the trials or the transfers have failed.
+	ObstacleNoSuccessor
+)
+
+// FindObstacle returns ObstacleNone unless this voter leads, and has been slow for minReportedDuration.
+func (p *Policy) FindObstacle() (Comparison, Obstacle) {
+	switch l := p.leading; {
+	case l == nil || l.slowSince > p.now.Add(-minReportedDuration):
+		return Comparison{}, ObstacleNone
+	case p.GetHoldDown() > 0:
+		return l.latest, ObstacleHoldDown
+	case p.load.isCPUBound():
+		return l.latest, ObstacleCPUBound
+	default:
+		return l.latest, ObstacleNoSuccessor
+	}
+}

@@ -1,0 +1,60 @@
+package slowleader
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/raft"
+)
+
+const (
+	// loadTimeConstant is how far back the averages of load reach.
+	loadTimeConstant = time.Second
+	// maxUtilization exceeds that of a process which runs half the time.
+	maxUtilization = 0.7
+	// maxBusyLateness is the share of the time for which a process's own work may delay its timer.
+	maxBusyLateness = 0.2
+)
+
+// rate is an exponential moving average of an amount for each second.
+type rate struct{ perSecond float64 }
+
+func (r *rate) addAmount(amount float64) { r.perSecond += amount / loadTimeConstant.Seconds() }
+
+func (r *rate) decayOver(elapsed time.Duration) {
+	r.perSecond *= math.Exp(-elapsed.Seconds() / loadTimeConstant.Seconds())
+}
+
+// load is the work of a leader, which would move to its successor.
+type load struct {
+	// committedBytes is a total.
+	committedBytes uint64
+	// utilization is the used share of the process's cores.
+	utilization rate
+	// The lateness of ticks is busy as far as the process used a core meanwhile, and otherwise idle.
+	busyLateness, idleLateness rate
+}
+
+// recordTick adds a tick that follows the previous one after elapsed.
+func (l *load) recordTick(elapsed time.Duration, usage CPUUsage) {
+	for _, average := range []*rate{&l.utilization, &l.busyLateness, &l.idleLateness} {
+		average.decayOver(elapsed)
+	}
+	lateness := max(0, elapsed-raft.TickInterval)
+	busyLateness := min(lateness, usage.Duration)
+	l.utilization.addAmount(usage.Duration.Seconds() / float64(max(1, usage.CoreCount)))
+	l.busyLateness.addAmount(busyLateness.Seconds())
+	l.idleLateness.addAmount((lateness - busyLateness).Seconds())
+}
+
+// isCPUBound reports whether the process's own work explains its delays.
+func (l *load) isCPUBound() bool {
+	return l.utilization.perSecond >= maxUtilization || l.busyLateness.perSecond >= max(maxBusyLateness, l.idleLateness.perSecond)
+}
+
+// CPUUsage is what the voter's process has used since the previous tick.
+type CPUUsage struct {
+	Duration time.Duration
+	// CoreCount is how many cores it may use at once.
+	CoreCount int
+}
