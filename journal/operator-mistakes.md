@@ -43,3 +43,6 @@ figure. So a tenth of the load moved, with one client for each gateway at least.
 
 CI ran 18 chosen scenarios, and the same 200 seeds each time. It now derives the lists. Its first run of all fuzz targets, at 20,000 inputs each,
 found that an archive index with a block count of 0 decoded as one block. Fuzzing is bounded by count, so a busy machine tests no less.
+
+The first run of all scenarios showed that `archive-small-disk-interrupted` and `-gap-closed` depended on timing. In 3 of 6 runs on a busy machine, the lagging voter crossed its gap of 80 MiB
+without the archive and without the checkpoint that they interrupt. Tails, followers' caches and the send window can hold 112 MiB together, which is the likely source, so the gap is now that much larger.

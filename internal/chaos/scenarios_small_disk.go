@@ -33,6 +33,9 @@ var (
 	expectUpload  = expectLeadersEnd("with the log archived", func(s service.Status) event.Offset { return s.Archive.EndOffset }, selectLeader)
 	expectCatchUp = expectLeadersEnd("caught up", func(s service.Status) event.Offset { return s.EndOffset }, selectVoters("BC"))
 
+	// isolateBeyondCaches makes B miss more than a member's tail (64 MiB), a follower's cache (32 MiB) and
+	// the leader's send window (16 MiB) hold together. B would otherwise need no checkpoint in some runs.
+	isolateBeyondCaches = chainSteps(injectFault(isolate, selectVoters("B")), appendFiller(112<<20))
 	// killDuringCopy ends the isolation of B. An outage of the archive keeps B from replaying its gap, whatever that is estimated at.
 	killDuringCopy = chainSteps(
 		injectFault(unmountArchive, selectNames(clientsName)), healFault(isolate),
@@ -71,7 +74,7 @@ var smallDiskScenarios = []Scenario{
 	),
 	newSmallDiskScenario("archive-small-disk-interrupted",
 		"A lagging voter is killed during its copy, and then the source of a replaced voter's copy is.",
-		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), injectFault(isolate, selectVoters("B")), expectRemoval(selectVoters("ACDE")),
+		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), isolateBeyondCaches, expectRemoval(selectVoters("ACDE")),
 		killDuringCopy, appendBulkDuring(chainSteps(
 			expectCopyAfter(healNewestFault, selectVoters("B")), expectStatus(isRecovered, selectVoters("B")),
 			injectFor(0, wipeDisk, selectVoters("C")), interruptCopy(selectVoters("C"), injectFault(kill, selectCopySource(selectVoters("C")))),
@@ -81,7 +84,7 @@ var smallDiskScenarios = []Scenario{
 	newSmallDiskScenario("archive-small-disk-gap-closed",
 		"A lagging voter is killed during its copy. When it returns, so has a voter whose larger window closes the gap.",
 		restartWithFlags(selectVoters("E"), "--local-window", "1GiB"), expectReadyCluster,
-		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("B")), injectFault(isolate, selectVoters("B")), expectRemoval(selectVoters("ACD")),
+		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("B")), isolateBeyondCaches, expectRemoval(selectVoters("ACD")),
 		injectFault(kill, selectVoters("E")), killDuringCopy, healMembers(selectVoters("E")), expectStatus(isRecovered, selectVoters("E")),
 		appendBulkDuring(expectCopyAfter(healNewestFault, selectVoters("B"))),
 	),
