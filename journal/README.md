@@ -67,6 +67,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [http-appends](http-appends.md): The cost of an append over HTTP
 - [http-uploads](http-uploads.md): Order, memory and parsing of JSON Lines uploads
 - [client-failover](client-failover.md): When the Go client changes server
+- [client-hedging](client-hedging.md): How the Go client leaves a slow or silent server, and shares its retries
 - [append-command](append-command.md): Request IDs of `quorlog append`
 - [kafka-producers](kafka-producers.md): Idempotent Kafka producers on request IDs
 - [kafka-routing](kafka-routing.md): Which member serves a Kafka client

@@ -4,6 +4,8 @@ These choices come from reasoning, and each has a test.
 
 ## Silence
 
+This section is about when a connection is closed. [client-hedging](client-hedging.md) covers the much earlier move to another server.
+
 | Option | Problem |
 |---|---|
 | Wait for the attempt's timeout | A paused gateway costs 5 s, and a long poll far more. |

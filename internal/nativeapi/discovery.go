@@ -2,6 +2,7 @@ package nativeapi
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	discoveryAddressesPerRole = 8
+	// discoveryAddressesPerRole leaves one sample in 43 million without a live member when a third have failed.
+	discoveryAddressesPerRole = 16
 	discoveryCacheLifetime    = time.Second
 	// leaderlessCacheLifetime is shorter, because joining members wait for their seeds to name a leader.
 	leaderlessCacheLifetime = 50 * time.Millisecond
@@ -32,7 +34,7 @@ func (c *discoveryCache) getSample(inspector service.Inspector) native.Discovery
 		members := inspector.ListMembers()
 		for _, index := range rand.Perm(len(members)) {
 			member := &members[index]
-			if member.State == service.Alive && len(addresses[member.Role]) < discoveryAddressesPerRole {
+			if isRecommended(member) && len(addresses[member.Role]) < discoveryAddressesPerRole {
 				addresses[member.Role] = append(addresses[member.Role], member.Address)
 			}
 		}
@@ -43,4 +45,10 @@ func (c *discoveryCache) getSample(inspector service.Inspector) native.Discovery
 		}
 	}
 	return c.sample
+}
+
+// isRecommended includes slow voters, which are a client's last choice in any case.
+func isRecommended(member *service.Member) bool {
+	delaysClients := func(impairment service.Impairment) bool { return impairment.Cause != service.ImpairmentUDPBlocked }
+	return member.State == service.Alive && (member.Role == service.RoleVoter || !slices.ContainsFunc(member.Impairments, delaysClients))
 }

@@ -1,0 +1,77 @@
+# Leaving a slow or silent server
+
+## The problem
+
+On separate machines, one vanished gateway host stalled its producers for 2.3 s, and a vanished zone for 6.3 s. A gateway that sent 300 ms late kept
+its producers for ever. The client left a server only after 2 s of silence. Without a quorum, 1,000 calls sent 10,100 requests.
+
+## What counts as evidence
+
+| Option | Verdict |
+|---|---|
+| Hedge an append that is later than usual | Reasoned. A pause of the leader makes all 9,000 producers dial and send twice, when the cluster can least afford it. An idle depot has too few samples. |
+| Ping every connection all the time | Reasoned. Detection in 100 ms costs 100,000 idle connections a million pings a second. |
+| **Ping when a reply is 50 ms late, and judge only the ping** | Chosen. The server answers a ping itself, as v0.1.0 does too. A healthy client on a local network sends none. |
+
+The handshake's discovery is the first sample, so a depot that has never appended already has a timeout. With pings that rare, a timeout that noise had raised
+would never fall again. So while it is above its lower bound, one call a second carries a ping.
+
+A paused process's kernel acknowledges the ping, up to 40 ms late. Counted as progress, that would restart the timeout, so only acknowledgements of a backlog count.
+
+## A warm second connection, or a dial on demand
+
+Only dialing on demand was built. A warm connection would save one handshake at each move, and add one to each connect, so its cost was measured by connecting twice as many clients.
+
+| | On demand | Warm |
+|---|---|---|
+| Handshake in a move, TLS on loopback, median and p99 | 1.4-2.0 ms and 4.7-5.8 ms; four round trips on a network | None |
+| 4,000 clients of one process connect and append at once | 1.6 s | 3.4 s (8,000 connections) |
+| A third of the gateways vanish | The next candidate is tried after 30 ms | A third of the spares are dead too, and need their own timeout and then the same dial |
+| A lossy link | The lost segment is usually repaired during the handshake, so nothing is hedged | A copy leaves at once |
+
+The handshake is also the measurement of the alternative. The client moves only if its server is still silent after it, or loses two more pings against it.
+
+## Several dead candidates
+
+A third of 9,000 producers lose their gateway with a zone, and the unluckiest meets about seven dead candidates in a row (derived). The usual delay between attempts doubles,
+to protect handshakes that lack CPU, and would take seconds for that. A host whose kernel does not answer costs no handshake, so it gets a short connect timeout and no doubling.
+With 8 addresses in a discovery, one list in 6,561 is all dead, which some producer would meet in many zone failures. It now has 16.
+
+Those timeouts do not count as failures of the candidates. If the client's own link is down, they would rank every gateway behind the voters.
+
+## Results
+
+5 voters, 18 gateways and 3 followers ran with TLS on one busy 32-core machine, with about 4,000 appends a second from 558 clients. Half of the blocking
+clients appended every 3 s on average. Each cell is the worst wait in ms of one run. Without a fault it was under 50.
+
+| Fault | Before | After | After, with members of v0.1.0 |
+|---|---|---|---|
+| A gateway is paused: busy, idle, producer, connecting | 2,521, 2,526, 2,178, 302 | 119, 117, 114, 157 | 171, 163, 147, 195 |
+| A gateway vanishes | 2,042, 2,054, 1,580, 322 | 118, 116, 116, 158 | 247, 269, 251, 195 |
+| A gateway sends 300 ms late | 833, 805, 891, 320, and no move | 134, 133, 116, 175 | 225, 135, 156, 184 |
+| The leader and 6 gateways vanish: busy, idle, producer | 3,272, 3,521, 3,364 | 323, 319, 329 | 315, 309, 325 |
+| The leader is paused for 900 ms | 923 | 929, with no dial | 942, with no dial |
+| A follower is paused: tail, read, move of a long poll | 2,075, 2,122, 2,024 | 85, 117, 208 | 103, 120, 234 |
+| A follower sends 300 ms late | 6,338, 311, over 3,000 | 122, 115, 138 | 130, 123, 166 |
+
+The machine was busier during the first and the last column. On links with 1% loss each way, round trips of 80 to 120 ms gave 83 dials and 1 hedge in 99,393 appends.
+Round trips of 160 to 240 ms gave 233 dials and 1 hedge in 99,948. Those dials include the one comparison of each client whose round trips exceed 150 ms.
+
+## The duplicate flag
+
+`Duplicate` is false if any answered copy says so. A duplicate receipt from the abandoned server waits for the hedge, which may be what stored the append. The opposite case
+stays true: to wait for the silent server would undo the move, and to guess false would report a caller's real repeat as new.
+
+## Retries
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Fail a call when the budget is empty, as gRPC does | Every failover would fail appends that succeed today. |
+| A tenth of a retry for each success | After an outage, 1,000 waiting calls would resume at about 11 a second. |
+| **Wait for the budget; 10 a second, and 2 for each success** | The resumed calls double in each round trip. `FailFast` serves callers that prefer the refusal. |
+
+A lost connection needs no budget, because all its calls must move at once. Neither do long polls and tails, which may not end for a minute and so would earn nothing.
+
+## Not solved
+
+A gateway that answers pings promptly, but whose own path to the leader is slow, looks like a slow leader. Discovery omits it once the cluster has judged it slow, but its present clients stay.
