@@ -50,6 +50,9 @@ func (a *attempt[Token]) addCopy() CopyID {
 	return CopyID{Attempt: a.id, Number: a.copyCount}
 }
 
+// isHedged reports whether the relay is still responsible for an attempt that has a direct copy too.
+func (a *attempt[Token]) isHedged() bool { return a.isRelayed && a.copyCount > 1 }
+
 // markAnswered reports whether the copy with that number was unanswered.
 func (a *attempt[Token]) markAnswered(number uint32) bool {
 	if number == a.copyCount && a.isLatestUnanswered {
@@ -117,6 +120,16 @@ func (t *attemptTable[Token]) getEarliest() *attempt[Token] {
 		return nil
 	}
 	return t.byDueTime[0]
+}
+
+// findOldestUnhedged returns the first attempt whose only copy is at the relay, or nil.
+func (t *attemptTable[Token]) findOldestUnhedged() (oldest *attempt[Token]) {
+	for _, a := range t.byDueTime {
+		if a.isRelayed && !a.isHedged() && (oldest == nil || a.id < oldest.id) {
+			oldest = a
+		}
+	}
+	return oldest
 }
 
 // listInOrder returns the attempts in the order of submission.

@@ -17,6 +17,7 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -62,7 +63,11 @@ type Forwarder[Token any] struct {
 	// urgentPingAt keeps the answers to an urgent ping from causing the next one.
 	urgentPingAt clock.Instant
 	// pingAt is when the voters are pinged, unless the route's voter sends a message first.
-	pingAt        clock.Instant
+	pingAt clock.Instant
+	// searchDelay is the last delay of searchBackoff, or 0 while there is a route.
+	searchDelay time.Duration
+	// routeLatency is fitted to the successful replies of voters.
+	routeLatency  phi.Model
 	lastAttemptID uint64
 	commit        event.Tip
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
@@ -74,6 +79,7 @@ type Forwarder[Token any] struct {
 	// relayName is the argument of SetRelay.
 	relayName       string
 	relay           relayLink
+	hedgeBudget     phi.HedgeBudget
 	authenticator   *Authenticator
 	bulk            bulkDetector
 	standby         standbyFilter
@@ -93,6 +99,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
 		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}},
 		relay:         noRelayLink,
+		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
@@ -166,7 +173,7 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.pingAt, f.relay.bypassAt)
+	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline())
 	if a := f.pending.getEarliest(); a != nil {
 		deadline = min(deadline, a.dueAt)
 	}

@@ -78,6 +78,7 @@ func (h *harness) collectEffects() {
 	}
 	if effects.PingsRelay && h.isRelayAnswering {
 		h.ReceivePong(h.now, Pong{PingTime: h.now, HasRoute: true})
+		h.collectEffects()
 	}
 	for _, voter := range effects.Pings {
 		if view, answers := h.pingAnswers[voter]; answers {

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/phi"
 )
 
 const (
-	// The voters are pinged when the route has been silent for busyPingDelay with attempts
+	// The voters are pinged when the route has been silent for getBusyPingDelay with attempts
 	// pending, or for idlePingDelay without. A healthy direct route therefore needs no pings.
+	// busyPingDelay applies until a latency is measured, and after a change of the route.
 	busyPingDelay = 200 * time.Millisecond
 	idlePingDelay = AnnouncementInterval + 250*time.Millisecond
 	// stallTimeout is how long a pinged voter may be silent. It outlasts the pauses that a leader
@@ -20,12 +23,26 @@ const (
 	// of 900 ms to 1.4 s.
 	kernelSilenceTimeout = 220 * time.Millisecond
 	probeInterval        = 125 * time.Millisecond
-	// A Tick that is late by ownPauseThreshold shows that this process was paused, and that
-	// answers may be waiting in its sockets.
-	ownPauseThreshold = 200 * time.Millisecond
+	// resumeDelay lets a process that was paused read the answers that wait in its sockets.
+	resumeDelay = 200 * time.Millisecond
 	// quorumLossDelay is about how long voters take to notice that they have lost the majority.
 	quorumLossDelay = time.Second
 )
+
+var (
+	// The lower bound exceeds the silence after which voters report Announcement.IsLeaderSilent.
+	routeLatencyBounds = phi.Bounds{MinTimeout: 150 * time.Millisecond, MaxTimeout: 400 * time.Millisecond, Threshold: 8}
+	// searchBackoff repeats the pings while attempts wait for a route. A voter that does not lead
+	// tells only when asked that it hears the leader again, or can be an intermediary again.
+	searchBackoff = backoff.Policy{Min: busyPingDelay, Max: idlePingDelay}
+)
+
+func (f *Forwarder[Token]) getBusyPingDelay() time.Duration {
+	if f.routeLatency.GetMean() == 0 {
+		return busyPingDelay
+	}
+	return f.routeLatency.GetTimeout()
+}
 
 // Connect reports a new connection to voter, which replaces any earlier one. The voter is
 // expected to send an announcement without being asked.
@@ -56,6 +73,9 @@ func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, 
 		f.urgentPingAt = now.Add(AnnouncementInterval / 2)
 		f.pingVoters(now)
 	}
+	if voter == f.route.voter {
+		f.hedgeOverdueAppend(now)
+	}
 	f.recordContact(now, voter)
 }
 
@@ -67,7 +87,7 @@ func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
 		return
 	}
 	if f.pending.hasUnrelayed() {
-		f.pingAt = now.Add(busyPingDelay)
+		f.pingAt = now.Add(f.getBusyPingDelay())
 	} else {
 		f.pingAt = now.Add(idlePingDelay)
 	}
@@ -81,7 +101,7 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 		return
 	}
 	f.route, f.routeStart, f.previousRouteFailedAt = selected, now, failedAt
-	f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+	f.pingAt, f.searchDelay = min(f.pingAt, now.Add(busyPingDelay)), 0
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
 		return
@@ -125,7 +145,10 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 		f.updateRoute(now, f.removeStalledLinks(now))
 	}
 	if now >= f.pingAt {
-		f.pingAt = now.Add(idlePingDelay)
+		if f.pingAt = now.Add(idlePingDelay); !f.route.exists() && f.pending.hasUnrelayed() {
+			f.searchDelay = searchBackoff.GetDelay(f.searchDelay)
+			f.pingAt = now.Add(f.searchDelay)
+		}
 		f.pingVoters(now)
 	}
 }
@@ -152,8 +175,8 @@ func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock
 		}
 		switch {
 		case now < l.stallAt:
-		case now.Sub(l.stallAt) >= ownPauseThreshold:
-			l.stallAt = now.Add(ownPauseThreshold)
+		case clock.MeasurePause(now, l.stallAt) > 0:
+			l.stallAt = now.Add(resumeDelay)
 		default:
 			if l.voter == f.route.voter {
 				if failedAt = l.lastMessageAt; failedAt < f.routeStart {

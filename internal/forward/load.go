@@ -62,6 +62,7 @@ func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {
+	f.routeLatency.Observe(latency)
 	f.smoothedLatency += (min(latency, flushesPerRoundTrip*maxFlushInterval) - f.smoothedLatency) / latencySmoothing
 }
 

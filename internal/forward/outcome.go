@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -13,10 +14,9 @@ const (
 	// maxReplyMargin, so that a refusal at the timeout arrives before the attempt ends as unknown.
 	replyMarginDivisor = 8
 	maxReplyMargin     = 200 * time.Millisecond
-	// The retry delay doubles with each copy, from 2 ms to 256 ms.
-	retryDelayUnit     = time.Millisecond
-	maxRetryDelayShift = 8
 )
+
+var retryBackoff = backoff.Policy{Min: 2 * time.Millisecond, Max: 256 * time.Millisecond}
 
 var (
 	errNoQuorum = &problem.Error{Code: problem.NoQuorum,
@@ -38,7 +38,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 		request := f.buildRequest(now, a)
 		request.IsIndirect = f.route.isIndirect
 		f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: request})
-		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+		f.pingAt = min(f.pingAt, now.Add(f.getBusyPingDelay()))
 	}
 }
 
@@ -63,10 +63,13 @@ func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Re
 // this attempt was lost or overtaken, because a leader or a connection failed.
 func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
-		if reply.Problem == nil {
+		switch {
+		case a.isHedged():
+			f.handleHedgeReply(now, a, reply)
+		case reply.Problem == nil:
 			f.observeLatency(now.Sub(a.sentAt))
 			f.handleSuccess(a, reply.Outcome)
-		} else {
+		default:
 			f.handleProblem(now, a, reply)
 		}
 	}
@@ -98,7 +101,7 @@ func (f *Forwarder[Token]) handleProblem(now clock.Instant, a *attempt[Token], r
 		f.router.excludeIntermediary(f.route.voter)
 		f.updateRoute(now, now)
 	case isMisrouted || code == problem.OutcomeUnknown || a.mayCommit():
-		delay := retryDelayUnit << min(a.copyCount, maxRetryDelayShift)
+		delay := retryBackoff.GetNthDelay(int(a.copyCount) - 1)
 		f.pending.setDueTime(a, min(now.Add(delay), a.deadline))
 	default:
 		f.finishAttempt(a, reply.Outcome)

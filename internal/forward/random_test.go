@@ -28,6 +28,9 @@ func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]
 		case action == 20 && seed%2 == 0:
 			h.connectRelay()
 			h.isRelayAnswering = random.IntN(2) == 0
+		case action == 19 && seed%4 == 0:
+			h.relay.latency.Observe(time.Millisecond) // Without a sample, no append is hedged.
+			h.advanceTime(maxRelayPingDelay)
 		case action < 3:
 			appendCount++
 			h.submitAppends(strconv.Itoa(appendCount))

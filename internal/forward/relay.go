@@ -3,24 +3,33 @@ package forward
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/phi"
 )
 
 // A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
 // leader handles fewer packets. It carries only first copies of appends. Who leads and what is
 // committed is learned only from voters.
 const (
-	// The relay is pinged when it has been silent for relayPingDelay with copies unanswered, and is
-	// bypassed if it then stays silent for relayPingTimeout. It answers pings itself, so a paused
-	// leader causes no bypass.
-	relayPingDelay   = 20 * time.Millisecond
-	relayPingTimeout = 40 * time.Millisecond
-	// A Tick that is late by relayTickTolerance shows that the answer may be waiting in the socket.
-	relayTickTolerance = 10 * time.Millisecond
+	// maxRelayPingDelay bounds how long copies wait for a timely reply before the relay is pinged. It
+	// answers pings itself, so a slow leader causes no bypass.
+	maxRelayPingDelay = 50 * time.Millisecond
+	// A relay is used only if its round trip is at most negligibleRoundTrip, or the latency without it.
+	// It is bypassed after two round trips above maxRelayRoundTrip.
+	negligibleRoundTrip = 20 * time.Millisecond
+	maxRelayRoundTrip   = 50 * time.Millisecond
 	// relayProbeInterval separates the pings of a bypassed relay.
 	relayProbeInterval = 250 * time.Millisecond
 	// relayRouteDelay is how much later than this member the relay may reach a leader.
 	relayRouteDelay = 150 * time.Millisecond
+)
+
+var (
+	relayLatencyBounds   = phi.Bounds{MinTimeout: 20 * time.Millisecond, MaxTimeout: time.Second, Threshold: 6}
+	relayRoundTripBounds = phi.Bounds{MinTimeout: 35 * time.Millisecond, MaxTimeout: 100 * time.Millisecond, Threshold: 6}
+	// bypassBackoff is how long a bypass lasts at least. It starts again after Max without one.
+	bypassBackoff = backoff.Policy{Min: relayProbeInterval, Max: 8 * time.Second}
 )
 
 // Pong is a relay's answer to a ping.
@@ -37,22 +46,45 @@ type relayLink struct {
 	name string
 	// isResponsive is true from a timely Pong until a bypass.
 	isResponsive bool
-	// pingAt and bypassAt are clock.Never unless scheduled.
-	pingAt, bypassAt clock.Instant
+	// latency is fitted to the receipts that the relay passes on, and roundTrip to its pongs.
+	latency, roundTrip phi.Model
+	previousRoundTrip  time.Duration
+	// pingAt and bypassAt are clock.Never unless scheduled. bypassAt belongs to the ping of pingedAt.
+	pingAt, bypassAt, pingedAt clock.Instant
 	// isBypassPostponed limits each ping to one postponement. A member whose every Tick is late
 	// would otherwise never bypass a paused relay.
 	isBypassPostponed bool
+	// The latest bypass lasts until bypassEnd at least, which is bypassDuration after its start.
+	bypassEnd      clock.Instant
+	bypassDuration time.Duration
 	// routeLossAt is when the relay began to report no route, or clock.Never.
 	routeLossAt clock.Instant
+	comparison  routeComparison
 }
 
-var noRelayLink = relayLink{pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never}
+var noRelayLink = relayLink{
+	latency: phi.NewModel(relayLatencyBounds), roundTrip: phi.NewModel(relayRoundTripBounds),
+	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, comparison: routeComparison{pingedAt: clock.Never, bypassAt: clock.Never},
+}
+
+func (r *relayLink) getPingDelay() time.Duration {
+	return min(r.latency.GetTimeout(), maxRelayPingDelay)
+}
+
+func (r *relayLink) getDeadline() clock.Instant {
+	return min(r.pingAt, r.bypassAt, r.comparison.bypassAt)
+}
 
 // SetRelay names the relay for new appends, or none if name is empty. The connection to any other
 // relay is closed once its copies are answered.
 func (f *Forwarder[Token]) SetRelay(name string) {
 	f.relayName = name
 	f.closeDrainedRelay()
+}
+
+// IsRelayUsable reports whether new appends may take the relay that SetRelay named.
+func (f *Forwarder[Token]) IsRelayUsable() bool {
+	return f.relay.isResponsive && f.relay.name == f.relayName
 }
 
 // ConnectRelay reports a connection to the relay called name, which replaces any earlier one.
@@ -91,10 +123,17 @@ func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
 // sent, and its replies prove nothing else about the log. A receipt or a conflict without the
 // leader's tag answers nothing, and causes a bypass.
 func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
+	isTimely := false
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
+		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < f.relay.getPingDelay()
 		f.handleRelayReply(now, a, reply)
 	}
-	f.recordRelayContact(now)
+	if relay := &f.relay; isTimely {
+		f.recordRelayContact(now)
+	} else if relay.bypassAt != clock.Never {
+		// A relay that sends late also sends steadily, so only the pong clears it. That may be queued behind a backlog's replies.
+		relay.bypassAt = max(relay.bypassAt, min(now.Add(relay.roundTrip.GetTimeout()), relay.pingedAt.Add(relayRoundTripBounds.MaxTimeout)))
+	}
 	f.closeDrainedRelay()
 }
 
@@ -107,22 +146,40 @@ func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token]
 		}
 	case !a.markAnswered(1):
 	case reply.Problem == nil:
+		if a.copyCount == 1 {
+			f.relay.latency.Observe(now.Sub(a.sentAt))
+		}
 		f.finishAttempt(a, Outcome{Receipt: reply.Receipt})
 	default:
+		isHedged := a.isHedged()
 		f.pending.setRelayed(a, false)
-		f.handleProblem(now, a, reply)
+		// A hedge's answer was not acted on, and a change of the route did not resend it.
+		if f.handleProblem(now, a, reply); isHedged && f.pending.byID[a.id] != nil {
+			f.sendCopy(now, a)
+		}
 	}
 }
 
 // ReceivePong handles the relay's answer to a ping.
 func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
-	relay := &f.relay
-	switch {
-	case relay.name == "":
+	relay, roundTrip := &f.relay, now.Sub(pong.PingTime)
+	if relay.name == "" {
+		return
+	}
+	// A relay whose round trip is near its timeout would be bypassed again and again.
+	isNear := roundTrip <= min(max(negligibleRoundTrip, f.smoothedLatency), maxRelayRoundTrip)
+	if relay.isResponsive || isNear {
+		relay.roundTrip.Observe(roundTrip)
+	}
+	// The timeouts would follow a delay that grows gradually.
+	isFar := min(roundTrip, relay.previousRoundTrip) > maxRelayRoundTrip
+	switch relay.previousRoundTrip = roundTrip; {
+	case isFar && relay.isResponsive:
+		f.bypassRelay(now)
 	case pong.HasRoute:
-		// A relay whose round trip is near relayPingTimeout would be bypassed again and again.
-		relay.isResponsive = relay.isResponsive || now.Sub(pong.PingTime) <= relayPingTimeout/2
+		relay.isResponsive = relay.isResponsive || isNear && now >= relay.bypassEnd
 		relay.routeLossAt = clock.Never
+		f.startRouteComparison(now)
 	case relay.isResponsive:
 		relay.routeLossAt = min(relay.routeLossAt, now)
 		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
@@ -139,33 +196,35 @@ func (f *Forwarder[Token]) recordRelayContact(now clock.Instant) {
 	}
 	f.relay.pingAt, f.relay.bypassAt = clock.Never, clock.Never
 	if f.pending.relayedCount > 0 {
-		f.relay.pingAt = now.Add(relayPingDelay)
+		f.relay.pingAt = now.Add(f.relay.getPingDelay())
 	}
 }
 
 func (f *Forwarder[Token]) canRelay(a *attempt[Token]) bool {
-	return a.mayUseRelay && a.copyCount == 0 && f.relay.isResponsive && f.relay.name == f.relayName
+	return a.mayUseRelay && a.copyCount == 0 && f.IsRelayUsable()
 }
 
 func (f *Forwarder[Token]) sendToRelay(now clock.Instant, a *attempt[Token]) {
 	f.effects.RelaySends = append(f.effects.RelaySends, f.buildRequest(now, a))
 	a.wasRelayed = true
 	f.pending.setRelayed(a, true)
-	if f.relay.bypassAt == clock.Never {
-		f.relay.pingAt = min(f.relay.pingAt, now.Add(relayPingDelay))
+	f.hedgeBudget.RecordRequest()
+	if f.relay.bypassAt == clock.Never && f.relay.pingAt == clock.Never {
+		f.relay.pingAt = now.Add(f.relay.getPingDelay())
 	}
 }
 
 func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
+	f.tickRouteComparison(now)
 	relay := &f.relay
 	switch {
-	case now >= relay.bypassAt && now.Sub(relay.bypassAt) >= relayTickTolerance && !relay.isBypassPostponed:
-		relay.bypassAt, relay.isBypassPostponed = now.Add(relayTickTolerance), true
+	case clock.MeasurePause(now, relay.bypassAt) > 0 && !relay.isBypassPostponed:
+		relay.bypassAt, relay.isBypassPostponed = now.Add(relayRoundTripBounds.MinTimeout), true
 	case now >= relay.bypassAt:
 		f.bypassRelay(now)
 	case now >= relay.pingAt && relay.isResponsive:
-		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relayPingTimeout)
-		relay.isBypassPostponed = false
+		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relay.roundTrip.GetTimeout())
+		relay.pingedAt, relay.isBypassPostponed = now, false
 	case now >= relay.pingAt:
 		f.effects.PingsRelay, relay.pingAt = true, now.Add(relayProbeInterval)
 	}
@@ -174,7 +233,13 @@ func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
 // bypassRelay resends the relayed attempts on the route. Their first copies stay unanswered, so a
 // refusal of the second is not final.
 func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
-	f.relay.isResponsive, f.relay.pingAt, f.relay.bypassAt = false, now.Add(relayProbeInterval), clock.Never
+	relay := &f.relay
+	if now.Sub(relay.bypassEnd) > bypassBackoff.Max {
+		relay.bypassDuration = 0
+	}
+	relay.bypassDuration = bypassBackoff.GetDelay(relay.bypassDuration)
+	relay.bypassEnd = now.Add(relay.bypassDuration)
+	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.comparison = false, relay.bypassEnd, clock.Never, noRelayLink.comparison
 	if f.pending.relayedCount == 0 {
 		return
 	}

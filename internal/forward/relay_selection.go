@@ -24,17 +24,20 @@ type relayCandidate struct {
 }
 
 // SelectRelay returns the relay of the gateway called self. It returns the zero Endpoint if self
-// is a relay, or is not among gateways. Gateways with the same list agree on the set of relays.
+// is a relay, is not among gateways, or avoids every relay. Gateways with the same list agree on the set of relays.
 //
 // The hosts with the most gateways get the relays, because a hop within a host costs no packet.
 // Rendezvous hashing assigns the gateways, so that a change of one relay moves few of the others.
-func SelectRelay(self string, gateways []service.Endpoint) service.Endpoint {
+func SelectRelay(self string, gateways []service.Endpoint, avoidedNames ...string) service.Endpoint {
 	selfIndex := slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return gateway.Name == self })
 	if selfIndex < 0 {
 		return service.Endpoint{}
 	}
 	relays := listRelays(gateways)
 	if slices.ContainsFunc(relays, func(relay relayCandidate) bool { return relay.Name == self }) {
+		return service.Endpoint{}
+	}
+	if relays = slices.DeleteFunc(relays, func(relay relayCandidate) bool { return slices.Contains(avoidedNames, relay.Name) }); len(relays) == 0 {
 		return service.Endpoint{}
 	}
 	isRemote := func(relay relayCandidate) bool { return relay.GetHost() != gateways[selfIndex].GetHost() }

@@ -42,10 +42,10 @@ func TestSilentRelayIsBypassedUntilItAnswersInTime(t *testing.T) {
 	h.isRelayAnswering = false
 	h.submitAppends("x", "y")
 	h.requireSends(testRelay, "x", "y")
-	h.advanceTime(relayPingDelay + relayPingTimeout)
+	h.advanceTime(maxRelayPingDelay + relayRoundTripBounds.MinTimeout)
 	h.answerCopy(h.requireSends("a", "x", "y")[1], problem.Overloaded)
 	h.requirePending("y")
-	h.ReceivePong(h.now, Pong{PingTime: h.now.Add(-relayPingTimeout), HasRoute: true})
+	h.ReceivePong(h.now, Pong{PingTime: h.now.Add(-2 * negligibleRoundTrip), HasRoute: true})
 	h.submitAppends("after-late-pong")
 	h.isRelayAnswering = true
 	h.advanceTime(relayProbeInterval)
@@ -58,7 +58,7 @@ func TestOwnPauseCausesNoBypass(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.isRelayAnswering = false
 	h.submitAppends("x")
-	h.advanceTime(relayPingDelay)
+	h.advanceTime(maxRelayPingDelay)
 	h.Tick(h.now.Add(100 * time.Millisecond))
 	h.collectEffects()
 	h.requireSends(testRelay, "x")
@@ -69,9 +69,9 @@ func TestMemberWhoseTicksAreAllLateBypassesASilentRelay(t *testing.T) {
 	h.isRelayAnswering = false
 	h.submitAppends("x")
 	h.requireSends(testRelay, "x")
-	h.advanceTime(relayPingDelay)
+	h.advanceTime(maxRelayPingDelay)
 	for range 2 {
-		h.now = h.relay.bypassAt.Add(relayTickTolerance)
+		h.now = h.relay.bypassAt.Add(100 * time.Millisecond)
 		h.Tick(h.now)
 	}
 	h.collectEffects()
@@ -82,7 +82,7 @@ func TestRelayFailureCausesDirectResend(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.submitAppends("x", "y")
 	h.answerCopy(h.requireSends(testRelay, "x", "y")[0], problem.NoQuorum)
-	h.advanceTime(2 * retryDelayUnit)
+	h.advanceTime(retryBackoff.Min)
 	h.requireSends("a", "x")
 	h.DisconnectRelay(h.now)
 	h.submitAppends("z")

@@ -13,6 +13,10 @@ import (
 // load to the election.
 const indirectDelay = 300 * time.Millisecond
 
+// successorDelay replaces indirectDelay when another voter reports a new leader. That leader is
+// alive, and tells every member that it can reach within this time.
+const successorDelay = 100 * time.Millisecond
+
 // route is a path to the leader of term. The zero value means that there is none.
 type route struct {
 	term  event.Term
@@ -69,7 +73,10 @@ func (r *router) removeLink(voter string, failedAt clock.Instant) {
 func (r *router) setView(now clock.Instant, l *link, view Announcement) {
 	l.view = view
 	if view.Leader != "" && view.Term > r.term {
-		r.term, r.leader, r.indirectStart = view.Term, view.Leader, now.Add(indirectDelay)
+		if r.indirectStart = now.Add(successorDelay); r.term == 0 {
+			r.indirectStart = now.Add(indirectDelay) // The first dial of the leader may still run.
+		}
+		r.term, r.leader = view.Term, view.Leader
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 // SelectStandbyRelay is SelectRelay while the leader is not busy. A sudden peak fills the leader's
 // queues before it can tell hundreds of gateways, so each keeps a connection to its relay and
 // decides by its own rate. That is often a false positive, so the relay must be on the same host.
-func SelectStandbyRelay(self string, gateways []service.Endpoint) service.Endpoint {
+func SelectStandbyRelay(self string, gateways []service.Endpoint, avoidedNames ...string) service.Endpoint {
 	if len(gateways) <= maxRelayCount {
 		return service.Endpoint{}
 	}
-	relay := SelectRelay(self, gateways)
+	relay := SelectRelay(self, gateways, avoidedNames...)
 	isSelfOnRelayHost := func(gateway service.Endpoint) bool {
 		return gateway.Name == self && gateway.GetHost() == relay.GetHost()
 	}

@@ -48,6 +48,7 @@ func (s *gossipSwitch) runWhileJoined(ctx context.Context, run func(context.Cont
 
 func (h *Host) runGossip(ctx context.Context) {
 	if h.selectCluster(ctx) {
+		defer StartComponent(h.searchLostLeader)()
 		h.gossip.runWhileJoined(ctx, h.Membership.Run)
 	}
 }

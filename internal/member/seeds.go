@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,11 @@ const (
 	electionAllowance = 3 * time.Second
 )
 
-var surveyBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
+var (
+	surveyBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
+	// searchBackoff is slower, because all members lose their leader together.
+	searchBackoff = backoff.Policy{Min: 2 * time.Second, Max: 8 * time.Second}
+)
 
 // seedReport is the answer of one address in --join.
 type seedReport struct {
@@ -89,8 +94,7 @@ func chooseCluster(reports []seedReport, seedCount int) (choice seedChoice) {
 // the seeds of two clusters would merge their member lists, and the first leader to answer would win.
 // It returns false if ctx ends first.
 func (h *Host) selectCluster(ctx context.Context) bool {
-	addresses := slices.Compact(slices.Sorted(slices.Values(h.Config.JoinAddresses)))
-	addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == h.Config.AdvertiseAddress })
+	addresses := h.listSeedAddresses()
 	electionEnd := time.Now().Add(electionAllowance)
 	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
 		reports := h.surveySeeds(ctx, addresses)
@@ -107,6 +111,34 @@ func (h *Host) selectCluster(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+func (h *Host) listSeedAddresses() []string {
+	addresses := slices.Compact(slices.Sorted(slices.Values(h.Config.JoinAddresses)))
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == h.Config.AdvertiseAddress })
+}
+
+// searchLostLeader asks the seeds for their leader whenever the uplink has lost its own, until ctx
+// ends. That finds a cluster whose voters have all moved.
+func (h *Host) searchLostLeader(ctx context.Context) {
+	addresses := h.listSeedAddresses()
+	for delay := searchBackoff.Min; len(addresses) > 0 && notify.Sleep(ctx, backoff.AddJitter(delay, rand.Float64())); {
+		if !h.Uplink.HasLostLeader() {
+			delay = searchBackoff.Min
+			continue
+		}
+		delay = searchBackoff.GetDelay(delay)
+		choice := chooseCluster(h.surveySeeds(ctx, addresses), len(addresses))
+		if _, isAccepted := h.acceptedSeeds.Load(choice.chosen.address); choice.confirmsLeader(isAccepted) {
+			h.Uplink.SuggestVoters([]service.Endpoint{choice.chosen.origin.Leader})
+		}
+	}
+}
+
+// confirmsLeader reports whether a running member may try the chosen leader. A seed in a copy of the
+// cluster may be the only one that answers, so a minority counts only if isAccepted: if it has agreed before.
+func (c seedChoice) confirmsLeader(isAccepted bool) bool {
+	return c.chosen.origin != nil && (c.isFinal || isAccepted && !c.isTied && !c.isOutnumbered)
 }
 
 func (h *Host) adoptChoice(choice seedChoice, reports []seedReport) {

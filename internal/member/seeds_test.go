@@ -47,3 +47,22 @@ func TestChooseCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMajorityOrAnAcceptedSeedConfirmsALeader(t *testing.T) {
+	following := seedReport{clusterID: event.ClusterID{1}, origin: &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "new"}}}
+	leaderless := seedReport{clusterID: event.ClusterID{1}}
+	for name, test := range map[string]struct {
+		reports              []seedReport
+		isAccepted, expected bool
+	}{
+		"majority":                      {reports: []seedReport{following, following}, expected: true},
+		"lone unknown seed":             {reports: []seedReport{following}},
+		"lone accepted seed":            {reports: []seedReport{following}, isAccepted: true, expected: true},
+		"accepted seed beside election": {reports: []seedReport{following, leaderless}, isAccepted: true},
+		"no answer":                     {isAccepted: true},
+	} {
+		if isConfirmed := chooseCluster(test.reports, 3).confirmsLeader(test.isAccepted); isConfirmed != test.expected {
+			t.Errorf("%s: confirmsLeader = %t, expected %t", name, isConfirmed, test.expected)
+		}
+	}
+}

@@ -3,27 +3,29 @@ package uplink
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
 // Gossip gives a name to the first process that claims it, which may be a duplicate or a member of
-// a copy of the cluster. A member therefore dials the addresses that the voters themselves state.
+// a copy of the cluster. No message tells an idle cluster's copy from its successor, so a member dials
+// the addresses that the voters themselves state, and those of SuggestVoters if it reaches no leader.
+// Gossip's addresses apply only while none is stated.
 
-const (
-	// gossipFallbackDelay is how long no leader must be known before gossip's address of an
-	// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
-	gossipFallbackDelay = 2 * time.Second
-	// A process that does not confirm the leadership that other voters report of its name is
-	// redialed after a delay, which doubles because a new leader may be slow to commit.
-	minDisputeDelay = time.Second
-	maxDisputeDelay = 16 * time.Second
-)
+// leaderLossDelay is how long no leader must be known before the suggested address of an
+// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
+const leaderLossDelay = 2 * time.Second
+
+// disputeBackoff delays the redial of a process that does not confirm the leadership that other
+// voters report of its name. A new leader may be slow to commit.
+var disputeBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
 
 var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
 
@@ -33,6 +35,8 @@ type statedAddresses struct {
 	encoded string
 	term    event.Term
 	byName  map[string]string
+	// suggested holds the addresses from SuggestVoters.
+	suggested map[string]string
 }
 
 // encodeVoterAddresses returns NAME=ADDRESS,... for the voters that have an address.
@@ -67,13 +71,49 @@ func (c *Client) SetOrigin(voters []service.Endpoint, commit event.Tip) {
 	}
 }
 
+// SuggestVoters names addresses to try if the stated ones lead to no leader. They must come from
+// this process's own replica or from the addresses in --join, and never from gossip.
+func (c *Client) SuggestVoters(voters []service.Endpoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, voter := range voters {
+		if voter.Address != "" && voter.Address != c.stated.suggested[voter.Name] {
+			c.stated.suggested[voter.Name] = voter.Address
+			c.RefreshVoters()
+		}
+	}
+}
+
+// HasLostLeader reports whether no leader has been known for longer than a failover takes.
+func (c *Client) HasLostLeader() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasLostLeaderLocked()
+}
+
+func (c *Client) hasLostLeaderLocked() bool {
+	return !c.forwarder.GetLeadership().HasQuorum && clock.Now().Sub(c.leaderSeenAt) >= leaderLossDelay
+}
+
+// describeIgnoredAddressLocked returns "" unless only gossip knows another address of a voter that is needed.
+func (c *Client) describeIgnoredAddressLocked(link *voterLink) string {
+	if link.conn != nil || link.gossipAddress == "" || link.gossipAddress == link.address ||
+		link.gossipAddress == c.stated.suggested[link.name] || !c.hasLostLeaderLocked() {
+		return ""
+	}
+	return fmt.Sprintf("gossip lists %s at %s, which no voter and no address in --join confirms; if all voters have moved, restart this member with their new addresses",
+		link.name, link.gossipAddress)
+}
+
 // ListVoters returns the voters at the addresses that this member dials, sorted by name.
 func (c *Client) ListVoters() []service.Endpoint {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	voters := make([]service.Endpoint, 0, len(c.links))
 	for _, link := range c.links {
-		voters = append(voters, service.Endpoint{Name: link.name, Address: link.address})
+		if link.address != "" {
+			voters = append(voters, service.Endpoint{Name: link.name, Address: link.address})
+		}
 	}
 	slices.SortFunc(voters, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
 	return voters
@@ -85,7 +125,7 @@ func (c *Client) GetOrigin() *service.Origin {
 	defer c.mutex.Unlock()
 	leadership := c.forwarder.GetLeadership()
 	link := c.links[leadership.Leader]
-	if link == nil {
+	if link.getAddress() == "" {
 		return nil
 	}
 	return &service.Origin{Leader: service.Endpoint{Name: link.name, Address: link.address}, Commit: leadership.Commit}
@@ -103,28 +143,31 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 		c.stated.replaceAddresses(received.voterAddresses)
 	}
 	for _, link := range c.links {
-		hasChanged, link.usesGossip = hasChanged || link.usesGossip, false
+		hasChanged, link.usesSuggestion = hasChanged || link.usesSuggestion, false
 	}
 	if hasChanged {
 		c.RefreshVoters()
 	}
 }
 
+// selectAddressLocked returns "" for a voter that only gossip knows, once addresses are stated.
 func (c *Client) selectAddressLocked(link *voterLink) string {
-	if link.usesGossip {
+	stated, suggested := c.stated.byName[link.name], c.stated.suggested[link.name]
+	switch {
+	case len(c.stated.byName) == 0:
 		return cmp.Or(link.gossipAddress, link.address)
+	case link.usesSuggestion:
+		return cmp.Or(suggested, stated, link.address)
 	}
-	return cmp.Or(c.stated.byName[link.name], link.gossipAddress, link.address)
+	return cmp.Or(stated, suggested, link.address)
 }
 
-// alternateAddress follows a failed attempt to use link. Without an anchor, nothing could tell
-// whether gossip leads to this cluster, and only a process that is no voter takes that risk.
+// alternateAddress follows a failed attempt to use link.
 func (c *Client) alternateAddress(link *voterLink) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hasLostLeader := !c.forwarder.GetLeadership().HasQuorum && clock.Now().Sub(c.leaderSeenAt) >= gossipFallbackDelay
-	if hasLostLeader && (!c.config.IsVoter || c.getAnchorLocked().Index > 0) {
-		link.usesGossip = !link.usesGossip
+	if c.hasLostLeaderLocked() {
+		link.usesSuggestion = !link.usesSuggestion
 		link.address = c.selectAddressLocked(link)
 	}
 }
@@ -140,8 +183,8 @@ func (c *Client) checkLeaderProcessLocked(now clock.Instant, voter string, recei
 	case leader.admission.latest.Leader == leader.name && leader.admission.latest.Term >= term:
 	case leader.disputedTerm != term:
 		leader.disputedTerm, leader.disputedAt = term, now
-	case now.Sub(leader.disputedAt) >= max(leader.disputeDelay, minDisputeDelay):
-		leader.disputedAt, leader.disputeDelay = now, min(2*max(leader.disputeDelay, minDisputeDelay), maxDisputeDelay)
+	case now.Sub(leader.disputedAt) >= disputeBackoff.GetDelay(leader.disputeDelay):
+		leader.disputedAt, leader.disputeDelay = now, disputeBackoff.GetDelay(leader.disputeDelay)
 		leader.disconnect(errLeadershipDisputed)
 	}
 }

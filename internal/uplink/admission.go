@@ -103,13 +103,15 @@ func (c *Client) checkTipReplyLocked(link *voterLink, stated event.Tip) error {
 	return nil
 }
 
-// ListWarnings names the voters that are not used because they hold another history.
+// ListWarnings names the voters that are not used because they hold another history, or may do so.
 func (c *Client) ListWarnings() (warnings []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, link := range c.links {
 		if link.foreignAddress != "" {
 			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: link.name, Address: link.foreignAddress}))
+		} else if warning := c.describeIgnoredAddressLocked(link); warning != "" {
+			warnings = append(warnings, warning)
 		}
 	}
 	slices.Sort(warnings)

@@ -2,8 +2,10 @@ package uplink
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
@@ -76,7 +78,48 @@ func TestStatedAddressesOverrideGossip(t *testing.T) {
 	}
 }
 
-func TestGossipLeadsToVotersThatHaveAllMoved(t *testing.T) {
+func TestMemberWithoutLeaderIgnoresCopyThatGossipLists(t *testing.T) {
+	t.Parallel()
+	cluster, duplicate := newTestCluster(t), newTestCluster(t)
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	gateway := cluster.startGateway(t.Context())
+	duplicate.setCommit(cluster.voters["a"].getLeadership().Commit)
+	duplicate.electLeader("b")
+	for _, voter := range cluster.voters {
+		voter.stop()
+	}
+	cluster.mutex.Lock()
+	cluster.endpoints = duplicate.listVoters()
+	cluster.mutex.Unlock()
+	gateway.RefreshVoters()
+	result := make(chan error, 1)
+	gateway.Append(makeAppend("second", 1), time.Now().Add(2*leaderLossDelay), func(_ event.Receipt, err error) { result <- err })
+	if err := <-result; err == nil || duplicate.voters["b"].gatewayConn.Load() != nil {
+		t.Errorf("the append returned %v, expected an error and no connection to the copy", err)
+	}
+	if warnings := gateway.ListWarnings(); len(warnings) != 3 || !strings.Contains(warnings[0], duplicate.listVoters()[0].Address) {
+		t.Errorf("the warnings are %q, expected the address of each of the copy's voters", warnings)
+	}
+}
+
+func TestRemainingVoterAnnouncesLeaderAtNewAddress(t *testing.T) {
+	cluster := newTestCluster(t)
+	voters := cluster.listVoters()
+	cluster.statedVoters.Store(&voters)
+	gateway := cluster.newClient("gateway")
+	gateway.config.ListVoters = func() []service.Endpoint { return voters[:1] }
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	requireOffset(t, startAppend(gateway, "first"), 0)
+	for _, name := range []string{"a", "b"} {
+		cluster.voters[name].stop()
+		cluster.startVoter(name, testClusterID)
+	}
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	cluster.electLeader("b")
+	requireOffset(t, startAppend(gateway, "second"), 1)
+}
+
+func TestSuggestionLeadsToVotersThatHaveAllMoved(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.statedVoters.Store(new(cluster.listVoters()))
 	gateway := cluster.startGateway(t.Context())
@@ -86,7 +129,7 @@ func TestGossipLeadsToVotersThatHaveAllMoved(t *testing.T) {
 	}
 	cluster.statedVoters.Store(new(cluster.listVoters()))
 	cluster.electLeader("b")
-	gateway.RefreshVoters()
+	gateway.SuggestVoters(cluster.listVoters()[1:2])
 	waitUntil(t, "the gateway dials the new addresses", func() bool {
 		return gateway.GetLeadership().Leader == "b" && slices.Equal(gateway.ListVoters(), cluster.listVoters())
 	})

@@ -154,7 +154,10 @@ func (s *Server) refreshLatest() {
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
 	s.latest.clusterID, s.latest.featureLevel = s.config.Identity.ClusterID(), s.config.Identity.FeatureLevel()
-	s.latest.voterAddresses = encodeVoterAddresses(s.config.Leader.ListVoters())
+	voters := s.config.Leader.ListVoters()
+	if s.latest.voterAddresses = encodeVoterAddresses(voters); s.latest.voterAddresses != previous.voterAddresses {
+		s.config.Client.SuggestVoters(voters)
+	}
 	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
 	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold
 	previous.Commit, previous.IsLeaderSilent = s.latest.Commit, s.latest.IsLeaderSilent

@@ -84,6 +84,7 @@ func NewClient(config ClientConfig) *Client {
 		votersChanged: notify.NewSignal(),
 		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
 		links:         map[string]*voterLink{},
+		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),
 		routeWindow:   new(overload.Window),

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
@@ -26,10 +27,6 @@ const (
 	// it comes to exceed any round trip.
 	minConnectTimeout    = 50 * time.Millisecond
 	connectTimeoutGrowth = 8
-	// The redial delay doubles from minRedialDelay, which keeps hundreds of members from dialing
-	// a dead leader during the election. It stays there for a voter that this member needs.
-	minRedialDelay = 250 * time.Millisecond
-	maxRedialDelay = 4 * time.Second
 	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
 	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
 	replicaRedialDelay = 2 * time.Second
@@ -37,7 +34,12 @@ const (
 	sendQueueBytes = 2 * forward.DefaultMaxPendingBytes
 )
 
+// redialBackoff's minimum keeps hundreds of members from dialing a dead leader during the election.
+// The delay stays there for a voter that this member needs.
+var redialBackoff = backoff.Policy{Min: 250 * time.Millisecond, Max: 4 * time.Second}
+
 var (
+	errElected        = errors.New("the voter was elected during the dial")
 	errStalled        = errors.New("the voter did not answer a ping")
 	errAddressChanged = errors.New("the voter has a new address")
 )
@@ -48,9 +50,9 @@ type voterLink struct {
 	// redialNow interrupts the delay between dials.
 	redialNow notify.Signal
 
-	// address is dialed. It is gossipAddress if usesGossip is set, or if the voters have stated none.
+	// address is dialed unless it is empty; see selectAddressLocked.
 	address, gossipAddress string
-	usesGossip             bool
+	usesSuggestion         bool
 	// foreignAddress is where a process with this name last showed another history, until one is admitted.
 	foreignAddress string
 	// The connected process has denied since disputedAt that it leads disputedTerm.
@@ -62,8 +64,16 @@ type voterLink struct {
 	conn      *transport.Conn
 	window    overload.Window
 	admission admission
-	// disconnect ends the current dial or connection. It never blocks.
+	// disconnect ends the current dial or connection. It never blocks, and is nil until there is an address.
 	disconnect context.CancelCauseFunc
+}
+
+// getAddress returns "" if l is nil.
+func (l *voterLink) getAddress() string {
+	if l == nil {
+		return ""
+	}
+	return l.address
 }
 
 func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
@@ -72,9 +82,7 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 	defer c.mutex.Unlock()
 	ensureLink := func(name string) *voterLink {
 		if c.links[name] == nil {
-			link := &voterLink{name: name, redialNow: notify.NewSignal(), disconnect: func(error) {}}
-			c.links[name] = link
-			group.Go(func() { c.maintainLink(ctx, link) })
+			c.links[name] = &voterLink{name: name, redialNow: notify.NewSignal()}
 		}
 		return c.links[name]
 	}
@@ -84,19 +92,27 @@ func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
 	for name := range c.stated.byName {
 		ensureLink(name)
 	}
+	for name := range c.stated.suggested {
+		ensureLink(name)
+	}
 	for _, link := range c.links {
 		previous := link.address
-		if link.address = c.selectAddressLocked(link); link.address != previous {
+		switch link.address = c.selectAddressLocked(link); {
+		case link.disconnect == nil && link.address != "":
+			link.disconnect = func(error) {}
+			group.Go(func() { c.maintainLink(ctx, link) })
+		case link.disconnect == nil:
+		case link.address != previous:
 			link.disconnect(errAddressChanged)
-		}
-		if previous != "" && (link.address != previous || link.conn == nil) {
+			link.redialNow.Notify()
+		case link.conn == nil:
 			link.redialNow.Notify()
 		}
 	}
 }
 
 func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
-	delay, connectTimeout := minRedialDelay, dialTimeout
+	delay, connectTimeout := redialBackoff.Min, dialTimeout
 	wasMismatched := false
 	for {
 		wasConnected, err := c.runConnection(ctx, link, connectTimeout)
@@ -127,12 +143,12 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		case hasReplicaClosed:
 			delay = replicaRedialDelay
 		case isNeeded || wasConnected:
-			delay = minRedialDelay
+			delay = redialBackoff.Min
 		}
 		connectTimeout = dialTimeout
 		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-			delay = min(2*delay, maxRedialDelay)
+		case <-time.After(backoff.AddJitter(delay, rand.Float64())):
+			delay = redialBackoff.GetDelay(delay)
 		case <-link.redialNow:
 		case <-ctx.Done():
 			return

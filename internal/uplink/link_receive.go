@@ -95,7 +95,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	if err != nil {
 		return err
 	}
-	view := admitted.Announcement
+	view, previousTerm := admitted.Announcement, c.stated.term
 	if c.forwarder.GetLeadership().HasQuorum {
 		c.leaderSeenAt = now
 	}
@@ -110,6 +110,10 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never
 	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
+		// A dial that began while that host was silent would repeat its SYN only after a second.
+		if previousTerm > 0 && c.stated.term > previousTerm && leader.disconnect != nil {
+			leader.disconnect(errElected)
+		}
 		leader.redialNow.Notify()
 	}
 	return nil

@@ -11,7 +11,8 @@ import (
 //
 //	to the relay    ping     time u64
 //	                request  as on transport.ChannelUplink, and only with forward.KindAppend
-//	from the relay  pong     the ping's time u64 | has route bool
+//	from the relay  pong     the ping's time u64 | has route bool |
+//	                         from wire version 2, if the relay has a leader: leader hash u64
 //	                reply    as on transport.ChannelUplink
 const (
 	kindRelayPing transport.Kind = iota + 32
@@ -28,13 +29,25 @@ func decodeRelayPing(payload []byte) (clock.Instant, error) {
 	return pingTime, decoder.Finish()
 }
 
-func encodePong(encoder *wire.Encoder, pong forward.Pong) {
-	encodeRelayPing(encoder, pong.PingTime)
-	encoder.PutBool(pong.HasRoute)
+type relayPong struct {
+	forward.Pong
+	// leaderHash is from getLeaderHashLocked. It is not encoded if it is 0.
+	leaderHash uint64
 }
 
-func decodePong(payload []byte) (forward.Pong, error) {
+func encodePong(encoder *wire.Encoder, pong relayPong) {
+	encodeRelayPing(encoder, pong.PingTime)
+	encoder.PutBool(pong.HasRoute)
+	if pong.leaderHash != 0 {
+		encoder.PutUint64(pong.leaderHash)
+	}
+}
+
+func decodePong(payload []byte) (relayPong, error) {
 	decoder := wire.NewDecoder(payload)
-	pong := forward.Pong{PingTime: clock.Instant(decoder.ReadUint64()), HasRoute: decoder.ReadBool()}
+	pong := relayPong{Pong: forward.Pong{PingTime: clock.Instant(decoder.ReadUint64()), HasRoute: decoder.ReadBool()}}
+	if decoder.Len() > 0 {
+		pong.leaderHash = decoder.ReadUint64()
+	}
 	return pong, decoder.Finish()
 }

@@ -4,14 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // RelayMode is when a gateway sends its appends through a relay.
@@ -48,15 +53,20 @@ func (m *RelayMode) UnmarshalText(text []byte) error {
 type relayLink struct {
 	targetChanged notify.Signal
 
-	// target is the relay that was selected from gateways, or the zero value.
-	target   service.Endpoint
-	gateways []service.Endpoint
+	// target is the relay that was selected from gateways without avoidedNames, or the zero value.
+	target       service.Endpoint
+	gateways     []service.Endpoint
+	avoidedNames []string
+	avoidance    forward.RelayAvoidance
 	// isStandby is true while the leader is not busy; see forward.SelectStandbyRelay.
 	isStandby bool
 	// isLeaderRemote is true if the last known leader is on another host.
 	isLeaderRemote bool
 	// conn is not nil while the forwarder regards a relay as connected.
 	conn *transport.Conn
+	// isAdmitted is true once the connected relay has followed the same leader as this member. Gossip may
+	// list a gateway of a copy of the cluster, which would store appends there.
+	isAdmitted bool
 }
 
 // updateRelay runs on each announcement, so it follows the member list within a second.
@@ -67,12 +77,16 @@ func (c *Client) updateRelay(now clock.Instant) {
 	if mode != RelayNever && (!isStandby || relay.isLeaderRemote) {
 		gateways = c.config.ListGateways()
 	}
-	if isStandby != relay.isStandby || !slices.Equal(gateways, relay.gateways) {
+	// Without a leader, no relay has a route.
+	isUsable := c.forwarder.IsRelayUsable() || !c.forwarder.GetLeadership().HasQuorum
+	avoidedNames := relay.avoidance.ObserveRelay(now, relay.target.Name, isUsable)
+	if isStandby != relay.isStandby || !slices.Equal(gateways, relay.gateways) || !slices.Equal(avoidedNames, relay.avoidedNames) {
 		selectRelay, standbyInterval := forward.SelectRelay, time.Duration(0)
 		if isStandby {
 			selectRelay, standbyInterval = forward.SelectStandbyRelay, forward.GetStandbyInterval(len(gateways))
 		}
-		relay.gateways, relay.isStandby, relay.target = gateways, isStandby, selectRelay(c.config.Dialer.Identity.Name, gateways)
+		relay.gateways, relay.isStandby, relay.avoidedNames = gateways, isStandby, avoidedNames
+		relay.target = selectRelay(c.config.Dialer.Identity.Name, gateways, avoidedNames...)
 		relay.targetChanged.Notify()
 		c.forwarder.SetStandbyInterval(standbyInterval)
 	}
@@ -87,7 +101,7 @@ func (c *Client) maintainRelayLink(ctx context.Context) {
 		var redialTimer <-chan time.Time
 		if target.Name != "" {
 			c.config.Logger.Debug("relay connection ended", "relay", target.Name, "error", c.runRelayConnection(ctx, target))
-			redialTimer = time.After(minRedialDelay)
+			redialTimer = time.After(backoff.AddJitter(redialBackoff.Min, rand.Float64()))
 		}
 		select {
 		case <-redialTimer:
@@ -106,7 +120,7 @@ func (c *Client) runRelayConnection(ctx context.Context, target service.Endpoint
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		c.relay.conn = conn
+		c.relay.conn, c.relay.isAdmitted = conn, conn.Version() < wire.Version2
 		c.forwarder.ConnectRelay(now, target.Name)
 	})
 	defer c.applyInput(func(now clock.Instant) {
@@ -133,11 +147,26 @@ func (c *Client) handleRelayFrame(frame transport.Frame) error {
 	case kindPong:
 		pong, err := decodePong(frame.Payload)
 		if err == nil {
-			c.applyInput(func(now clock.Instant) { c.forwarder.ReceivePong(now, pong) })
+			c.applyInput(func(now clock.Instant) { c.deliverPongLocked(now, pong) })
 		}
 		return err
 	}
 	return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+}
+
+func (c *Client) deliverPongLocked(now clock.Instant, pong relayPong) {
+	c.relay.isAdmitted = c.relay.isAdmitted || pong.leaderHash != 0 && pong.leaderHash == c.getLeaderHashLocked()
+	pong.HasRoute = pong.HasRoute && c.relay.isAdmitted
+	c.forwarder.ReceivePong(now, pong.Pong)
+}
+
+// getLeaderHashLocked identifies the leader by its term, name and address. It returns 0 without a leader.
+func (c *Client) getLeaderHashLocked() uint64 {
+	leadership := c.forwarder.GetLeadership()
+	if !leadership.HasQuorum {
+		return 0
+	}
+	return xxh3.HashStringSeed(leadership.Leader+"="+c.links[leadership.Leader].getAddress(), uint64(leadership.Term))
 }
 
 func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {

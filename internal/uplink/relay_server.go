@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // ServeRelay is a gateway's transport.Handler of transport.ChannelRelay. It sends the appends of
@@ -44,7 +45,10 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 			return err
 		}
 		c.mutex.Lock()
-		pong := c.forwarder.AnswerPing(pingTime)
+		pong := relayPong{Pong: c.forwarder.AnswerPing(pingTime)}
+		if conn.Version() >= wire.Version2 {
+			pong.leaderHash = c.getLeaderHashLocked()
+		}
 		c.mutex.Unlock()
 		queueMessage(conn, kindPong, encodePong, pong)
 		conn.Flush()

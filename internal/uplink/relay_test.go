@@ -13,27 +13,50 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
-	const dataBytes = 4096
-	c := newTestCluster(t)
+// startRelayedGateway starts a gateway of c, and its relay in relayCluster. relayConn holds the relay's end of their connection.
+func (c *testCluster) startRelayedGateway(relayContext context.Context, relayCluster *testCluster) (gateway *Client, relayConn *atomic.Pointer[transport.Conn]) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
 	gateways := []service.Endpoint{{Name: "g1", Address: listener.Addr().String()}, {Name: "g2", Address: listener.Addr().String()}}
 	gatewayName, relayName := "g1", "g2"
 	if forward.SelectRelay(gatewayName, gateways).Name == "" {
 		gatewayName, relayName = relayName, gatewayName
 	}
-	relayContext, stopRelay := context.WithCancel(t.Context())
-	gateway, relay := c.startClient(t.Context(), gatewayName, gateways...), c.startClient(relayContext, relayName, gateways...)
-	var relayConn atomic.Pointer[transport.Conn]
+	relay := relayCluster.startClient(relayContext, relayName, gateways...)
+	waitUntil(c.t, "the relay has a leader", func() bool { return relay.GetLeadership().HasQuorum })
+	relayConn = new(atomic.Pointer[transport.Conn])
 	c.goroutines.Go(func() {
 		transport.Serve(relayContext, listener, relay.config.Dialer.Identity, transport.Handlers{transport.ChannelRelay: func(conn *transport.Conn) {
 			relayConn.Store(conn)
 			relay.ServeRelay(conn)
 		}})
 	})
+	return c.startClient(c.t.Context(), gatewayName, gateways...), relayConn
+}
+
+// The copy has the same cluster ID, term and leader's name.
+func TestRelayInACopyOfTheClusterGetsNoAppend(t *testing.T) {
+	t.Parallel()
+	c, duplicate := newTestCluster(t), newTestCluster(t)
+	gateway, relayConn := c.startRelayedGateway(t.Context(), duplicate)
+	var offset event.Offset
+	waitUntil(t, "the gateway has closed the connection to the relay", func() bool {
+		requireOffset(t, startAppend(gateway, fmt.Sprint(offset)), offset)
+		offset++
+		return relayConn.Load() != nil && relayConn.Load().Context().Err() != nil
+	})
+	if copyCount := duplicate.voters["a"].copyCount.Load(); copyCount > 0 {
+		t.Errorf("the copy's leader received %d appends, expected none", copyCount)
+	}
+}
+
+func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
+	const dataBytes = 4096
+	c := newTestCluster(t)
+	relayContext, stopRelay := context.WithCancel(t.Context())
+	gateway, relayConn := c.startRelayedGateway(relayContext, c)
 	var offset event.Offset
 	waitUntil(t, "the relay has received an append", func() bool {
 		requireOffset(t, startSizedAppend(gateway, fmt.Sprint(offset), dataBytes), offset)
@@ -57,5 +80,5 @@ func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
 func FuzzDecodeRelayPing(f *testing.F) { fuzzCodec(f, encodeRelayPing, decodeRelayPing, 7) }
 
 func FuzzDecodePong(f *testing.F) {
-	fuzzCodec(f, encodePong, decodePong, forward.Pong{PingTime: 7, HasRoute: true})
+	fuzzCodec(f, encodePong, decodePong, relayPong{forward.Pong{PingTime: 7, HasRoute: true}, 9})
 }
