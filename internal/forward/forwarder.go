@@ -79,6 +79,7 @@ type Forwarder[Token any] struct {
 	// relayName is the argument of SetRelay.
 	relayName       string
 	relay           relayLink
+	relayStatistics service.RelayStatistics
 	hedgeBudget     phi.HedgeBudget
 	authenticator   *Authenticator
 	bulk            bulkDetector

@@ -30,7 +30,7 @@ func runRandomSchedule(t *testing.T, seed uint64, resultCounts map[problem.Code]
 			h.isRelayAnswering = random.IntN(2) == 0
 		case action == 19 && seed%4 == 0:
 			h.relay.latency.Observe(time.Millisecond) // Without a sample, no append is hedged.
-			h.advanceTime(maxRelayPingDelay)
+			h.advanceTime(relayPingDelay)
 		case action < 3:
 			appendCount++
 			h.submitAppends(strconv.Itoa(appendCount))

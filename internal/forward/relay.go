@@ -6,15 +6,19 @@ import (
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/phi"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
 // leader handles fewer packets. It carries only first copies of appends. Who leads and what is
 // committed is learned only from voters.
 const (
-	// maxRelayPingDelay bounds how long copies wait for a timely reply before the relay is pinged. It
-	// answers pings itself, so a slow leader causes no bypass.
-	maxRelayPingDelay = 50 * time.Millisecond
+	// The relay is pinged when it has been silent for relayPingDelay with copies unanswered. It answers
+	// pings itself, so a slow leader causes no bypass.
+	relayPingDelay = 20 * time.Millisecond
+	// A relay that sends late also sends steadily. Late replies therefore postpone the ping, and then
+	// the bypass, only up to lateReplyAllowance. The pong may be queued behind the replies to a backlog.
+	lateReplyAllowance = 75 * time.Millisecond
 	// A relay is used only if its round trip is at most negligibleRoundTrip, or the latency without it.
 	// It is bypassed after two round trips above maxRelayRoundTrip.
 	negligibleRoundTrip = 20 * time.Millisecond
@@ -27,7 +31,7 @@ const (
 
 var (
 	relayLatencyBounds   = phi.Bounds{MinTimeout: 20 * time.Millisecond, MaxTimeout: time.Second, Threshold: 6}
-	relayRoundTripBounds = phi.Bounds{MinTimeout: 35 * time.Millisecond, MaxTimeout: 100 * time.Millisecond, Threshold: 6}
+	relayRoundTripBounds = phi.Bounds{MinTimeout: 35 * time.Millisecond, MaxTimeout: 70 * time.Millisecond, Threshold: 6}
 	// bypassBackoff is how long a bypass lasts at least. It starts again after Max without one.
 	bypassBackoff = backoff.Policy{Min: relayProbeInterval, Max: 8 * time.Second}
 )
@@ -51,6 +55,8 @@ type relayLink struct {
 	previousRoundTrip  time.Duration
 	// pingAt and bypassAt are clock.Never unless scheduled. bypassAt belongs to the ping of pingedAt.
 	pingAt, bypassAt, pingedAt clock.Instant
+	// contactAt is the time of the last pong or timely reply.
+	contactAt clock.Instant
 	// isBypassPostponed limits each ping to one postponement. A member whose every Tick is late
 	// would otherwise never bypass a paused relay.
 	isBypassPostponed bool
@@ -67,8 +73,13 @@ var noRelayLink = relayLink{
 	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, comparison: routeComparison{pingedAt: clock.Never, bypassAt: clock.Never},
 }
 
-func (r *relayLink) getPingDelay() time.Duration {
-	return min(r.latency.GetTimeout(), maxRelayPingDelay)
+// observeLateReply postpones what is scheduled for a responsive relay.
+func (r *relayLink) observeLateReply(now clock.Instant) {
+	if r.bypassAt != clock.Never {
+		r.bypassAt = max(r.bypassAt, min(now.Add(r.roundTrip.GetTimeout()), r.pingedAt.Add(lateReplyAllowance)))
+	} else if r.isResponsive && r.pingAt != clock.Never {
+		r.pingAt = max(r.pingAt, min(now.Add(relayPingDelay), r.contactAt.Add(lateReplyAllowance)))
+	}
 }
 
 func (r *relayLink) getDeadline() clock.Instant {
@@ -86,6 +97,9 @@ func (f *Forwarder[Token]) SetRelay(name string) {
 func (f *Forwarder[Token]) IsRelayUsable() bool {
 	return f.relay.isResponsive && f.relay.name == f.relayName
 }
+
+// GetRelayStatistics returns the counts since New.
+func (f *Forwarder[Token]) GetRelayStatistics() service.RelayStatistics { return f.relayStatistics }
 
 // ConnectRelay reports a connection to the relay called name, which replaces any earlier one.
 func (f *Forwarder[Token]) ConnectRelay(now clock.Instant, name string) {
@@ -125,14 +139,13 @@ func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
 func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
 	isTimely := false
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
-		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < f.relay.getPingDelay()
+		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyAllowance)
 		f.handleRelayReply(now, a, reply)
 	}
-	if relay := &f.relay; isTimely {
+	if isTimely {
 		f.recordRelayContact(now)
-	} else if relay.bypassAt != clock.Never {
-		// A relay that sends late also sends steadily, so only the pong clears it. That may be queued behind a backlog's replies.
-		relay.bypassAt = max(relay.bypassAt, min(now.Add(relay.roundTrip.GetTimeout()), relay.pingedAt.Add(relayRoundTripBounds.MaxTimeout)))
+	} else {
+		f.relay.observeLateReply(now)
 	}
 	f.closeDrainedRelay()
 }
@@ -194,9 +207,9 @@ func (f *Forwarder[Token]) recordRelayContact(now clock.Instant) {
 	if !f.relay.isResponsive {
 		return
 	}
-	f.relay.pingAt, f.relay.bypassAt = clock.Never, clock.Never
+	f.relay.contactAt, f.relay.pingAt, f.relay.bypassAt = now, clock.Never, clock.Never
 	if f.pending.relayedCount > 0 {
-		f.relay.pingAt = now.Add(f.relay.getPingDelay())
+		f.relay.pingAt = now.Add(relayPingDelay)
 	}
 }
 
@@ -210,7 +223,7 @@ func (f *Forwarder[Token]) sendToRelay(now clock.Instant, a *attempt[Token]) {
 	f.pending.setRelayed(a, true)
 	f.hedgeBudget.RecordRequest()
 	if f.relay.bypassAt == clock.Never && f.relay.pingAt == clock.Never {
-		f.relay.pingAt = now.Add(f.relay.getPingDelay())
+		f.relay.pingAt = now.Add(relayPingDelay)
 	}
 }
 
@@ -234,6 +247,9 @@ func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
 // refusal of the second is not final.
 func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
 	relay := &f.relay
+	if relay.isResponsive {
+		f.relayStatistics.BypassCount++
+	}
 	if now.Sub(relay.bypassEnd) > bypassBackoff.Max {
 		relay.bypassDuration = 0
 	}

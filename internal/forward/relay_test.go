@@ -42,7 +42,7 @@ func TestSilentRelayIsBypassedUntilItAnswersInTime(t *testing.T) {
 	h.isRelayAnswering = false
 	h.submitAppends("x", "y")
 	h.requireSends(testRelay, "x", "y")
-	h.advanceTime(maxRelayPingDelay + relayRoundTripBounds.MinTimeout)
+	h.advanceTime(relayPingDelay + relayRoundTripBounds.MinTimeout)
 	h.answerCopy(h.requireSends("a", "x", "y")[1], problem.Overloaded)
 	h.requirePending("y")
 	h.ReceivePong(h.now, Pong{PingTime: h.now.Add(-2 * negligibleRoundTrip), HasRoute: true})
@@ -58,7 +58,7 @@ func TestOwnPauseCausesNoBypass(t *testing.T) {
 	h := newRelayedHarness(t)
 	h.isRelayAnswering = false
 	h.submitAppends("x")
-	h.advanceTime(maxRelayPingDelay)
+	h.advanceTime(relayPingDelay)
 	h.Tick(h.now.Add(100 * time.Millisecond))
 	h.collectEffects()
 	h.requireSends(testRelay, "x")
@@ -69,7 +69,7 @@ func TestMemberWhoseTicksAreAllLateBypassesASilentRelay(t *testing.T) {
 	h.isRelayAnswering = false
 	h.submitAppends("x")
 	h.requireSends(testRelay, "x")
-	h.advanceTime(maxRelayPingDelay)
+	h.advanceTime(relayPingDelay)
 	for range 2 {
 		h.now = h.relay.bypassAt.Add(100 * time.Millisecond)
 		h.Tick(h.now)

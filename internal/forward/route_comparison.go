@@ -49,6 +49,7 @@ func (f *Forwarder[Token]) hedgeOverdueAppend(now clock.Instant) {
 	switch a := f.findOverdueAppend(now); {
 	case isTimely && a == nil:
 	case isTimely && f.hedgeBudget.TryHedge(&f.relay.latency, now.Sub(a.sentAt)):
+		f.relayStatistics.HedgeCount++
 		f.sendCopy(now, a)
 	default:
 		comparison.nextStartAt = now.Add(slowLeaderInterval)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -19,8 +20,18 @@ func Run(ctx context.Context, config member.Config) error {
 	defer host.Close()
 	log := host.NewFeed(nil, event.Tip{})
 	defer member.StartComponent(log.Run)()
+	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
 	return host.Serve(ctx, member.Role{
-		Reader: log, GetStatus: host.GetBaseStatus,
+		Reader: log, GetStatus: func() service.Status { return getStatus(host) },
 		Handlers: transport.Handlers{transport.ChannelRelay: host.Uplink.ServeRelay},
 	})
+}
+
+func getStatus(host *member.Host) service.Status {
+	status := host.GetBaseStatus()
+	if evidence := host.Uplink.GetHealth().SlowEvidence; evidence != "" {
+		status.IsReady = false
+		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+"; it still serves, but is not ready until its network or CPU recovers")
+	}
+	return status
 }

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -46,6 +48,9 @@ func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, 
 	}
 	if status.IsCommitStalled {
 		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
+	}
+	if status.HasQuorum && slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.HasPrefix(warning, service.SlowGatewayWarning) }) {
+		return problem.Errorf(problem.Lagging, "member %q is not ready: %s; see /v1/status", status.Name, service.SlowGatewayWarning)
 	}
 	code := problem.NoQuorum
 	if status.HasQuorum {

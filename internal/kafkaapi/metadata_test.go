@@ -49,6 +49,24 @@ func TestClientsSpreadOverALargeClusterAndMoveOnlyWithTheirGateway(t *testing.T)
 	}
 }
 
+func TestMetadataOmitsSlowGatewaysUnlessTheyAreTheMajority(t *testing.T) {
+	for slowCount, expectedCount := range []int{3, 2, 3, 3} {
+		members := listMembers(service.RoleGateway, 3)
+		// Another member's report does not count.
+		members[2].Impairments = []service.Impairment{{Cause: service.ImpairmentSlow, Reporter: members[0].Name}}
+		for index := range slowCount {
+			members[index].Impairments = []service.Impairment{{Cause: service.ImpairmentSlow, Reporter: members[index].Name}}
+		}
+		config := newConfig(servicetest.NewLog())
+		config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+		response, _ := dialNewServer(t, config).fetchMetadata()
+		isFirstListed := slices.ContainsFunc(response.Brokers, func(listed kmsg.MetadataResponseBroker) bool { return listed.Host == members[0].Name })
+		if len(response.Brokers) != expectedCount || isFirstListed != (slowCount != 1) {
+			t.Errorf("with %d slow gateways the brokers are %+v, expected %d", slowCount, response.Brokers, expectedCount)
+		}
+	}
+}
+
 func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
 	log, listeners, members := servicetest.NewLog(), []net.Listener{openListener(t), openListener(t)}, listMembers(service.RoleGateway, 2)
 	for i, listener := range listeners {

@@ -46,12 +46,15 @@ func getNodeID(member service.Member) int32 {
 }
 
 func newTopology(members []service.Member) (built topology) {
+	var slowGateways []broker
 	for _, member := range members {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
 		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name}
 		switch isAlive := member.State == service.Alive; {
 		case err != nil:
+		case member.IsSlowGateway() && isAlive:
+			slowGateways = append(slowGateways, added)
 		case member.Role == service.RoleGateway && isAlive:
 			built.gateways = append(built.gateways, added)
 		case member.Role == service.RoleGateway:
@@ -61,6 +64,10 @@ func newTopology(members []service.Member) (built topology) {
 		default:
 			built.unreachableFollowers = append(built.unreachableFollowers, added)
 		}
+	}
+	// The leader's limit on slow gateways also counts those that do not serve this API.
+	if len(slowGateways) > len(built.gateways) {
+		built.gateways = append(built.gateways, slowGateways...)
 	}
 	built.coordinators = selectBrokers(built.gateways, "coordinators", coordinatorCount)
 	return built

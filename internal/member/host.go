@@ -73,14 +73,18 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h.Membership = membership.New(gossip)
-	h.Uplink = uplink.NewClient(uplink.ClientConfig{
+	uplinkConfig := uplink.ClientConfig{
 		Dialer:       h.Dialer,
 		IsVoter:      config.Role == service.RoleVoter,
 		ListVoters:   func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
 		ListGateways: func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
 		RelayMode:    config.RelayMode,
 		Logger:       config.Logger,
-	})
+	}
+	if config.Role == service.RoleGateway {
+		uplinkConfig.ReportSlowness = h.reportSlowness
+	}
+	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.Uplink.SetOrigin(config.Voters, event.Tip{})
 	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses := map[string]string{}
@@ -92,6 +96,16 @@ func Open(config Config) (*Host, error) {
 		}
 	})
 	return h, nil
+}
+
+func (h *Host) reportSlowness(evidence string) {
+	h.Membership.ReportImpairment(h.Config.Name, service.ImpairmentSlow, evidence)
+	// The uplink holds its mutex, and the log's destination may block.
+	if evidence != "" {
+		go h.Config.Logger.Warn(service.SlowGatewayWarning, "evidence", evidence)
+	} else {
+		go h.Config.Logger.Info("this gateway is no longer slower than its peers")
+	}
 }
 
 // Close releases the ports. Call it after Serve has returned, or instead of Serve. It is idempotent.
@@ -151,7 +165,7 @@ func (h *Host) listHistoryWarnings() []string {
 }
 
 // GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
-// leader can serve it. It is a gateway's whole status; other roles override what they know better.
+// leader can serve it. Each role overrides what it knows better.
 func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{

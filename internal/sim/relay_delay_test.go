@@ -4,13 +4,14 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // relayMeasurement is what the producers of a gateway behind a relay saw.
 type relayMeasurement struct {
 	Measurement
-	// bypassCount counts the times that the relay became unusable.
-	bypassCount int
+	service.RelayStatistics
 }
 
 // measureRelayFault offers one relayed gateway its share of the peak load, for 2 s before startFault and 5 s after it.
@@ -28,13 +29,8 @@ func measureRelayFault(t *testing.T, seed uint64, startFault func(relay *uplink,
 		load.startAppend()
 		c.runFor(onset.Sub(c.now))
 		startFault(relay, c.findLeader())
-		for wasUsable := true; c.now < load.endAt.Add(time.Second); c.runFor(10 * time.Millisecond) {
-			isUsable := gateway.forwarder.IsRelayUsable()
-			if wasUsable && !isUsable {
-				measured.bypassCount++
-			}
-			wasUsable = isUsable
-		}
+		c.runFor(6 * time.Second)
+		measured.RelayStatistics = gateway.forwarder.GetRelayStatistics()
 		if measured.Measurement = load.summarizeWaits(onset); load.pendingCount > 0 {
 			c.checker.failf("%d appends are unacknowledged", load.pendingCount)
 		}
@@ -90,8 +86,8 @@ func TestFaultOfTheLeaderCausesNoBypass(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(10) {
-				if measured := measureRelayFault(t, seed, startFault); measured.bypassCount > 0 {
-					t.Errorf("seed %d: %d bypasses, expected none", seed, measured.bypassCount)
+				if measured := measureRelayFault(t, seed, startFault); measured.BypassCount > 0 {
+					t.Errorf("seed %d: %d bypasses, expected none", seed, measured.BypassCount)
 				}
 			}
 		})

@@ -90,6 +90,9 @@ func (c *Client) examineVoterLocked(link *voterLink) error {
 func (c *Client) admitVoterLocked(link *voterLink) {
 	link.admission.isAdmitted, link.foreignAddress = true, ""
 	queueMessage(link.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
+	if c.config.ReportSlowness != nil && link.conn.Version() >= wire.Version2 {
+		_ = link.conn.Queue(kindProbeRequest) // The queue is still almost empty.
+	}
 	link.conn.FlushAsync()
 }
 

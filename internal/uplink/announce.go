@@ -56,6 +56,7 @@ func (s *Server) Run(ctx context.Context) {
 				groupTimer = nil
 			} else if !wasLeading {
 				groupTimer = time.Tick(groupInterval)
+				s.forgetRoundTrips()
 			}
 		case <-broadcastTimer:
 			broadcastTimer = nil
@@ -99,6 +100,8 @@ func (s *Server) removeConnection(conn *transport.Conn) {
 	defer s.mutex.Unlock()
 	delete(s.groups, conn)
 	delete(s.urgentUntil, conn)
+	s.slowGateways.RemoveGateway(s.probedGateways[conn])
+	delete(s.probedGateways, conn)
 }
 
 func (s *Server) markUrgent(conn *transport.Conn) {
@@ -142,6 +145,7 @@ func (s *Server) announceToGroup(group int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refreshLatest()
+	s.sendProbes(group)
 	for conn, connectionGroup := range s.groups {
 		if connectionGroup == group {
 			s.sendLatest(conn)

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -32,8 +33,10 @@ type ClientConfig struct {
 	ListVoters func() []service.Endpoint
 	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
 	ListGateways func() []service.Endpoint
-	RelayMode    RelayMode
-	Logger       *slog.Logger
+	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
+	ReportSlowness func(evidence string)
+	RelayMode      RelayMode
+	Logger         *slog.Logger
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -56,6 +59,9 @@ type Client struct {
 	leaderSeenAt clock.Instant
 	relay        relayLink
 	pacer        flushPacer
+	verdict      slowgateway.Verdict
+	// slowEvidence is the last argument of ReportSlowness.
+	slowEvidence string
 	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer.
 	timer         *time.Timer
 	timerDeadline clock.Instant

@@ -19,12 +19,15 @@ import (
 //
 //	to the voter    receipt key   32 bytes (once the voter is admitted)
 //	                tip request   tip (from wire version 2; see admission)
+//	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
+//	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool | commit stalled bool |
 //	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,...
+//	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                tip reply     the voter's tip at the requested index
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
@@ -43,6 +46,9 @@ const (
 	kindReceiptKey
 	kindTipRequest
 	kindTipReply
+	kindProbeRequest
+	kindProbe
+	kindEcho
 )
 
 // The values of a reply's outcome field.

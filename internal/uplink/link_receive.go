@@ -50,6 +50,13 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			if replies = capacity.Trim(replies); err != nil {
 				return err
 			}
+		case kindProbe:
+			if len(replies) > 0 {
+				c.applyInput(deliverReplies)
+			}
+			if err := c.echoProbe(conn, voter, frame.Payload); err != nil {
+				return err
+			}
 		case kindTipReply:
 			stated, err := decodeTip(frame.Payload)
 			if err != nil {
@@ -107,6 +114,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 		c.forwarder.TrimQueues() // An idle member has no other periodic input.
 	}
 	c.updateRelay(now)
+	c.reportVerdictLocked(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never
 	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {

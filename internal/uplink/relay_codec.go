@@ -19,14 +19,14 @@ const (
 	kindPong
 )
 
-func encodeRelayPing(encoder *wire.Encoder, pingTime clock.Instant) {
-	encoder.PutUint64(uint64(pingTime))
+func encodeInstant(encoder *wire.Encoder, instant clock.Instant) {
+	encoder.PutUint64(uint64(instant))
 }
 
-func decodeRelayPing(payload []byte) (clock.Instant, error) {
+func decodeInstant(payload []byte) (clock.Instant, error) {
 	decoder := wire.NewDecoder(payload)
-	pingTime := clock.Instant(decoder.ReadUint64())
-	return pingTime, decoder.Finish()
+	instant := clock.Instant(decoder.ReadUint64())
+	return instant, decoder.Finish()
 }
 
 type relayPong struct {
@@ -36,7 +36,7 @@ type relayPong struct {
 }
 
 func encodePong(encoder *wire.Encoder, pong relayPong) {
-	encodeRelayPing(encoder, pong.PingTime)
+	encodeInstant(encoder, pong.PingTime)
 	encoder.PutBool(pong.HasRoute)
 	if pong.leaderHash != 0 {
 		encoder.PutUint64(pong.leaderHash)

@@ -175,7 +175,7 @@ func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[c
 		work.addFlush(c.relay.conn)
 	}
 	if effects.PingsRelay {
-		queueMessage(c.relay.conn, kindRelayPing, encodeRelayPing, now)
+		queueMessage(c.relay.conn, kindRelayPing, encodeInstant, now)
 		work.addFlush(c.relay.conn)
 	}
 	if effects.ClosesRelay {

@@ -40,12 +40,13 @@ func (c *Client) handleGatewayFrame(conn *transport.Conn, frame transport.Frame)
 		})
 		return nil
 	case kindRelayPing:
-		pingTime, err := decodeRelayPing(frame.Payload)
+		pingTime, err := decodeInstant(frame.Payload)
 		if err != nil {
 			return err
 		}
 		c.mutex.Lock()
 		pong := relayPong{Pong: c.forwarder.AnswerPing(pingTime)}
+		pong.HasRoute = pong.HasRoute && c.slowEvidence == ""
 		if conn.Version() >= wire.Version2 {
 			pong.leaderHash = c.getLeaderHashLocked()
 		}

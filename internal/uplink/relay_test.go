@@ -77,7 +77,7 @@ func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
 	requireOffset(t, pending, offset)
 }
 
-func FuzzDecodeRelayPing(f *testing.F) { fuzzCodec(f, encodeRelayPing, decodeRelayPing, 7) }
+func FuzzDecodeRelayPing(f *testing.F) { fuzzCodec(f, encodeInstant, decodeInstant, 7) }
 
 func FuzzDecodePong(f *testing.F) {
 	fuzzCodec(f, encodePong, decodePong, relayPong{forward.Pong{PingTime: 7, HasRoute: true}, 9})

@@ -19,6 +19,7 @@ import (
 	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -73,6 +74,9 @@ type Server struct {
 	latest          announcement
 	// urgentUntil holds the connections that have sent an urgent ping.
 	urgentUntil map[*transport.Conn]time.Time
+	// probedGateways holds the connections that have sent a probe request, with their records in slowGateways.
+	probedGateways map[*transport.Conn]*slowgateway.Gateway
+	slowGateways   slowgateway.Detector
 	// needsBroadcast is true while some connections have not been sent the latest leadership.
 	needsBroadcast bool
 }
@@ -82,7 +86,8 @@ func NewServer(config ServerConfig) *Server {
 	return &Server{
 		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
 		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
-		overload: overload.Detector{BacklogMutex: new(sync.Mutex)},
+		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
+		overload:       overload.Detector{BacklogMutex: new(sync.Mutex)},
 	}
 }
 
@@ -117,27 +122,34 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 }
 
 func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, queries *errgroup.Group) error {
-	if frame.Kind == kindUrgentPing {
+	switch frame.Kind {
+	case kindRequest:
+		return s.handleRequest(conn, frame.Payload, queries)
+	case kindUrgentPing:
 		s.markUrgent(conn)
-	}
-	if frame.Kind == kindPing || frame.Kind == kindUrgentPing {
 		s.sendAnnouncement(conn)
-		return nil
-	}
-	if frame.Kind == kindReceiptKey {
+	case kindPing:
+		s.sendAnnouncement(conn)
+	case kindReceiptKey:
 		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
-	}
-	if frame.Kind == kindTipRequest {
+	case kindTipRequest:
 		requested, err := decodeTip(frame.Payload)
 		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested); return nil }) {
 			err = fmt.Errorf("a tip request follows %d unanswered queries", maxConcurrentQueries)
 		}
 		return err
-	}
-	if frame.Kind != kindRequest {
+	case kindProbeRequest:
+		s.addProbedGateway(conn)
+	case kindEcho:
+		return s.handleEcho(conn, frame.Payload)
+	default:
 		return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 	}
-	request, err := decodeRequest(frame.Payload)
+	return nil
+}
+
+func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *errgroup.Group) error {
+	request, err := decodeRequest(payload)
 	if err != nil {
 		return err
 	}
