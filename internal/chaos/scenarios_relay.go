@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/forward"
@@ -15,6 +17,16 @@ var relayScenarios = []Scenario{
 	newRelayFailureScenario("relay-pauses", "A gateway that relays the appends of others is paused for 900 ms, three times.",
 		repeatSteps(3, injectFor(toleratedPause, pause, selectRelay), sleepFor(time.Second))),
 	{
+		Name:        "relay-late",
+		Description: "A gateway that relays the appends of others sends 300 ms late, until it is not ready, and then recovers.",
+		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureGatewayGap, 200)},
+		usesRelays:  true,
+		steps: []step{
+			injectFault(delayOutgoing(gatewayDelay), selectRelay), expectStatus(isSlowGateway, selectRelay),
+			expectStatus(isRecovered, selectRelayUsers), measureGatewayGap(selectRelayUsers),
+		},
+	},
+	{
 		Name:        "relay-leader-fails",
 		Description: "While gateways use relays, the leader is paused for 900 ms and later killed.",
 		Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, 950)},
@@ -25,6 +37,10 @@ var relayScenarios = []Scenario{
 		},
 	},
 }
+
+var isSlowGateway = statusCondition{"not ready, because it is slow", func(s service.Status) bool {
+	return !s.IsReady && slices.ContainsFunc(s.Warnings, func(warning string) bool { return strings.HasPrefix(warning, service.SlowGatewayWarning) })
+}}
 
 func newRelayFailureScenario(name, description string, steps ...step) Scenario {
 	return Scenario{

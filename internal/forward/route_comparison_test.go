@@ -56,8 +56,8 @@ func TestTimeoutsAreLongerOnAJitteryNetwork(t *testing.T) {
 		},
 		"bypass": func(jitter time.Duration) time.Duration {
 			h := newRelayedHarness(t)
-			for index := range time.Duration(100) {
-				h.ReceivePong(h.now, Pong{PingTime: h.now.Add(-index % 2 * jitter), HasRoute: true})
+			for index := range 100 {
+				h.ReceivePong(h.now, Pong{PingTime: h.now.Add(-time.Duration(index%2) * jitter), HasRoute: true})
 			}
 			h.isRelayAnswering = false
 			h.submitAppends("x")
@@ -128,8 +128,8 @@ func TestUnusableRelayIsReplacedForAWhile(t *testing.T) {
 	var avoidance RelayAvoidance
 	var selected string
 	firstChoice, unusableSeconds := SelectRelay(self, gateways).Name, 0
-	for second := range time.Duration(120) {
-		avoidedNames := avoidance.ObserveRelay(clock.Instant(0).Add(second*time.Second), selected, selected != firstChoice)
+	for second := range 120 {
+		avoidedNames := avoidance.ObserveRelay(clock.Instant(0).Add(time.Duration(second)*time.Second), selected, selected != firstChoice)
 		if selected = SelectRelay(self, gateways, avoidedNames...).Name; selected == "" {
 			t.Fatalf("no relay is selected after %d s", second)
 		} else if selected == firstChoice {

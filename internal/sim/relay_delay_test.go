@@ -48,8 +48,8 @@ func TestFaultOfARelayDelaysItsUsersBriefly(t *testing.T) {
 		"vanishes": func(relay *uplink, _ *voter) { relay.cluster.network.isolateHosts(relay.host) },
 		"late":     func(relay *uplink, _ *voter) { relay.egress.delay = delay },
 		"gradually late": func(relay *uplink, _ *voter) {
-			for step := range time.Duration(100) {
-				relay.cluster.schedule(step*20*time.Millisecond, func() { relay.egress.delay = step * delay / 100 })
+			for step := range 100 {
+				relay.cluster.schedule(time.Duration(step)*20*time.Millisecond, func() { relay.egress.delay = time.Duration(step) * delay / 100 })
 			}
 		},
 		"late to the leader": func(relay *uplink, leader *voter) {
