@@ -75,6 +75,10 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	// disk recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
 	if higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
 		r.state.IsSuperseded = true
+		// The other process is running, and until its fence is complete no peer reports the name in use.
+		if r.isOwner() {
+			r.takeover.earliestClaimAt = r.now.Add(displacementDelay)
+		}
 	}
 	if r.recovery.isIntact = false; r.phase == PhaseAsking {
 		r.persistState()

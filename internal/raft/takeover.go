@@ -109,8 +109,9 @@ func (r *Replica) isDisplaced() bool {
 
 func (r *Replica) tickTakeover() {
 	t := &r.takeover
+	// A peer that has stopped answering may no longer hear the owner, or be trusted.
 	r.discardReports(&r.recovery.asked, func(id VoterID) bool {
-		return r.reportsNameInUse(id) && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseAllowance
+		return r.phase == PhaseAsking && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseAllowance
 	})
 	if r.countPeers(r.reportsNameInUse) < r.majority {
 		t.inUseSince = clock.Never

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -258,5 +259,20 @@ func TestForkedTailDoesNotWinAnElection(t *testing.T) {
 		s.a.kill()
 		s.startElection(s.e)
 		s.expectNoElection()
+	})
+}
+
+func TestAttestedTakeoverOfARunningVoterNeedsOneFence(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runUnderLoad(func() {
+			number, replacement := s.e.disk.state.Vector[s.e.id].Number, s.e.replaceMachine()
+			replacement.start()
+			s.runFor(observationPeriod)
+			// The replacement's messages are slower than the previous machine's.
+			replacement.egress.delay = 10 * time.Millisecond
+			replacement.replica.AttestTakeover()
+			s.waitUntil("the previous machine retires", s.e.isRetired)
+			s.expectTrue(replacement.isVerified() && s.a.disk.state.Vector[s.e.id].Number == number+1, "the replacement has the next incarnation")
+		})
 	})
 }
