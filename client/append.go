@@ -116,7 +116,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, er
 	defer cancel()
 	var receipt Receipt
 	err := c.runQuery(ctx, func(current *session) error {
-		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: requestID})
+		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: requestID})
 		receipt = reply.Receipt
 		return err
 	})

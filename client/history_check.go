@@ -41,7 +41,7 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 	if a.requestID == "" {
 		return nil
 	}
-	reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: a.requestID})
+	reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: a.requestID})
 	if errors.Is(err, ErrNotFound) || err == nil && reply.Receipt.Offset != a.offset {
 		return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether it is in a copy of the cluster",
 			ErrHistoryMismatch, current.address, a.requestID, a.offset)

@@ -48,7 +48,7 @@ func (c *Client) Attest(ctx context.Context, address string, attestation Attesta
 		return err
 	}
 	return c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		_, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindAttest, Attestation: attestation})
+		_, err := current.roundTrip(ctx, native.Request{Kind: native.KindAttest, Attestation: attestation})
 		return err
 	})
 }

@@ -99,7 +99,7 @@ func isSlower(ctx context.Context, suspect, other *session) bool {
 	}
 	for range confirmationPingCount {
 		pingCtx, cancel := context.WithTimeout(ctx, limit)
-		_, _, err := suspect.roundTrip(pingCtx, native.Request{Kind: native.KindPing})
+		_, err := suspect.roundTrip(pingCtx, native.Request{Kind: native.KindPing})
 		if cancel(); err == nil {
 			return false
 		}

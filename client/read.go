@@ -81,7 +81,7 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 		endOffset, _ := c.view.getPosition()
 		request.MinEndOffset = max(request.MinEndOffset, endOffset)
 		request.Wait = max(min(time.Until(waitEnd), time.Until(deadline)-2*maxReplyMargin), 0)
-		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
+		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
 		if err != nil {
 			return err
 		}

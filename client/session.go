@@ -123,8 +123,8 @@ func (s *session) queueLocked(request *native.Request) error {
 }
 
 // roundTrip sends request with a timeout derived from the deadline of ctx, and waits for the
-// reply. isSent is false if the request never left the process.
-func (s *session) roundTrip(ctx context.Context, request native.Request) (reply native.Reply, isSent bool, err error) {
+// reply.
+func (s *session) roundTrip(ctx context.Context, request native.Request) (native.Reply, error) {
 	type result struct {
 		reply native.Reply
 		err   error
@@ -133,13 +133,13 @@ func (s *session) roundTrip(ctx context.Context, request native.Request) (reply 
 	deadline, _ := ctx.Deadline()
 	request.Timeout = getAttemptTimeout(deadline.Add(-request.Read.Wait))
 	if err := s.startCall(&request, func(reply native.Reply, err error) { results <- result{reply, err} }); err != nil {
-		return native.Reply{}, false, err
+		return native.Reply{}, err
 	}
 	select {
 	case received := <-results:
-		return received.reply, true, received.err
+		return received.reply, received.err
 	case <-ctx.Done():
-		return native.Reply{}, true, ctx.Err()
+		return native.Reply{}, ctx.Err()
 	}
 }
 
@@ -243,7 +243,7 @@ func (s *session) failLocked(cause error) {
 }
 
 func (s *session) requestDocument(ctx context.Context, request native.Request, document any) error {
-	reply, _, err := s.roundTrip(ctx, request)
+	reply, err := s.roundTrip(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (v *view) observePage(page service.Page) error {
 func (v *view) verifyHistory(ctx context.Context, current *session) error {
 	if _, tip := v.getPosition(); !current.isHistoryVerified && tip.EndOffset > 0 {
 		request := ReadRequest{From: tip.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: tip.EndOffset}
-		reply, _, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
+		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
 		if err != nil {
 			return err
 		}
