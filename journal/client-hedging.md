@@ -42,7 +42,7 @@ Those timeouts do not count as failures of the candidates. If the client's own l
 ## Results
 
 5 voters, 18 gateways and 3 followers ran with TLS on one busy 32-core machine, with about 4,000 appends a second from 558 clients. Half of the blocking
-clients appended every 3 s on average. Each cell is the worst wait in ms of one run. Without a fault it was under 50.
+clients appended every 3 s on average. Each cell is the worst wait in ms of one run. Before the fault it was under 90.
 
 | Fault | Before | After | After, with members of v0.1.0 |
 |---|---|---|---|
