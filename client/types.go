@@ -49,6 +49,8 @@ type (
 	LeaderEvidence = service.LeaderEvidence
 	// Accusation is one member's evidence against another.
 	Accusation = service.Accusation
+	// Impairment is a report that a live member is late, lossy, starved, slow or without UDP.
+	Impairment = service.Impairment
 	// Role is "voter", "follower" or "gateway".
 	Role = service.Role
 	// State is "leader", "replica", "candidate", "recovering" or "serving".

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -133,11 +134,13 @@ func (r *Reader) downloadObject(ctx context.Context, object Reference, result ch
 	return nil
 }
 
+var scanBackoff = backoff.Policy{Min: time.Second, Max: 64 * time.Second}
+
 // retryRead also repeats a read that found damage, once, because damage in transit looks the same.
 func retryRead[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := read()
-		if err == nil || attempt == scanAttemptCount || attempt > 1 && errors.Is(err, ErrDamaged) || !notify.Sleep(ctx, time.Second<<attempt/2) {
+		if err == nil || attempt == scanAttemptCount || attempt > 1 && errors.Is(err, ErrDamaged) || !notify.Sleep(ctx, scanBackoff.GetNthDelay(attempt-1)) {
 			return result, err
 		}
 	}

@@ -16,10 +16,11 @@ import (
 func newMembersCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "members",
-		Short: "List the members with their state, phi and accusers",
+		Short: "List the members with their state, phi, accusers and impairments",
 		Long: `List the members as the first reachable server sees them. It works without a quorum.
 
-PHI is the failure detector's suspicion level, for the members that this server observes.`,
+PHI is the failure detector's suspicion level, for the members that this server observes.
+IMPAIRMENTS has the evidence that a live member is late, lossy, starved, slow or without UDP.`,
 		Args: rejectArguments,
 	}
 	connection := addConnectionFlags(command)
@@ -42,7 +43,7 @@ func printMembers(output io.Writer, members []service.Member) error {
 	slices.SortFunc(members, func(a, b service.Member) int {
 		return cmp.Or(slices.Index(service.Roles, a.Role)-slices.Index(service.Roles, b.Role), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 	})
-	rows := [][]string{{"NAME", "ROLE", "STATE", "PHI", "ADDRESS", "ACCUSED BY"}}
+	rows := [][]string{{"NAME", "ROLE", "STATE", "PHI", "ADDRESS", "ACCUSED BY", "IMPAIRMENTS"}}
 	for _, member := range members {
 		phi := ""
 		if member.Phi != nil {
@@ -52,7 +53,18 @@ func printMembers(output io.Writer, members []service.Member) error {
 		for _, accusation := range member.Accusations {
 			accusations = append(accusations, fmt.Sprintf("%s (%s)", accusation.Accuser, accusation.Reason))
 		}
-		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(accusations, ", ")})
+		rows = append(rows, []string{member.Name, string(member.Role), string(member.State), phi, member.Address, strings.Join(accusations, ", "), formatImpairments(member.Impairments)})
 	}
 	return printTable(output, rows)
+}
+
+// formatImpairments prints the first report of each cause. The reports are sorted by cause.
+func formatImpairments(impairments []service.Impairment) string {
+	var formatted []string
+	for i, impairment := range impairments {
+		if i == 0 || impairment.Cause != impairments[i-1].Cause {
+			formatted = append(formatted, fmt.Sprintf("%s: %s (%s)", impairment.Cause, impairment.Evidence, impairment.Reporter))
+		}
+	}
+	return strings.Join(formatted, "; ")
 }

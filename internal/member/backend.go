@@ -38,7 +38,10 @@ type roleAdapter struct {
 }
 
 func (a roleAdapter) GetStatus() service.Status {
-	return a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
+	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
+	// `quorlog status` asks only voters, so the leader warns for the other members.
+	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
+	return status
 }
 
 func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/swim"
 )
 
 const warningInterval = 30 * time.Second
@@ -35,5 +36,17 @@ func (s *Service) logChange(ctx context.Context, changed service.Member) {
 	if s.config.Logger.Enabled(ctx, level) {
 		s.config.Logger.Log(ctx, level, "member state changed",
 			"peer", changed.Name, "state", changed.State, "address", changed.Address, "accusations", changed.Accusations)
+	}
+}
+
+// logReport warns only of blocked UDP, which never ends without an operator.
+func (s *Service) logReport(changed swim.ReportChange) {
+	switch logger := s.config.Logger.With("peer", changed.Name, "cause", changed.Cause); {
+	case changed.Evidence == "":
+		logger.Info("member is no longer impaired")
+	case changed.Cause == service.ImpairmentUDPBlocked:
+		logger.Warn("a member's UDP is blocked; "+udpRemedy, "evidence", changed.Evidence)
+	default:
+		logger.Info("member is impaired", "evidence", changed.Evidence)
 	}
 }

@@ -255,6 +255,9 @@ func (s *Service) performEffects(ctx context.Context, sender *sender, effects sw
 			callback(changed)
 		}
 	}
+	for _, changed := range effects.Reports {
+		s.logReport(changed)
+	}
 	if effects.DuplicateAddress != "" {
 		s.config.Logger.Error("another live process has this member's name, so the cluster does not list this one; stop one of them or change --name",
 			"name", s.config.Name, "other_address", effects.DuplicateAddress)

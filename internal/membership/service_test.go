@@ -107,6 +107,24 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
+func TestBlockedUDPIsDiagnosed(t *testing.T) {
+	t.Parallel()
+	first := bindMember(t, "first").startService()
+	second := bindMember(t, "second", first.config.Address).startService()
+	waitUntilListed(t, []*testMember{first}, second, service.Alive)
+	// Its advertised UDP port belongs to a socket that nobody reads, and it reads another.
+	blocked := bindMember(t, "blocked", first.config.Address)
+	blocked.config.Socket = bindMember(t, "unused").config.Socket
+	blocked.startService()
+	blocked.waitForLog("UDP is blocked")
+	if warnings := blocked.ListWarnings(false); len(warnings) != 1 || !strings.Contains(warnings[0], "this member") {
+		t.Errorf("the warnings are %q, expected one about this member's UDP", warnings)
+	}
+	if listed := first.findMember("blocked"); listed.State == service.Dead {
+		t.Errorf("listed %+v, expected a live member", listed)
+	}
+}
+
 func waitUntilListed(t *testing.T, observers []*testMember, target *testMember, expected service.Liveness) {
 	t.Helper()
 	for _, observer := range observers {
@@ -163,7 +181,9 @@ func TestRefusedRedialsDeclareDeath(t *testing.T) {
 func TestSilentMemberIsDeclaredDead(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 5)
-	members[4].config.Socket.Close() // Its TCP port stays open.
+	// Its ports stay open, and it answers on neither.
+	members[4].Service.mutex.Lock()
+	defer members[4].Service.mutex.Unlock()
 	waitUntilListed(t, members[:4], members[4], service.Dead)
 }
 

@@ -6,17 +6,16 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	watchDialTimeout = 5 * time.Second
-	minRedialDelay   = 5 * time.Millisecond
-	maxRedialDelay   = 2 * time.Second
-)
+const watchDialTimeout = 5 * time.Second
+
+var redialBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 2 * time.Second}
 
 // watchMember holds an idle connection to an observed member until ctx ends. When that process
 // dies, its kernel closes the connection and refuses the redial.
@@ -24,13 +23,13 @@ func (s *Service) watchMember(ctx context.Context, endpoint service.Endpoint) {
 	// A refusal counts once per established connection. Otherwise a firewall that rejects TCP
 	// and passes UDP would cause an endless series of deaths and refutations.
 	wasConnected := false
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	for delay := redialBackoff.Min; ; delay = redialBackoff.GetDelay(delay) {
 		start := time.Now()
 		switch err := s.holdConnection(ctx, endpoint.Address); {
 		case err == nil:
 			wasConnected = true
 			if time.Since(start) > delay {
-				delay = minRedialDelay
+				delay = redialBackoff.Min
 			}
 		case wasConnected && errors.Is(err, syscall.ECONNREFUSED):
 			wasConnected = false

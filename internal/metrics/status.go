@@ -92,6 +92,10 @@ func (w gaugeWriter) writeMembers(members []service.Member) {
 		}
 	}
 	for _, member := range members {
+		for _, impairment := range member.Impairments {
+			w.writeGauge("quorlog_member_impaired", "1 for each report that a live member is impaired. GET /v1/members has the measured values.", 1,
+				prometheus.Labels{"member": member.Name, "role": string(member.Role), "cause": string(impairment.Cause), "reporter": impairment.Reporter})
+		}
 		if member.Phi != nil {
 			w.writeGauge("quorlog_phi", "The suspicion level of each member that this one observes.", *member.Phi, prometheus.Labels{"member": member.Name})
 		}

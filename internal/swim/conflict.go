@@ -3,15 +3,14 @@ package swim
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// conflictRounds is how many pings the holder must miss to lose the name.
-	conflictRounds     = 8
-	minConflictBackoff = time.Second
-	maxConflictBackoff = 5 * time.Minute
-)
+// conflictRounds is how many pings the holder must miss to lose the name.
+const conflictRounds = 8
+
+var conflictBackoff = backoff.Policy{Min: time.Second, Max: 5 * time.Minute}
 
 // nameConflict decides what to do about a live record that has this node's name and another
 // address. If that process answers pings, it is a duplicate and keeps the name. Otherwise it is
@@ -21,9 +20,9 @@ type nameConflict struct {
 	// holder is nil unless a check is running.
 	holder          *record
 	remainingRounds int
-	// nextCheck and backoff slow down two live processes that cannot reach each other.
+	// nextCheck and delay slow down two live processes that cannot reach each other.
 	nextCheck clock.Instant
-	backoff   time.Duration
+	delay     time.Duration
 	// takeoverIncarnation is the last incarnation that superseded another process's record.
 	takeoverIncarnation uint64
 }
@@ -41,8 +40,8 @@ func (n *Node) mergeOwnRecord(r record) {
 	case r.Address == n.self.Address || !r.state.isLive():
 		n.refuteRecord(&r)
 	case c.holder == nil && n.now >= c.nextCheck:
-		c.backoff = min(max(2*c.backoff, minConflictBackoff), maxConflictBackoff)
-		c.holder, c.remainingRounds, c.nextCheck = new(r), conflictRounds, n.now.Add(c.backoff)
+		c.delay = conflictBackoff.GetDelay(c.delay)
+		c.holder, c.remainingRounds, c.nextCheck = new(r), conflictRounds, n.now.Add(c.delay)
 	}
 }
 

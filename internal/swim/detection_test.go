@@ -158,6 +158,22 @@ func TestHeartbeatThatCrossesAProbePostponesTheVerdict(t *testing.T) {
 	w.runUntilListed(2*time.Second, 1, stateDead, target)
 }
 
+func TestLostHeartbeatBeforeAPauseOfThreeSecondsKillsNobody(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, 20)
+	w.runFor(10 * time.Second)
+	target := w.processes[10]
+	observer := w.byAddress[target.observers[0].Address]
+	w.runFor(target.nextTick.Sub(w.now) - time.Millisecond)
+	w.isCut = func(from, to *process) bool { return from == target && to == observer }
+	w.runFor(observer.findSubject(target.self.Name).getDeadline().Sub(w.now))
+	w.isCut = func(_, _ *process) bool { return false }
+	w.pauseProcess(target, starvationCycle)
+	if w.runFor(5 * time.Second); w.suspicionCount == 0 {
+		t.Error("suspicion count is 0, expected the pause to cause accusations")
+	}
+}
+
 func TestPausesOf900MillisecondsCauseNoSuspicion(t *testing.T) {
 	t.Parallel()
 	w := newCluster(t, fullClusterSize)

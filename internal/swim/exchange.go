@@ -130,6 +130,9 @@ func (n *Node) FinishExchange(now clock.Instant, address string, reply []byte) e
 			n.queue.push(m)
 		}
 	}
+	if m := n.findPeer(sender.Name); m != nil && m.processID == sender.processID {
+		n.handleTCPAnswer(m)
+	}
 	n.finishSeedAttempt(address, sender.Name)
 	return nil
 }

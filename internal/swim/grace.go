@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // A starved member sends a heartbeat at the start of each time slice, but may not read as far as
@@ -17,6 +18,9 @@ const (
 	backlogGracePeriod = 4 * time.Second
 	// pauseGracePeriod covers two lost time slices of a member that runs once in 3 s.
 	pauseGracePeriod = 10 * time.Second
+	// recoveryRounds is how long a member must run after a pause before it ends its grace period.
+	// Until then, its silence cannot be told from the wait for its next time slice.
+	recoveryRounds = 5
 )
 
 var gracePeriods = [packetKindCount]time.Duration{kindBacklogHeartbeat: backlogGracePeriod, kindPauseHeartbeat: pauseGracePeriod}
@@ -27,12 +31,27 @@ func (n *Node) SetBacklog(hasBacklog bool) { n.hasBacklog = hasBacklog }
 
 func (n *Node) getHeartbeatKind() packetKind {
 	switch {
-	case n.now < n.pauseReportEnd:
+	case n.remainingRecoveryRounds > 0:
 		return kindPauseHeartbeat
 	case n.hasBacklog:
 		return kindBacklogHeartbeat
 	}
 	return kindHeartbeat
+}
+
+// advanceRecovery sends an extra heartbeat, whose kind ends the long grace period.
+func (n *Node) advanceRecovery() {
+	if n.remainingRecoveryRounds > 0 {
+		if n.remainingRecoveryRounds--; n.remainingRecoveryRounds == 0 {
+			n.sendHeartbeats()
+		}
+	}
+}
+
+// isLagging reports whether m is known to run too rarely to answer pings in time.
+func (n *Node) isLagging(m *member) bool {
+	s := n.findSubject(m.Name)
+	return s != nil && n.now < s.graceEnd || n.hasImpairment(m, service.ImpairmentStarved)
 }
 
 // renewGrace follows a timely heartbeat of s.

@@ -66,6 +66,10 @@ func TestGracePeriodsEnd(t *testing.T) {
 			w.pauseProcess(p, starvationCycle)
 			w.runFor(starvationCycle)
 		}, pauseGracePeriod + time.Second},
+		"silent 300 ms after a pause": {func(w *network, p *process) {
+			w.pauseProcess(p, starvationCycle)
+			w.runFor(starvationCycle + 300*time.Millisecond)
+		}, 5 * time.Second},
 		"silent 2 s after a pause": {func(w *network, p *process) {
 			w.pauseProcess(p, starvationCycle)
 			w.runFor(starvationCycle + 2*time.Second)

@@ -44,9 +44,12 @@ func (n *Node) describeMember(m *member, now clock.Instant) service.Member {
 	described := service.Member{Name: m.Name, Role: m.Role, State: stateNames[m.listedState], Address: m.Address, HTTPURL: m.HTTPURL, KafkaAddress: m.KafkaAddress}
 	described.Impairments = n.ListImpairments(m.Name)
 	if s := n.findSubject(m.Name); s != nil {
-		described.Phi = new(s.detector.Phi(now))
+		described.Phi = new(s.getPhi(now))
 	}
-	if m.listedState != stateAlive {
+	if m.listedState == stateAlive && n.isSuspectedByCensus(m) {
+		described.State = service.Suspect
+		described.Accusations = []service.Accusation{{Accuser: n.self.Name, Reason: reasonNames[reasonProbeFailed]}}
+	} else if m.listedState != stateAlive {
 		for _, a := range m.accusations {
 			described.Accusations = append(described.Accusations, service.Accusation{Accuser: a.accuser, Reason: reasonNames[a.reason]})
 		}

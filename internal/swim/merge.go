@@ -90,7 +90,7 @@ func (n *Node) admitPeer(r record) *member {
 		return nil
 	}
 	m := n.addPeer(r)
-	m.changedAt = n.now.Add(-r.age)
+	m.changedAt, m.heardAt = n.now.Add(-r.age), n.now
 	n.areRingsStale = true
 	n.publishChange(m)
 	return m
@@ -114,6 +114,7 @@ func (n *Node) replaceRecord(m *member, r record, isProven bool) {
 	}
 	n.setRecord(m, r)
 	if r.state == stateAlive {
+		m.heardAt = n.now
 		n.confirmLiveness(m)
 	}
 	if isNewProcess || listed != m.listedState {

@@ -66,6 +66,8 @@ type network struct {
 	lossRate  float64
 	maxJitter time.Duration
 	isCut     func(from, to *process) bool
+	// adjustDatagram, unless nil, returns the extra delay and loss rate of datagrams only.
+	adjustDatagram func(from, to *process) (delay time.Duration, lossRate float64)
 	// mayListDead says which death verdicts are correct. Any other fails the test.
 	mayListDead func(observer, listed *process) bool
 
@@ -230,23 +232,40 @@ func (w *network) sendPackets(from *process, packets []Message) {
 		if to == nil || w.isCut(from, to) || w.random.Float64() < w.lossRate {
 			continue
 		}
-		w.scheduleInput(to, w.drawLatency(), func() { w.checkNoError(to.HandlePacket(w.now, packet.Payload)) })
+		delay := w.drawLatency()
+		if w.adjustDatagram != nil {
+			extraDelay, lossRate := w.adjustDatagram(from, to)
+			if delay += extraDelay; w.random.Float64() < lossRate {
+				continue
+			}
+		}
+		w.scheduleInput(to, delay, func() { w.checkNoError(to.HandlePacket(w.now, packet.Payload)) })
 	}
 }
 
 func (w *network) runExchange(from *process, request Message) {
 	w.exchangeCount++
-	fail := func() { from.FailExchange(w.now, request.Address) }
+	isFinished := false
+	finishOnce := func(finish func()) func() {
+		return func() {
+			if !isFinished {
+				isFinished = true
+				finish()
+			}
+		}
+	}
+	fail := finishOnce(func() { from.FailExchange(w.now, request.Address) })
 	switch to := w.byAddress[request.Address]; {
 	case to == nil || to.isKilled:
 		w.scheduleInput(from, w.drawLatency(), fail)
-	case to.isPaused || w.isCut(from, to) || w.isCut(to, from):
+	case w.isCut(from, to) || w.isCut(to, from):
 		w.scheduleInput(from, 3*time.Second, fail)
 	default:
+		w.scheduleInput(from, 3*time.Second, fail)
 		w.scheduleInput(to, 5*w.drawLatency(), func() {
 			reply, err := to.AnswerExchange(w.now, request.Payload)
 			w.checkNoError(err)
-			w.scheduleInput(from, w.drawLatency(), func() { w.checkNoError(from.FinishExchange(w.now, request.Address, reply)) })
+			w.scheduleInput(from, w.drawLatency(), finishOnce(func() { w.checkNoError(from.FinishExchange(w.now, request.Address, reply)) }))
 		})
 	}
 }

@@ -10,8 +10,10 @@
 //  4. Gossip spreads the verdict (gossip.go), and each member lists it once its own pings have
 //     failed too (verification.go).
 //
-// Two observers' refused connections replace all four steps. State exchanges repair what gossip
-// misses (exchange.go).
+// Two observers' refused connections replace all four steps, and so does a census after a mass
+// failure (census.go). State exchanges repair what gossip misses (exchange.go), and keep a member
+// without UDP alive (tcp_fallback.go). Reports name the members that are alive but impaired
+// (report.go, self_check.go).
 //
 // The package does no I/O and reads no clock. Equal inputs give equal effects.
 package swim
@@ -22,6 +24,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -32,8 +35,9 @@ const (
 	// roundInterval is the period of the timer that runs while there is new gossip or a pending
 	// timeout. Timeouts count rounds, so a pause of the node itself cannot expire them.
 	roundInterval = 50 * time.Millisecond
-	// pauseThreshold is the timer delay from which the node considers itself to have been paused.
-	pauseThreshold   = 250 * time.Millisecond
+	// maxHarmlessPause is the longest pause after which the node keeps its evidence. Discarding it
+	// after every pause would keep a node on a busy machine from ever reaching a verdict.
+	maxHarmlessPause = 250 * time.Millisecond
 	randomProbeTicks = 3
 )
 
@@ -70,6 +74,7 @@ type Effects struct {
 	// StartedWatches and StoppedWatches change the set of members to which the driver holds an
 	// idle connection, for ReportRefusal. Apply StoppedWatches first.
 	StartedWatches, StoppedWatches []service.Endpoint
+	Reports                        []ReportChange
 	// DuplicateAddress, unless empty, is the address of a live process that holds this node's name.
 	DuplicateAddress string
 }
@@ -90,19 +95,25 @@ type Node struct {
 	lastGossip                        clock.Instant
 	tickCount, lastSequence           uint64
 	// hasBacklog is true if the socket may have unread packets.
-	hasBacklog bool
-	// pauseReportEnd is when the heartbeats stop reporting the last pause.
-	pauseReportEnd clock.Instant
+	hasBacklog   bool
+	lastPauseEnd clock.Instant
+	// remainingRecoveryRounds is positive while the heartbeats report a pause.
+	remainingRecoveryRounds int
+	// tcpOnlyProbeCount counts the probes that no relay answered but TCP did, since the last ack.
+	tcpOnlyProbeCount int
 	// churnEnd is when the last suspicion or refutation should have reached every member.
 	churnEnd clock.Instant
 
-	seeds     []seed
-	queue     gossipQueue
-	reports   reportTable
-	health    localHealth
-	conflict  nameConflict
-	observers []*member
-	subjects  []*subject
+	seeds      []seed
+	queue      gossipQueue
+	reports    reportTable
+	health     localHealth
+	selfCheck  selfCheck
+	roundTrips phi.Model
+	census     census
+	conflict   nameConflict
+	observers  []*member
+	subjects   []*subject
 	// successor is nil without live peers.
 	successor *member
 	// areRingsStale is true if the live members changed after observers, subjects and successor were computed.
@@ -116,10 +127,13 @@ type Node struct {
 
 // New returns a node that knows only itself.
 func New(config Config, now clock.Instant) *Node {
+	roundTrips := phi.NewModel(roundTripBounds)
+	roundTrips.Observe(time.Millisecond)
 	return &Node{
-		view:   newView(signRecord(config.Signer, record{Profile: config.Profile, processID: config.ProcessID})),
-		signer: config.Signer,
-		random: config.Random,
+		roundTrips: roundTrips,
+		view:       newView(signRecord(config.Signer, record{Profile: config.Profile, processID: config.ProcessID})),
+		signer:     config.Signer,
+		random:     config.Random,
 		// A random phase keeps members that start together from sending together.
 		nextTick:      now.Add(time.Duration(config.Random.Int64N(int64(tickInterval)))),
 		nextRound:     clock.Never,
@@ -140,7 +154,7 @@ func (n *Node) Deadline() clock.Instant {
 // After a pause, it ends probes and restarts suspicions, which packets still in the socket might contradict.
 func (n *Node) Advance(now clock.Instant) Effects {
 	n.now = now
-	if now.Sub(min(n.nextTick, n.nextRound)) > pauseThreshold {
+	if clock.MeasurePause(now, min(n.nextTick, n.nextRound)) > maxHarmlessPause {
 		n.discardSilence()
 	}
 	if now >= n.nextTick {
@@ -168,9 +182,13 @@ func (n *Node) Advance(now clock.Instant) Effects {
 func (n *Node) discardSilence() {
 	// The pause may have begun after the driver found the socket empty.
 	n.hasBacklog = true
-	n.probes = nil
+	n.probes, n.lastPauseEnd = nil, n.now
+	n.census.discardSilence()
+	if n.remainingRecoveryRounds > 0 {
+		n.remainingRecoveryRounds = recoveryRounds
+	}
 	for _, s := range n.subjects {
-		s.detector.ResetSilence(n.now)
+		s.resetSilence(n.now)
 	}
 	for _, s := range n.suspicions {
 		s.elapsedRounds = 0
@@ -178,18 +196,18 @@ func (n *Node) discardSilence() {
 }
 
 func (n *Node) runTick() {
-	if n.now.Sub(n.nextTick) >= tickInterval {
-		// The next tick may be in the same time slice, and must not end the grace period.
-		n.pauseReportEnd = n.now.Add(tickInterval / 2)
+	pause := clock.MeasurePause(n.now, n.nextTick)
+	if n.selfCheck.observeTick(pause > 0); pause >= tickInterval {
+		// The round that is overdue from before the pause does not count.
+		n.remainingRecoveryRounds = recoveryRounds + 1
 	}
 	n.nextTick = n.now.Add(tickInterval - n.now.Sub(n.nextTick)%tickInterval)
 	n.tickCount++
 	n.sendHeartbeats()
-	// Random probes find a member whose observers all failed with it.
-	if n.tickCount%randomProbeTicks == 0 {
-		for _, m := range n.livePeers.sampleMembers(n.random, 1, nil) {
-			n.startProbe(m, reasonProbeFailed)
-		}
+	if n.runSelfCheck() {
+		n.startRandomProbes(extraProbesPerTick)
+	} else if n.tickCount%randomProbeTicks == 0 {
+		n.startRandomProbes(1)
 	}
 	n.renewReports()
 	n.purgeDeparted(n.now)
@@ -201,6 +219,7 @@ func (n *Node) runTick() {
 
 func (n *Node) needsRound() bool {
 	return n.areRingsStale || n.conflict.holder != nil || n.queue.hasUnsent || n.reports.hasNews ||
+		n.census.stage != stageIdle || n.remainingRecoveryRounds > 0 ||
 		len(n.probes)+len(n.relays)+len(n.suspicions)+len(n.verifications) > 0
 }
 
@@ -209,6 +228,8 @@ func (n *Node) runRound() {
 	n.advanceProbes()
 	n.advanceRelays()
 	n.advanceSuspicions()
+	n.advanceCensus()
+	n.advanceRecovery()
 	n.advanceVerifications()
 	n.advanceConflict()
 	if n.queue.hasUnsent {

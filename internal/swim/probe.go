@@ -1,6 +1,12 @@
 package swim
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/phi"
+)
 
 const (
 	// A probe makes one direct attempt, and two that are both direct and indirect.
@@ -13,11 +19,19 @@ const (
 	maxRelays   = 256
 )
 
+// roundTripBounds apply to the direct pings of random probes. Phi decides how long a sample of the
+// members is awaited before it shows a mass failure.
+var roundTripBounds = phi.Bounds{MinTimeout: 200 * time.Millisecond, MaxTimeout: time.Second, Threshold: 8}
+
 // probe is SWIM's test of one member. Only its failure starts a suspicion.
 type probe struct {
-	target                        *member
-	cause                         reason
-	sequence                      uint64
+	target    *member
+	cause     reason
+	startedAt clock.Instant
+	// sequence is that of the first attempt. The others have sequence+1, so an ack shows whether the first was lost.
+	sequence uint64
+	// isSample is true if the target was chosen at random.
+	isSample                      bool
 	attemptCount, remainingRounds int
 	// isNackMissing is true while relays were asked and none has answered.
 	isNackMissing bool
@@ -41,24 +55,47 @@ func (n *Node) canProbe(target *member) bool {
 		!slices.ContainsFunc(n.probes, func(p *probe) bool { return p.target == target })
 }
 
-func (n *Node) startProbe(target *member, cause reason) {
-	if n.canProbe(target) {
-		p := &probe{target: target, cause: cause, sequence: n.allocateSequence()}
-		n.probes = append(n.probes, p)
-		n.sendAttempt(p)
+// startProbe returns nil if target is departed, accused by this node or already being probed.
+func (n *Node) startProbe(target *member, cause reason) *probe {
+	if !n.canProbe(target) {
+		return nil
+	}
+	p := &probe{target: target, cause: cause, startedAt: n.now, sequence: n.allocateSequence()}
+	n.allocateSequence()
+	n.probes = append(n.probes, p)
+	n.sendAttempt(p)
+	return p
+}
+
+// startRandomProbes finds a member whose observers all failed with it, and measures this node.
+func (n *Node) startRandomProbes(count int) {
+	for _, m := range n.livePeers.sampleMembers(n.random, count, nil) {
+		isHealthy := m.state == stateAlive && len(n.ListImpairments(m.Name)) == 0
+		if !isHealthy && count > 1 {
+			continue
+		}
+		if p := n.startProbe(m, reasonProbeFailed); p != nil {
+			p.isSample = isHealthy
+		}
 	}
 }
 
+func (n *Node) requestRelays(relays []*member, target *member, sequence uint64) {
+	n.multicastPacket(relays, packet{kind: kindIndirectPing, sequence: sequence, target: target.Name, records: []record{target.record}})
+}
+
 func (n *Node) sendAttempt(p *probe) {
-	n.sendToMember(p.target, packet{kind: kindPing, sequence: p.sequence})
+	n.sendToMember(p.target, packet{kind: kindPing, sequence: p.sequence + uint64(min(p.attemptCount, 1))})
 	if p.attemptCount > 0 {
 		relays := n.livePeers.sampleMembers(n.random, relaysPerAttempt, p.target)
-		n.multicastPacket(relays, packet{kind: kindIndirectPing, sequence: p.sequence, target: p.target.Name, records: []record{p.target.record}})
+		n.requestRelays(relays, p.target, p.sequence+1)
 		if p.attemptCount == 1 {
 			p.isNackMissing = len(relays) > 0
 		}
 	}
-	p.attemptCount++
+	if p.attemptCount++; p.attemptCount == probeAttempts {
+		n.startTCPCheck(p.target)
+	}
 	p.remainingRounds = n.health.scaleTimeout(probeAttemptRounds)
 }
 
@@ -89,7 +126,7 @@ func (n *Node) advanceProbes() {
 // findProbe also matches the name, because another member may have taken over the target's address.
 func (n *Node) findProbe(answer *packet) *probe {
 	for _, p := range n.probes {
-		if p.sequence == answer.sequence && p.target.Name == answer.target {
+		if answer.sequence-p.sequence <= 1 && p.target.Name == answer.target {
 			return p
 		}
 	}
@@ -98,6 +135,12 @@ func (n *Node) findProbe(answer *packet) *probe {
 
 func (n *Node) finishProbe(ack *packet) {
 	if p := n.findProbe(ack); p != nil {
+		if p.isSample && ack.sequence == p.sequence {
+			n.selfCheck.observeRoundTrip(n.now.Sub(p.startedAt))
+			n.roundTrips.Observe(n.now.Sub(p.startedAt))
+		} else if p.isSample {
+			n.selfCheck.observeLostPing()
+		}
 		n.health.lowerPenalty()
 		n.confirmLiveness(p.target)
 	}
@@ -113,7 +156,7 @@ func (n *Node) handleNack(nack *packet) {
 func (n *Node) confirmLiveness(m *member) {
 	n.probes = slices.DeleteFunc(n.probes, func(p *probe) bool { return p.target == m })
 	if s := n.findSubject(m.Name); s != nil {
-		s.detector.ResetSilence(n.now)
+		s.resetSilence(n.now)
 		s.minClockOffset = unknownClockOffset
 	}
 }

@@ -36,8 +36,17 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	if sender != nil && sender.compare(&p.sender) > 0 {
 		correction = []record{sender.exportRecord(now)}
 	}
+	if sender != nil && sender.processID == p.sender.processID {
+		sender.heardAt = now
+		if s := n.findSubject(sender.Name); s != nil {
+			n.clearUDPBlock(sender, &s.tcpOnlyProbeCount)
+		}
+	}
 	switch p.kind {
 	case kindPing:
+		if sender != nil && p.target == censusRequest {
+			n.handleCensusRequest(sender)
+		}
 		n.sendPacket(&p.sender, packet{kind: kindAck, sequence: p.sequence, target: n.self.Name, records: correction})
 	case kindHeartbeat, kindBacklogHeartbeat, kindPauseHeartbeat:
 		n.handleHeartbeat(&p)
@@ -47,6 +56,8 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 	case kindIndirectPing:
 		n.startRelay(&p)
 	case kindAck:
+		n.clearUDPBlock(n.self, &n.tcpOnlyProbeCount)
+		n.observeIndirectAnswer(n.findPeer(p.target))
 		n.finishProbe(&p)
 		n.finishRelay(&p)
 		n.postponeVerdict(sender)

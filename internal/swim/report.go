@@ -60,6 +60,12 @@ func decodeReports(decoder *wire.Decoder) []report {
 	return reports
 }
 
+// ReportChange is the start of a report of this node about the member Name, or its end if Evidence is empty.
+type ReportChange struct {
+	Name string
+	service.Impairment
+}
+
 type storedReport struct {
 	report
 	storedAt clock.Instant
@@ -111,6 +117,7 @@ func (n *Node) ReportImpairment(now clock.Instant, name string, cause service.Im
 		n.reports.reports[index].Evidence = evidence
 	} else if isActive || evidence != "" {
 		n.publishReport(r)
+		n.effects.Reports = append(n.effects.Reports, ReportChange{Name: name, Impairment: r.Impairment})
 	}
 }
 
@@ -165,6 +172,21 @@ func (n *Node) sendReports() {
 	if len(builder.packet.reports) > 0 {
 		n.multicastPacket(append(n.livePeers.sampleMembers(n.random, gossipFanout, n.successor), n.successor), builder.packet)
 	}
+}
+
+func (n *Node) hasImpairment(m *member, cause service.ImpairmentCause) bool {
+	return slices.ContainsFunc(n.ListImpairments(m.Name), func(i service.Impairment) bool { return i.Cause == cause })
+}
+
+// ListImpairedNames returns the members that have a current report of cause, sorted.
+func (n *Node) ListImpairedNames(cause service.ImpairmentCause) []string {
+	var names []string
+	for i := range n.reports.reports {
+		if r := &n.reports.reports[i].report; r.Cause == cause && n.isReportActive(r) {
+			names = append(names, r.subject)
+		}
+	}
+	return slices.Compact(names)
 }
 
 // ListImpairments returns the current reports about the member name.

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	minSeedBackoff = 20 * time.Millisecond
-	// maxJoinBackoff applies while the node knows no live peer, and maxSeedBackoff otherwise.
-	maxJoinBackoff = 500 * time.Millisecond
-	maxSeedBackoff = 10 * time.Second
+// joinBackoff applies while the node knows no live peer, and seedBackoff otherwise.
+var (
+	joinBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
+	seedBackoff = backoff.Policy{Min: joinBackoff.Min, Max: 10 * time.Second}
 )
 
 // seed is an address to join through. It is contacted whenever its member is not live, which
@@ -24,7 +24,7 @@ type seed struct {
 	sentIncarnation uint64
 	// nextAttempt is clock.Never during an exchange.
 	nextAttempt clock.Instant
-	backoff     time.Duration
+	delay       time.Duration
 }
 
 func newSeeds(addresses []string, now clock.Instant) []seed {
@@ -60,7 +60,7 @@ func (n *Node) finishSeedAttempt(address, name string) {
 	for i := range n.seeds {
 		if s := &n.seeds[i]; s.address == address {
 			if name != "" {
-				s.name, s.backoff = name, maxSeedBackoff
+				s.name, s.delay = name, seedBackoff.Max
 			}
 			n.scheduleSeed(s)
 		}
@@ -68,12 +68,12 @@ func (n *Node) finishSeedAttempt(address, name string) {
 }
 
 func (n *Node) scheduleSeed(s *seed) {
-	limit := maxSeedBackoff
+	policy := seedBackoff
 	if len(n.livePeers.members) == 0 {
-		limit = maxJoinBackoff
+		policy = joinBackoff
 	}
-	s.backoff = min(max(2*s.backoff, minSeedBackoff), limit)
-	s.nextAttempt = n.now.Add(s.backoff - time.Duration(n.random.Int64N(int64(s.backoff/2))))
+	s.delay = policy.GetDelay(s.delay)
+	s.nextAttempt = n.now.Add(backoff.AddJitter(s.delay, n.random.Float64()))
 }
 
 // getSeedDeadline omits the seeds that have answered; ticks are frequent enough for those.

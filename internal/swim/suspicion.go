@@ -15,6 +15,8 @@ const (
 	suspicionPingRounds = 4
 	// missedHeartbeatRounds is the least silence that a missed heartbeat proves.
 	missedHeartbeatRounds = 20
+	// lostPingRounds keeps a pause of 3 s harmless if it starts after a probe's first ping was lost.
+	lostPingRounds = 3
 	// minSilenceRounds is the least time from a member's last ack to its death verdict, 3.25 s.
 	minSilenceRounds = probeAttempts*probeAttemptRounds + missedHeartbeatRounds + minSuspicionRounds
 )
@@ -27,6 +29,11 @@ type suspicion struct {
 	accused       record
 	cause         reason
 	elapsedRounds int
+	// unconfirmedRounds counts the rounds in which two observers had not missed a heartbeat.
+	unconfirmedRounds int
+	// earlyRounds is how long before provenSilence phi started the probe. Phi hastens the suspicion
+	// and the census, but no network is so quiet that a member may not pause for 3 s.
+	earlyRounds int
 	// minTimeoutRounds is 0 until an ack of the accused arrives.
 	minTimeoutRounds int
 	// graceEnd is the latest end of a grace period that an observer has sent.
@@ -43,11 +50,16 @@ func (s *suspicion) getTimeoutRounds(possibleAccuserCount int) int {
 		rounds = maxSuspicionRounds - int(fraction*(maxSuspicionRounds-minSuspicionRounds))
 	}
 	// A random probe, or one lost heartbeat, can start a probe at the first instant of a pause.
-	// Without the extension, that would kill a member a second sooner than its observers do.
+	// Without the extension, that would kill a member a second sooner than its observers do. It is
+	// shorter only for a missed heartbeat, counted from when a second observer confirmed that.
+	return max(rounds+min(missedHeartbeatRounds+lostPingRounds, s.unconfirmedRounds+s.earlyRounds), s.minTimeoutRounds)
+}
+
+func (s *suspicion) advanceRound(possibleAccuserCount int) {
 	if s.cause != reasonHeartbeatsStopped || s.target.countAccusations(reasonHeartbeatsStopped) < min(2, possibleAccuserCount) {
-		rounds += missedHeartbeatRounds
+		s.unconfirmedRounds++
 	}
-	return max(rounds, s.minTimeoutRounds)
+	s.elapsedRounds++
 }
 
 // postponeVerdict follows an ack from sender. A starved member can answer a probe just as it fails,
@@ -81,7 +93,11 @@ func (n *Node) accuseMember(target *member, cause reason) {
 	accused := target.record
 	accused.state, accused.accusations = stateSuspect, []accusation{{accuser: n.self.Name, reason: cause}}
 	if !n.isAccusing(target) {
-		n.suspicions = append(n.suspicions, &suspicion{target: target, accused: accused, cause: cause})
+		s := &suspicion{target: target, accused: accused, cause: cause}
+		if observed := n.findSubject(target.Name); observed != nil {
+			s.earlyRounds = max(0, int((provenSilence-observed.getTimeout())/roundInterval))
+		}
+		n.suspicions = append(n.suspicions, s)
 	}
 	if n.mergeRecord(accused, sourceLocal) != nil {
 		n.queue.push(target)
@@ -130,7 +146,10 @@ func (n *Node) advanceSuspicions() {
 		if s.elapsedRounds%suspicionPingRounds == 0 {
 			n.sendToMember(s.target, packet{kind: kindPing})
 		}
-		s.elapsedRounds++
+		if s.elapsedRounds%tcpCheckRounds == tcpCheckRounds-1 {
+			n.startTCPCheck(s.target)
+		}
+		s.advanceRound(possibleAccuserCount)
 		return false
 	})
 }

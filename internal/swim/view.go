@@ -28,6 +28,8 @@ type member struct {
 	nameHash, hostHash uint64
 	// changedAt is when the record got its state.
 	changedAt clock.Instant
+	// heardAt is when the process last sent this node a packet, or announced a new incarnation.
+	heardAt clock.Instant
 	// queueElement is nil unless the record awaits gossip.
 	queueElement *list.Element
 	// setIndex is the index in view.livePeers or view.departedPeers.

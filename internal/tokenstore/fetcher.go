@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
@@ -16,14 +17,14 @@ const (
 	// The wait for one voter's confirmation starts short, because that voter may be catching up.
 	minReplyTimeout = 3 * confirmationDelay
 	maxReplyTimeout = 2 * time.Second
-	minRetryDelay   = 5 * time.Millisecond
-	maxRetryDelay   = 250 * time.Millisecond
 	// minFetchInterval bounds the load that a false count in gossip can cause.
 	minFetchInterval = time.Second
 	// maxFetchInterval is how often a member without a quorum asks a voter, which may know more revocations.
 	maxFetchInterval = 30 * time.Second
 	warningInterval  = time.Minute
 )
+
+var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 250 * time.Millisecond}
 
 var errNoVoter = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
 
@@ -57,7 +58,7 @@ func (s *Subscriber) fetchLists(ctx context.Context) {
 // makes only one attempt without a quorum, so that all members do not keep dialing the remaining voters.
 func (s *Subscriber) fetchFromAnyVoter(ctx context.Context, voterIndex int) int {
 	authenticator := s.Dialer.Identity.Authenticator
-	retryDelay, replyTimeout, warningTime := minRetryDelay, minReplyTimeout, time.Now().Add(auth.StartupTimeout)
+	retryDelay, replyTimeout, warningTime := retryBackoff.Min, minReplyTimeout, time.Now().Add(auth.StartupTimeout)
 	for ; ctx.Err() == nil; voterIndex++ {
 		err := errNoVoter
 		if voters := s.ListVoters(); len(voters) > 0 {
@@ -75,7 +76,7 @@ func (s *Subscriber) fetchFromAnyVoter(ctx context.Context, voterIndex int) int 
 			s.Logger.Warn("cannot fetch the list of revoked tokens; retrying", "error", err)
 		}
 		notify.Sleep(ctx, retryDelay)
-		retryDelay, replyTimeout = min(2*retryDelay, maxRetryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
+		retryDelay, replyTimeout = retryBackoff.GetDelay(retryDelay), min(replyTimeout+confirmationDelay, maxReplyTimeout)
 	}
 	return voterIndex
 }

@@ -94,7 +94,7 @@ func (s *Subscriber) renewLeases(ctx context.Context) {
 			s.fetchRequest.Notify()
 		}
 		if err != nil && !errors.Is(err, problem.InvalidRequest) {
-			delay = maxRetryDelay
+			delay = retryBackoff.Max
 		}
 		if err != nil || maxAge == 0 {
 			notify.Sleep(ctx, minRenewalInterval-time.Since(startTime))

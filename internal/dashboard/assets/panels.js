@@ -44,15 +44,16 @@ export function renderMembers(members, leader) {
 
 export function renderDetection(members) {
   const rows = members
-    .filter((member) => member.phi !== null || member.state === "suspect" || member.state === "dead")
-    .sort((a, b) => statesByUrgency.indexOf(a.state) - statesByUrgency.indexOf(b.state) || compareNames(a, b))
+    .filter((member) => member.phi !== null || member.impairments || member.state === "suspect" || member.state === "dead")
+    .sort((a, b) => statesByUrgency.indexOf(a.state) - statesByUrgency.indexOf(b.state) || !a.impairments - !b.impairments || compareNames(a, b))
     .map((member) => [
       member.name,
       createState(member.state),
       formatNumber(member.phi, 2),
       member.accusations?.map(({ accuser, reason }) => `${accuser} (${reason})`).join(", "),
+      member.impairments?.map(({ cause, evidence, reporter }) => `${cause}: ${evidence} (${reporter})`).join("; "),
     ]);
-  renderTable("detection", ["Member", "State", "Phi", "Accused by"], rows);
+  renderTable("detection", ["Member", "State", "Phi", "Accused by", "Impairments"], rows);
 }
 
 function createCatchUp(progress) {
