@@ -53,8 +53,15 @@ opens, and the voter answers once it has committed that index. Asking at the fir
 hundreds of requests on the failover's path.
 
 The anchor does not suffice. A copy of an idle cluster contains it, and looks like a legitimate successor. So members dial the addresses
-that the leader's replica has for its voters, and try gossip's only after 2 s without a leader, which is what finds a cluster
-that has moved as a whole. When two processes share a host name, a member redials the one that denies the leadership that the other voters report.
+that the leader's replica has for its voters. When two processes share a host name, a member redials the one that denies the leadership that the other voters report.
+
+The first version tried gossip's addresses after 2 s without a leader, to find a cluster that had moved as a whole. That let a member follow a running
+copy during an outage of its own cluster. Moving all directories and copying them are the same operation to the voters, so no proof separates them; only
+the operator knows, and `--join` is where the operator says it. A member without a leader now asks those addresses again, every 2 to 8 s, and a voter asks its own replica.
+Any voter that remains announces a takeover, so the cost is a restart of members that reach no voter and no seed.
+
+A relay must once have had the same leader as its user, by term, name and address, which its pongs carry as a hash. Comparing on every pong would cause
+600 bypasses at each election, and the relay's own later leaders pass the checks above.
 
 ## Seeds
 
@@ -73,7 +80,7 @@ each reconnect storm to the leader's index.
 
 ## What remains
 
-- A member that has lost its cluster for 2 s, and whose anchor predates the copy, can follow the copy if gossip lists it. No message can tell the two apart.
+- A member that starts while none of its seeds has a leader has only gossip's addresses, which may be a copy's.
 - A member whose only running seeds are foreign joins that cluster.
-- Gossip does not separate two running copies once a member of v0.1.0 has joined both. A gateway may then pick the copy's gateway as its relay.
-  It rejects that receipt and resends directly, but the copy has stored the event too.
+- Gossip does not separate two running copies once a member of v0.1.0 has joined both. A relay of v0.1.0 names no leader, so one in the copy
+  can store an event there too. Its user rejects that receipt and resends directly.

@@ -30,8 +30,8 @@ const (
 )
 
 var (
-	// The lower bound exceeds the silence after which voters report Announcement.IsLeaderSilent.
-	routeLatencyBounds = phi.Bounds{MinTimeout: 150 * time.Millisecond, MaxTimeout: 400 * time.Millisecond, Threshold: 8}
+	// The lower bound outlasts the replacement of a vanished leader, which the pings of hundreds of members would delay.
+	routeLatencyBounds = phi.Bounds{MinTimeout: busyPingDelay, MaxTimeout: 400 * time.Millisecond, Threshold: 8}
 	// searchBackoff repeats the pings while attempts wait for a route. A voter that does not lead
 	// tells only when asked that it hears the leader again, or can be an intermediary again.
 	searchBackoff = backoff.Policy{Min: busyPingDelay, Max: idlePingDelay}

@@ -22,13 +22,14 @@ import (
 type manualLeader struct {
 	uplink.Leader
 	callbacks chan service.AppendCallback
+	self      service.Endpoint
 }
 
 func (l manualLeader) AppendLinked(_ event.Append, _ chain.Link, _ time.Time, callback service.AppendCallback) {
 	l.callbacks <- callback
 }
 
-func (manualLeader) ListVoters() []service.Endpoint { return nil }
+func (l manualLeader) ListVoters() []service.Endpoint { return []service.Endpoint{l.self} }
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
@@ -47,18 +48,17 @@ func startMember(t *testing.T, run func(context.Context) error) (stop func()) {
 	return stop
 }
 
-func serveLeader(t *testing.T, host *member.Host) <-chan service.AppendCallback {
+func serveLeader(t *testing.T, host *member.Host, term event.Term) (callbacks <-chan service.AppendCallback, stop func()) {
 	requireNoError(t, host.Identity.AdoptClusterID(event.ClusterID{1}))
-	leader := manualLeader{callbacks: make(chan service.AppendCallback, 100)}
+	leader := manualLeader{callbacks: make(chan service.AppendCallback, 100), self: service.Endpoint{Name: "voter", Address: host.Config.AdvertiseAddress}}
 	server := uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leader, Client: host.Uplink, Logger: host.Config.Logger,
 		GetLeaderSilence: func() time.Duration { return 0 },
-		GetLeadership:    func() service.Leadership { return service.Leadership{Term: 4, Leader: "voter", HasQuorum: true} },
+		GetLeadership:    func() service.Leadership { return service.Leadership{Term: term, Leader: "voter", HasQuorum: true} },
 	})
 	t.Cleanup(member.StartComponent(server.Run))
 	role := member.Role{GetStatus: host.GetBaseStatus, Handlers: transport.Handlers{transport.ChannelUplink: server.ServeConn}}
-	startMember(t, func(ctx context.Context) error { return host.Serve(ctx, role) })
-	return leader.callbacks
+	return leader.callbacks, startMember(t, func(ctx context.Context) error { return host.Serve(ctx, role) })
 }
 
 // waitForStatus polls until isExpected accepts the status, which is zero if there is no answer.
@@ -79,31 +79,60 @@ func waitForStatus(t *testing.T, baseURL string, isExpected func(service.Status)
 	}
 }
 
-func TestGatewayBecomesReadyAndDrainsAtShutdown(t *testing.T) {
-	// No other socket uses this IP address, so the port stays free until the gateway binds it.
-	reservation, err := net.Listen("tcp", "127.0.74.1:0")
+// reserveAddress needs an IP address that no other socket uses, so that the port stays free.
+func reserveAddress(t *testing.T, ip string) string {
+	reservation, err := net.Listen("tcp", ip+":0")
 	requireNoError(t, err)
-	reservation.Close()
-	httpAddress, logger := reservation.Addr().String(), slog.New(slog.DiscardHandler)
-	baseURL := "http://" + httpAddress
+	defer reservation.Close()
+	return reservation.Addr().String()
+}
+
+func openVoter(t *testing.T) *member.Host {
 	voter, err := member.Open(member.Config{
-		Role: service.RoleVoter, Name: "voter", ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", Logger: logger,
-		DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Voters: []service.Endpoint{{Name: "voter", Address: httpAddress}},
+		Role: service.RoleVoter, Name: "voter", ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Voters: []service.Endpoint{{Name: "voter", Address: reserveAddress(t, "127.0.74.2")}},
 	})
 	requireNoError(t, err)
 	t.Cleanup(voter.Close)
-	stopGateway := startMember(t, func(ctx context.Context) error {
+	return voter
+}
+
+func startGateway(t *testing.T, name, listenAddress, joinAddress string) (baseURL string, stop func()) {
+	httpAddress := reserveAddress(t, "127.0.74.1")
+	return "http://" + httpAddress, startMember(t, func(ctx context.Context) error {
 		return Run(ctx, member.Config{
-			Role: service.RoleGateway, Name: "gateway", ListenAddress: "127.0.0.1:0", HTTPListenAddress: httpAddress,
-			JoinAddresses: []string{voter.Config.AdvertiseAddress}, TailBytes: 1 << 20, Logger: logger,
+			Role: service.RoleGateway, Name: name, ListenAddress: listenAddress, HTTPListenAddress: httpAddress,
+			JoinAddresses: []string{joinAddress}, TailBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
 		})
 	})
+}
+
+func isReadyInTerm(term event.Term) func(service.Status) bool {
+	return func(status service.Status) bool { return status.IsReady && status.Term == term }
+}
+
+func TestGatewayFindsTheMovedVoterThroughItsSeed(t *testing.T) {
+	oldVoter, newVoter, seedAddress := openVoter(t), openVoter(t), reserveAddress(t, "127.0.74.3")
+	_, stopOldVoter := serveLeader(t, oldVoter, 4)
+	_, stopSeed := startGateway(t, "seed", seedAddress, oldVoter.Config.AdvertiseAddress)
+	baseURL, _ := startGateway(t, "gateway", "127.0.0.1:0", seedAddress)
+	waitForStatus(t, baseURL, isReadyInTerm(4))
+	stopOldVoter()
+	stopSeed()
+	serveLeader(t, newVoter, 5)
+	startGateway(t, "seed", seedAddress, newVoter.Config.AdvertiseAddress)
+	waitForStatus(t, baseURL, isReadyInTerm(5))
+}
+
+func TestGatewayBecomesReadyAndDrainsAtShutdown(t *testing.T) {
+	voter := openVoter(t)
+	baseURL, stopGateway := startGateway(t, "gateway", "127.0.0.1:0", voter.Config.AdvertiseAddress)
 
 	status := waitForStatus(t, baseURL, func(status service.Status) bool { return status.Name != "" })
 	if status.IsReady || status.Leader != nil || status.WaitingFor == nil || len(status.Warnings) != 1 {
 		t.Errorf("status without a voter is %+v, expected not ready with a warning", status)
 	}
-	callbacks := serveLeader(t, voter)
+	callbacks, _ := serveLeader(t, voter, 4)
 	status = waitForStatus(t, baseURL, func(status service.Status) bool { return status.IsReady })
 	if *status.Leader != "voter" || status.Term != 4 || status.ClusterID != voter.Identity.ClusterID().String() {
 		t.Errorf("status is %+v, expected the voter's leadership and cluster ID", status)
