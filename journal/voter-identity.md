@@ -38,7 +38,14 @@ its directory knows of no new commit, and has one batch of a later term and a ne
 | Let the forked voter fence, and vote only after a leader has matched its log | It had by then forgotten the copy's incarnations, so after a reboot of all voters its log became the target. 7 of 6,000 seeds verified a fork, by this route or the next two. |
 | Instead, wait before the fence while its log is ahead of a trusted majority's, and pull over it | Replaces the rule above, and is simpler |
 | Without a trusted majority, ignore a peer that states an unknown incarnation of this voter, or two equal numbers with other nonces | 1 of 12,000: repeated failed recoveries had raised the real incarnations above the copy's, with no commit on record |
-| A voter that a majority never saw under their incarnations, and whose log is longer than theirs, does not report | None in 12,000 |
+| A voter that a majority never saw under their incarnations, and whose log is longer than theirs, does not report | None in 12,000, and 1 in 100,000: the fork ended at the same term and index, so it was not longer |
+| Compare those ends by checksum too | |
+
+The same 100,000 seeds had three voters that adopted a foreign cluster's ID during the first start, because their peers' last messages were from before the
+cluster formed. A peer now counts as having no cluster only if it answers a new challenge.
+
+On real processes, an attested takeover of a running voter failed 2 of 8 runs: the owner fenced again within 10 ms, before any peer reported the newcomer, and the two
+alternated 17 times. A superseded owner now waits 3 s. An independent review found four more races; see [safety-model](safety-model.md).
 
 Rejected by reasoning:
 

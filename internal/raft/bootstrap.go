@@ -33,8 +33,10 @@ type bootstrap struct {
 	sentChallenges, receivedChallenges [MaxVoters]Nonce
 	// establishedIDs has the cluster of each peer that has one.
 	establishedIDs [MaxVoters]event.ClusterID
-	written        barrier
-	resendAt       clock.Instant
+	// hasAnswered is true for a peer that was still without a cluster after the last of those was stated.
+	hasAnswered [MaxVoters]bool
+	written     barrier
+	resendAt    clock.Instant
 }
 
 func (r *Replica) startBootstrap() {
@@ -66,7 +68,7 @@ func (r *Replica) admitCluster(message *Message) bool {
 	if !message.Flags.Has(FlagEstablished) {
 		return isFounder
 	}
-	r.bootstrap.establishedIDs[message.From] = message.ClusterID
+	r.recordEstablishedPeer(message)
 	if !isFounder && !r.mayJoin(message.ClusterID) {
 		return false
 	}
@@ -88,12 +90,23 @@ func (r *Replica) admitCluster(message *Message) bool {
 	return true
 }
 
+// recordEstablishedPeer challenges the other peers again, which may have formed another cluster since their last message.
+func (r *Replica) recordEstablishedPeer(message *Message) {
+	b := &r.bootstrap
+	if b.establishedIDs[message.From] != message.ClusterID {
+		b.establishedIDs[message.From], b.hasAnswered = message.ClusterID, [MaxVoters]bool{}
+		for _, id := range r.peerIDs {
+			b.sentChallenges[id] = r.drawNonce()
+		}
+	}
+}
+
 // mayJoin reports whether a voter that founded no cluster adopts the ID of one. The first peer to state
 // an ID may have another cluster's directory, so the ID needs a majority, or else no dissent from any voter.
 func (r *Replica) mayJoin(clusterID event.ClusterID) bool {
 	b := &r.bootstrap
 	isUndisputed := func(id VoterID) bool {
-		return b.establishedIDs[id] == clusterID || b.establishedIDs[id].IsZero() && b.founders[id].Nonce != 0
+		return b.establishedIDs[id] == clusterID || b.establishedIDs[id].IsZero() && b.hasAnswered[id]
 	}
 	return !r.isForeignTo(clusterID) && (clusterID == r.state.ClusterID || r.countPeers(isUndisputed) == len(r.peerIDs) ||
 		r.countPeers(func(id VoterID) bool { return b.establishedIDs[id] == clusterID }) >= r.majority)
@@ -112,6 +125,9 @@ func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
 func (r *Replica) handleBootstrap(message *Message) {
 	b, from := &r.bootstrap, message.From
 	b.receivedChallenges[from], b.establishedIDs[from] = Nonce(message.Round), event.ClusterID{}
+	if message.RequesterNonce != 0 && message.RequesterNonce == b.sentChallenges[from] {
+		b.hasAnswered[from] = true
+	}
 	if b.founders[from] != message.Vector[from] {
 		if b.sentChallenges[from] != 0 && message.RequesterNonce != b.sentChallenges[from] {
 			return

@@ -25,13 +25,17 @@ func (r *Replica) FindRecentTip(index event.Index) (tip event.Tip, isFound bool)
 	return r.log.getTip(index), true
 }
 
+// yieldsTo reports whether the log that ends at own equals the one that ends at other, or loses an election to it.
+// Logs of two histories can end at the same term and index.
+func yieldsTo(own, other event.Tip) bool { return own == other || own.IsBehind(other) }
+
 // isAheadOfTrustedPeers reports whether this log ends beyond those of a trusted majority, so in batches that
 // are not committed. If a copy of the cluster wrote them in a later term, they would win an election against
 // batches that are. The voter therefore waits until the cluster's log has overtaken or replaced them.
 func (r *Replica) isAheadOfTrustedPeers(reports *[MaxVoters]report) bool {
 	own := r.log.getLast()
 	return !r.isTrusted() && r.hasTrustedPeers(reports) && r.countPeers(func(id VoterID) bool {
-		return reports[id].flags.Has(FlagTrusted) && (own == reports[id].last || own.IsBehind(reports[id].last))
+		return reports[id].flags.Has(FlagTrusted) && yieldsTo(own, reports[id].last)
 	}) == 0
 }
 
@@ -55,13 +59,13 @@ type provenance struct {
 	isSettled bool
 }
 
-// lacksProvenance reports whether a majority has both a shorter log and incarnations that this directory
+// lacksProvenance reports whether a majority has both a log that this one could outrank, and incarnations that this directory
 // never saw. In a set of all voters, its log would then replace theirs.
 func (r *Replica) lacksProvenance() bool {
 	p, own := &r.provenance, r.log.getLast()
 	return !p.isSettled && !r.isTrusted() &&
 		r.countPeers(func(id VoterID) bool {
-			return r.isInContact(id) && !p.isRecognized[id] && r.contacts[id].last.IsBehind(own)
+			return r.isInContact(id) && !p.isRecognized[id] && !yieldsTo(own, r.contacts[id].last)
 		}) >= r.majority
 }
 

@@ -183,6 +183,25 @@ func TestRebootedVotersWaitBesideAForkAndResumeWithoutIt(t *testing.T) {
 	}
 }
 
+func TestForkThatEndsAtTheSameTermAndIndexIsNotVerified(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
+		s.allowCandidates()
+		for range 3 {
+			applyToEach((*voter).rebootHost, s.voters...)
+			s.waitForVerification(s.voters...)
+		}
+		s.electLeader(s.a)
+		s.waitForConvergence()
+		s.e.misplaceDirectory(forked)
+		applyToEach((*voter).cutPower, s.voters...)
+		s.startAll()
+		s.expectNoElection()
+		s.expectTrue(!s.e.isVerified(), "E is unverified")
+	})
+}
+
 // The other voters' incarnations overtake the copy's, while their logs record no commit after the copy was made.
 func TestForkDoesNotOutrankVotersThatRebootedRepeatedly(t *testing.T) {
 	runScript(t, func(s *script) {
