@@ -2,6 +2,7 @@ package slowleader
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ const (
 	// A better voter has at most 1/pauseFactor of the pauses, or 1/lossFactor of the loss.
 	pauseFactor = 4
 	lossFactor  = 2
-	// unseenLossCount bounds the expected losses, with 95% confidence, if a sample shows none.
-	unseenLossCount = 3
+	// lossConfidenceScore is a standard score. A sample without a loss can hide its square in losses.
+	lossConfidenceScore = 1.75
 )
 
 // standing describes one voter. Each field is the worst value that a majority of all voters have
@@ -132,14 +133,14 @@ func (p *Policy) findAlternative(slow raft.VoterID, isEligible func(raft.VoterID
 // getMaxLossRatio bounds the loss on the paths between id and the voters other than this one. An idle
 // path carries so few packets that it often shows no loss by chance.
 func (p *Policy) getMaxLossRatio(id raft.VoterID) float64 {
-	total := PacketCounts{LostCount: unseenLossCount}
+	var total PacketCounts
 	for _, other := range p.peerIDs {
 		if other != id && p.hasReport(other) {
 			total.Add(p.getLinks(id)[other].Packets)
 			total.Add(p.getLinks(other)[id].Packets)
 		}
 	}
-	return total.getLossRatio()
+	return math.Pow(math.Sqrt(float64(total.LostCount))+lossConfidenceScore, 2) / float64(max(1, total.SentCount))
 }
 
 // Describe returns the evidence for operators. names is indexed by raft.VoterID.

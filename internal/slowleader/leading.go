@@ -10,17 +10,22 @@ import (
 )
 
 const (
-	// minSlowDuration precedes a trial, during which the leader must stay slow. Together they outlast the
-	// effect of one pause: delayWindow, and the backlog.
-	minSlowDuration = time.Second
+	// minSlowDuration precedes a transfer. It outlasts the effect of one pause: delayWindow, and the backlog.
+	minSlowDuration = 1500 * time.Millisecond
+	// A trial starts after trialStartDelay, so that its result has arrived by then.
+	trialStartDelay = 750 * time.Millisecond
+	// maxEvidenceGap outlasts a retransmission timeout, during which a congested leader gets no reports.
+	maxEvidenceGap = 300 * time.Millisecond
 	// A pause of minIsolatedPause restarts minSlowDuration. Such pauses count by their total instead.
 	minIsolatedPause = 400 * time.Millisecond
 	// pauseEvidenceLifetime is how long after its own pause a leader acts on the total.
 	pauseEvidenceLifetime = 10 * time.Second
 	// minReportedDuration exceeds the time that a transfer takes if nothing prevents it.
 	minReportedDuration = 3 * time.Second
-	// trialTimeout includes the wait of the result in the candidate's queue.
+	// trialTimeout includes the waits of the request and the result in saturated queues.
 	trialTimeout = trialDuration + time.Second
+	// noTrialResult is the trialDelay before the result.
+	noTrialResult = 2 * maxDuration
 )
 
 // retryBackoff separates the attempts of one leader. A trial costs bandwidth, and a transfer that fails pauses appends.
@@ -28,9 +33,10 @@ var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}
 
 // leading is the state of one term's leader.
 type leading struct {
-	// latest is the comparison at the last report.
-	latest Comparison
-	// slowSince is clock.Never unless some voter has been better at each report since then.
+	// latest is the last comparison with a Cause.
+	latest   Comparison
+	latestAt clock.Instant
+	// slowSince is clock.Never unless some voter has been better since then.
 	// eligibleSince also requires that neither the leader's CPU load nor a hold-down forbade a transfer.
 	slowSince, eligibleSince clock.Instant
 	// initialCommittedBytes is load.committedBytes at eligibleSince.
@@ -40,6 +46,7 @@ type leading struct {
 	// requested is the comparison before the trial that began at requestedAt. Its Cause is empty without one.
 	requested   Comparison
 	requestedAt clock.Instant
+	trialDelay  time.Duration
 	// failedCandidate is the voter of the last attempt, or raft.NoVoter.
 	failedCandidate raft.VoterID
 	retryAt         clock.Instant
@@ -75,16 +82,15 @@ func (p *Policy) SetLeading(isLeading bool) {
 func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 	l := p.leading
 	current := p.findAlternative(p.self, canSucceed)
-	if l.latest = current; current.Cause == "" {
-		l.slowSince = clock.Never
-	} else {
-		l.slowSince = min(l.slowSince, p.now)
-	}
-	if current.Cause == "" || p.load.isCPUBound() || p.GetHoldDown() > 0 {
-		l.eligibleSince = clock.Never
-		if l.requested.Cause != "" {
-			l.finishAttempt(p.now, l.requested.Alternative)
+	if current.Cause == "" {
+		if p.now.Sub(l.latestAt) > maxEvidenceGap {
+			l.slowSince, l.eligibleSince, l.requested = clock.Never, clock.Never, Comparison{}
 		}
+		return Comparison{}
+	}
+	l.latest, l.latestAt, l.slowSince = current, p.now, min(l.slowSince, p.now)
+	if p.load.isCPUBound() || p.GetHoldDown() > 0 {
+		l.eligibleSince, l.requested = clock.Never, Comparison{}
 		return Comparison{}
 	}
 	if l.eligibleSince == clock.Never {
@@ -97,31 +103,34 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 		l.finishAttempt(p.now, current.Alternative)
 		return current
 	case l.requested.Cause != "":
-		return p.checkTrial()
-	case p.now.Sub(l.eligibleSince) >= minSlowDuration:
-		l.requested, l.requestedAt = current, p.now
-		request := p.newProbe(current.Alternative)
-		request.IsUrgent, request.TrialID = true, uint64(p.now)
-		// The rate from before the leader became slow would be too low if a rise of the load is the cause.
-		bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
-		request.TrialBytesPerSecond = 1 + uint64(trialLoadFactor*bytesPerSecond)
-		p.probes = append(p.probes, request)
+		return p.checkTrial(canSucceed)
+	case p.now.Sub(l.eligibleSince) >= trialStartDelay:
+		p.requestTrial(current)
 	}
 	return Comparison{}
 }
 
-// checkTrial holds the candidate under load to the limit that the leader exceeded.
-func (p *Policy) checkTrial() Comparison {
+func (p *Policy) requestTrial(comparison Comparison) {
 	l := p.leading
-	requested := l.requested
-	report := &p.peers[requested.Alternative].report
-	hasResult := report.TrialID == uint64(l.requestedAt)
-	if !hasResult && p.now.Sub(l.requestedAt) < trialTimeout {
+	l.requested, l.requestedAt, l.trialDelay = comparison, p.now, noTrialResult
+	// The rate from before the leader became slow would be too low if a rise of the load is the cause.
+	bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
+	request := p.newUrgentProbe(comparison.Alternative)
+	request.TrialID, request.TrialBytesPerSecond = uint64(p.now), 1+uint64(trialLoadFactor*bytesPerSecond)
+	p.probes = append(p.probes, request)
+}
+
+// checkTrial holds the candidate under load to the limit that the leader exceeded.
+func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
+	l := p.leading
+	requested, candidate := l.requested, l.requested.Alternative
+	isReady := l.trialDelay != noTrialResult && canSucceed(candidate) && p.now.Sub(l.eligibleSince) >= minSlowDuration
+	if !isReady && p.now.Sub(l.requestedAt) < trialTimeout {
 		return Comparison{}
 	}
-	l.finishAttempt(p.now, requested.Alternative)
-	isFast := hasResult && report.TrialDelay <= requested.alternative.getDelayLimit()
-	if !isFast || requested.Cause == service.SlowPacketLoss && lossFactor*p.getMaxLossRatio(requested.Alternative) > requested.slow.lossRatio {
+	l.finishAttempt(p.now, candidate)
+	isAsLossy := requested.Cause == service.SlowPacketLoss && lossFactor*p.getMaxLossRatio(candidate) > l.latest.slow.lossRatio
+	if !isReady || l.trialDelay > requested.alternative.getDelayLimit() || isAsLossy {
 		return Comparison{}
 	}
 	return requested

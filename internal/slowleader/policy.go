@@ -66,17 +66,19 @@ func (p *Policy) Tick(now clock.Instant, usage CPUUsage) (hasReported bool) {
 	p.advanceTime(now)
 	p.load.recordTick(now.Sub(p.tickedAt), usage)
 	p.tickedAt = now
-	paddingBytes, isInTrial := p.tickTrial()
+	paddingBytes := p.tickTrial()
 	if hasReported = now >= p.probeAt; hasReported {
 		p.probeAt = now.Add(ProbeInterval - raft.TickInterval/2)
 		for _, id := range p.peerIDs {
 			p.links[id] = p.peers[id].getLink(now)
 		}
 	}
-	if hasReported || isInTrial {
-		for _, id := range p.peerIDs {
+	for _, id := range p.peerIDs {
+		if isPadded := paddingBytes > 0 && id != p.trial.leader; hasReported || isPadded {
 			probe := p.newProbe(id)
-			probe.Echo, probe.PaddingBytes, probe.TrialID, probe.TrialDelay = p.peers[id].takeEcho(now), paddingBytes, p.trial.completedID, p.trial.delay
+			if probe.Echo = p.peers[id].takeEcho(now); isPadded {
+				probe.PaddingBytes = paddingBytes
+			}
 			p.probes = append(p.probes, probe)
 		}
 	}
@@ -96,6 +98,12 @@ func (p *Policy) newProbe(to raft.VoterID) Probe {
 	return Probe{From: p.self, To: to, SentAt: p.now, Echo: clock.Never, Links: p.links, HoldDownTerm: p.holdDownTerm, HoldDown: p.GetHoldDown()}
 }
 
+func (p *Policy) newUrgentProbe(to raft.VoterID) Probe {
+	probe := p.newProbe(to)
+	probe.IsUrgent = true
+	return probe
+}
+
 // Step processes a probe from another voter.
 func (p *Policy) Step(now clock.Instant, probe *Probe) {
 	p.advanceTime(now)
@@ -105,6 +113,8 @@ func (p *Policy) Step(now clock.Instant, probe *Probe) {
 	if probe.IsUrgent {
 		if probe.TrialBytesPerSecond > 0 {
 			p.startTrial(probe)
+		} else if p.leading != nil && probe.TrialID == uint64(p.leading.requestedAt) {
+			p.leading.trialDelay = probe.TrialDelay
 		}
 		return
 	}
@@ -142,9 +152,7 @@ func (p *Policy) GetMinRoundTrip(id raft.VoterID) time.Duration { return p.peers
 func (p *Policy) StartHoldDown(term event.Term) {
 	p.holdDownTerm, p.holdDownEndsAt = term, p.now.Add(HoldDownDuration)
 	for _, id := range p.peerIDs {
-		probe := p.newProbe(id)
-		probe.IsUrgent = true
-		p.probes = append(p.probes, probe)
+		p.probes = append(p.probes, p.newUrgentProbe(id))
 	}
 }
 

@@ -28,8 +28,8 @@ type Probe struct {
 	// HoldDown is the rest of the hold-down that the transfer at the end of HoldDownTerm began.
 	HoldDownTerm event.Term
 	HoldDown     time.Duration
-	// An urgent probe with TrialBytesPerSecond requests trial TrialID. Any other probe reports the
-	// sender's last trial, and the round trip to a majority at its end.
+	// An urgent probe with TrialBytesPerSecond requests trial TrialID. One with only TrialID is its
+	// result: TrialDelay is the round trip to a majority at its end.
 	TrialID             uint64
 	TrialBytesPerSecond uint64
 	TrialDelay          time.Duration
