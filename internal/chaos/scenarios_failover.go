@@ -30,14 +30,24 @@ var failoverScenarios = []Scenario{
 		injectFault(stallFsync, firstLeader), expectOutcome(service.OutcomeTransferred), expectFsyncFaults(firstLeader)),
 	{
 		Name:        "leader-pauses",
-		Description: "The leader is paused for 900 ms, three times.",
-		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureGap, 950), targetAtMost(figureBacklog, 1000)},
-		steps:       []step{repeatSteps(3, injectFor(toleratedPause, pause, selectLeader), sleepFor(1200*time.Millisecond)), measureBacklog},
+		Description: "The current leader is paused for 900 ms, three times. The second pause causes a transfer.",
+		Targets:     []Target{noFailedAppend, targetExactly(figureElections, 1), targetAtMost(figureGap, 950), targetAtMost(figureBacklog, 1000)},
+		steps: []step{
+			repeatSteps(3, injectFor(toleratedPause, pause, selectLeader), sleepFor(1200*time.Millisecond)), measureBacklog,
+			expectOutcome(service.OutcomeTransferred),
+		},
 	},
-	newLeaderChangeScenario("leader-successor-pauses", "The leader is killed. Its successor is at once paused and stalled for 900 ms, twice each.", 950,
-		injectFault(kill, firstLeader), expectNewLeader, expectProgress, repeatSteps(2,
-			injectFor(toleratedPause, pause, selectLeader), sleepFor(1200*time.Millisecond),
-			injectFor(toleratedPause, stallFsync, selectLeader), sleepFor(500*time.Millisecond))),
+	{
+		Name:        "leader-successor-pauses",
+		Description: "The leader is killed. Its successor is at once paused and stalled for 900 ms, twice each. The second pause causes a transfer.",
+		Targets:     []Target{noFailedAppend, targetExactly(figureElections, 2), targetAtMost(figureGap, 950)},
+		steps: []step{
+			injectFault(kill, firstLeader), expectNewLeader, expectProgress, assignVoterLetters, repeatSteps(2,
+				injectFor(toleratedPause, pause, selectLeader), sleepFor(1200*time.Millisecond),
+				injectFor(toleratedPause, stallFsync, selectLeader), sleepFor(500*time.Millisecond)),
+			expectOutcome(service.OutcomeTransferred), expectProgress, sleepFor(1500 * time.Millisecond),
+		},
+	},
 	newLeaderChangeScenario("leader-killed", "The leader is killed.", 150, injectFault(kill, firstLeader)).
 		addTarget(targetAtMost(figureAddedWait, 100)),
 	newLeaderChangeScenario("leader-host-vanishes", "The leader dies, and no packet reports it.", 450,

@@ -71,3 +71,17 @@ func TestRestartedVotersReportNoElectionThatTheyDidNotSee(t *testing.T) {
 		t.Errorf("elections are %+v, expected none", elections)
 	}
 }
+
+func TestTransferOfASlowLeaderIsOneEpisodeWithItsEvidence(t *testing.T) {
+	recorder := NewRecorder("a", nil)
+	recorder.RecordSlowLeader(1, service.SlowVoter{Name: "a", Cause: service.SlowDelay, Measured: service.VoterMeasurement{RoundTripMilliseconds: 51}, Alternative: "b"})
+	events := recorder.ListEvents()
+	end := events[0].Time.Add(time.Second)
+	episodes := MergeEvents(append(events,
+		service.ElectionEvent{Time: end, Voter: "a", Term: 1, Kind: string(raft.NoticeTransferred), Peer: "b"},
+		service.ElectionEvent{Time: end, Voter: "b", Term: 2, Kind: string(raft.NoticeElected)}))
+	const expected = "a started a transfer: it is slow (round trips of 51 ms, against 0 ms for b)"
+	if len(episodes) != 1 || episodes[0].Outcome != service.OutcomeTransferred || ExplainEpisode(episodes[0])[0] != expected {
+		t.Errorf("episodes are %+v, expected one transfer that begins with %q", episodes, expected)
+	}
+}

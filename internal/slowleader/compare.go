@@ -111,7 +111,7 @@ func (p *Policy) isPausing(id raft.VoterID) bool {
 }
 
 // findAlternative compares slow with the voter of the lowest delay among those that are measurably
-// better and eligible. A voter that has just failed a trial is the last choice.
+// better and eligible. Those with the fewest failed attempts come first.
 func (p *Policy) findAlternative(slow raft.VoterID, isEligible func(raft.VoterID) bool) (best Comparison) {
 	bestDelay := time.Duration(0)
 	for id := range raft.VoterID(p.voterCount) {
@@ -120,8 +120,8 @@ func (p *Policy) findAlternative(slow raft.VoterID, isEligible func(raft.VoterID
 			continue
 		}
 		delay := comparison.alternative.delay
-		if p.leading != nil && p.leading.failedCandidate == id {
-			delay = maxDuration
+		if p.leading != nil {
+			delay += maxDuration * time.Duration(p.leading.attemptCounts[id])
 		}
 		if best.Cause == "" || delay < bestDelay {
 			best, bestDelay = comparison, delay

@@ -47,10 +47,10 @@ type leading struct {
 	requested   Comparison
 	requestedAt clock.Instant
 	trialDelay  time.Duration
-	// failedCandidate is the voter of the last attempt, or raft.NoVoter.
-	failedCandidate raft.VoterID
-	retryAt         clock.Instant
-	retryDelay      time.Duration
+	// attemptCounts is indexed by the candidate's raft.VoterID.
+	attemptCounts [raft.MaxVoters]int
+	retryAt       clock.Instant
+	retryDelay    time.Duration
 }
 
 func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {
@@ -67,13 +67,14 @@ func (l *leading) finishAttempt(now clock.Instant, candidate raft.VoterID) {
 		l.retryDelay = 0
 	}
 	l.retryDelay = retryBackoff.GetDelay(l.retryDelay)
-	l.requested, l.failedCandidate, l.retryAt = Comparison{}, candidate, now.Add(l.retryDelay)
+	l.requested, l.retryAt = Comparison{}, now.Add(l.retryDelay)
+	l.attemptCounts[candidate]++
 }
 
 // SetLeading reports that this voter has started or stopped serving as the leader.
 func (p *Policy) SetLeading(isLeading bool) {
 	if p.leading = nil; isLeading {
-		p.leading = &leading{slowSince: clock.Never, eligibleSince: clock.Never, failedCandidate: raft.NoVoter}
+		p.leading = &leading{slowSince: clock.Never, eligibleSince: clock.Never}
 	}
 }
 
