@@ -17,25 +17,12 @@ const (
 	defaultQueueLimitBytes = 32 << 20
 	// copyThresholdBytes is the part length from which a reference is cheaper than a copy.
 	copyThresholdBytes = 8 << 10
-	// retainedBufferBytes bounds the copy buffer that an idle connection keeps.
-	retainedBufferBytes  = 8 << 10
-	maxPooledBufferBytes = 1 << 20
 	// writeTimeout closes a connection whose peer accepts no byte for this long.
 	writeTimeout = 30 * time.Second
 )
 
 // ErrQueueFull reports that a frame was not queued, because the peer reads too slowly.
 var ErrQueueFull = errors.New("send queue is full")
-
-// bufferPool holds the large copy buffers of connections whose queue has emptied, so that the
-// next burst does not grow a new one.
-var bufferPool sync.Pool
-
-func releaseBuffer(buffer []byte) {
-	if cap(buffer) > retainedBufferBytes && cap(buffer) <= maxPooledBufferBytes {
-		bufferPool.Put(new(buffer[:0]))
-	}
-}
 
 type sender struct {
 	// isYielding is true while a goroutine of FlushAfterYield has yet to flush.
@@ -45,6 +32,9 @@ type sender struct {
 	// The queue is chunks followed by buffer, which collects headers and small parts.
 	chunks [][]byte
 	buffer []byte
+	// blocks holds the memory of buffer last, and before it that of the copied chunks.
+	blocks       []sendBlock
+	writtenBytes int64
 	// queuedBytes includes what the flushing goroutine has taken and not yet written.
 	queuedBytes int
 	queueLimit  int
@@ -52,10 +42,9 @@ type sender struct {
 	progress chan struct{}
 
 	// isFlushing gives one goroutine ownership of the fields below.
-	isFlushing    bool
-	writing       [][]byte
-	writingIndex  int
-	writingBuffer []byte
+	isFlushing   bool
+	writing      [][]byte
+	writingIndex int
 }
 
 // SetQueueLimit replaces the default bound of 32 MiB on queued bytes.
@@ -100,20 +89,16 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 		return ErrQueueFull
 	}
 	s.queuedBytes += frameHeaderBytes + payloadLength
-	if s.buffer == nil {
-		if pooled, exists := bufferPool.Get().(*[]byte); exists {
-			s.buffer = *pooled
-		}
+	if cap(s.buffer)-len(s.buffer) < frameHeaderBytes {
+		s.addBlock()
 	}
 	s.buffer = appendFrameHeader(s.buffer, kind, payloadLength, parts)
 	for _, part := range parts {
 		if IsCopied(part) {
-			s.buffer = append(s.buffer, part...)
+			s.copyPart(part)
 			continue
 		}
-		if len(s.buffer) > 0 {
-			s.chunks, s.buffer = append(s.chunks, s.buffer), s.buffer[len(s.buffer):]
-		}
+		s.endChunk()
 		s.chunks = append(s.chunks, part)
 	}
 	return nil
@@ -223,11 +208,8 @@ func (c *Conn) writeOnce(mayBlock bool) (isDone bool) {
 func (s *sender) takeQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.endChunk()
 	s.writing, s.chunks, s.writingIndex = s.chunks, s.writing[:0], 0
-	if len(s.buffer) > 0 {
-		s.writing = append(s.writing, s.buffer)
-	}
-	s.writingBuffer, s.buffer = s.buffer, s.writingBuffer[:0]
 }
 
 // finishWrite consumes writtenBytes, and ends the flush if nothing remains.
@@ -244,6 +226,8 @@ func (s *sender) finishWrite(writtenBytes int) (isDone bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queuedBytes -= writtenBytes
+	s.writtenBytes += int64(writtenBytes)
+	s.releaseWrittenBlocks()
 	if s.progress != nil {
 		close(s.progress)
 		s.progress = nil
@@ -251,11 +235,7 @@ func (s *sender) finishWrite(writtenBytes int) (isDone bool) {
 	if s.queuedBytes > 0 {
 		return false
 	}
-	if cap(s.writingBuffer)+cap(s.buffer) > 2*retainedBufferBytes {
-		releaseBuffer(s.writingBuffer)
-		releaseBuffer(s.buffer)
-		s.writingBuffer, s.buffer = nil, nil
-	}
+	s.blocks = capacity.Trim(s.blocks)
 	s.writing, s.chunks, s.writingIndex = capacity.Trim(s.writing[:0]), capacity.Trim(s.chunks), 0
 	s.isFlushing = false
 	return true
