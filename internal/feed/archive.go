@@ -53,7 +53,7 @@ func (l *Log) readArchive(ctx context.Context, archive Archive, request historyR
 	return nil, archiveError
 }
 
-// readArchiveForPeer returns nil on failure. An archive is often slower than feedplan.HedgeDelay,
+// readArchiveForPeer returns nil on failure. An archive is often slower than the timeout of a hedge,
 // so without the kindPending frames the receiver would make every voter repeat the read.
 func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query feedplan.Query) []event.Batch {
 	result := make(chan []event.Batch, 1)
@@ -65,7 +65,7 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 		select {
 		case batches := <-result:
 			return batches
-		case <-time.After(pendingInterval):
+		case <-time.After(feedplan.PendingInterval):
 			if conn.Send(kindPending) != nil {
 				return nil
 			}

@@ -6,18 +6,16 @@ import (
 	"math"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// The delay before all sources are tried again doubles between these bounds.
-	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
+const noTimeout time.Duration = math.MaxInt64
 
-	noTimeout time.Duration = math.MaxInt64
-)
+// retryBackoff separates the attempts after which every source has failed.
+var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // WaitForIndex returns once Tip has reached index.
 func (l *Log) WaitForIndex(ctx context.Context, index event.Index) error {
@@ -82,7 +80,7 @@ func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeou
 	}
 	request.Through, request.anchor = min(request.Through, memory.tip.Index), memory.tip
 	startTime := time.Now()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := retryBackoff.Min; ; delay = retryBackoff.GetDelay(delay) {
 		batches, err := l.readHistory(ctx, request)
 		if err == nil || time.Since(startTime) >= retryTimeout {
 			return batches, err

@@ -39,12 +39,18 @@ var errSourcesFailed = errors.New("no source is available")
 func (l *Log) CatchUp(ctx context.Context, after event.Tip, getTarget func() event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
 	c := &catchUp{log: l, getTarget: getTarget, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
+	var retryDelay time.Duration
 	for ctx.Err() == nil {
+		previousBytes := c.copiedBytes
 		isDone, err := c.runPass(ctx)
+		if c.copiedBytes > previousBytes {
+			retryDelay = 0
+		}
 		switch {
 		case errors.Is(err, errSourcesFailed):
 			l.config.Logger.Debug("catch-up is waiting", "error", err)
-			notify.Sleep(ctx, feedplan.HedgeDelay)
+			retryDelay = retryBackoff.GetDelay(retryDelay)
+			notify.Sleep(ctx, retryDelay)
 		case isDone || err != nil:
 			l.logChainMismatch(err)
 			return err

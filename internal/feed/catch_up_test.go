@@ -50,6 +50,23 @@ func TestCatchUpUsesNonLeadersAndResumes(t *testing.T) {
 	}
 }
 
+func TestProofCostsAtMostOneReadForEachConnection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1000)
+	c.commitBatches(300, 1, 50)
+	anchor := c.getTip()
+	c.commitBatches(50, 1, 50)
+	receiver, source := c.startMember(service.RoleVoter, "voter-3"), c.replicas[1]
+	c.replicas[0].stop()
+	for index := range anchor.Index - 1 {
+		_, err := receiver.fetchUnshared(c.ctx, newTipRequest(index+1, anchor))
+		requireNoError(t, err)
+	}
+	if proofCount := source.store.readCount.Load() - int64(anchor.Index-1); proofCount != 1 || source.historyConnCount.Load() != 1 {
+		t.Errorf("proofCount is %d on %d connections, expected 1 on 1", proofCount, source.historyConnCount.Load())
+	}
+}
+
 func TestCatchUpSurvivesFailingSourcesWithoutLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4, 64<<10)

@@ -23,6 +23,7 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const testTimeout = 30 * time.Second
@@ -35,8 +36,8 @@ type memoryStore struct {
 	batches   []event.Batch
 	isDamaged atomic.Bool
 	// Reads block while stallMutex is locked for writing.
-	stallMutex sync.RWMutex
-	readBytes  atomic.Int64
+	stallMutex           sync.RWMutex
+	readBytes, readCount atomic.Int64
 	// readDelay is the time.Duration of each read.
 	readDelay atomic.Int64
 }
@@ -65,6 +66,7 @@ func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index
 	query := feedplan.NewQuery(feedplan.AtIndex(batches[i].Index()), maxBytes)
 	query.Through = through
 	batches = query.TrimBatches(batches[i:])
+	s.readCount.Add(1)
 	s.readBytes.Add(int64(feedplan.CountBytes(batches)))
 	return slices.Clone(batches), nil
 }
@@ -76,6 +78,8 @@ type testCluster struct {
 	// tailBytes and clusterID apply to the members that start afterwards.
 	tailBytes int64
 	clusterID event.ClusterID
+	// versions applies to the members that start afterwards too.
+	versions wire.VersionRange
 	// replicas are the voters that receive every commit.
 	replicas []*testMember
 
@@ -92,9 +96,9 @@ type testMember struct {
 	store *memoryStore
 	stop  func()
 	// isCutOff makes confirmations fail, and isSilent makes new connections get no answer.
-	isCutOff, isSilent            atomic.Bool
-	childCount, confirmationCount atomic.Int32
-	errorCount                    lineCounter
+	isCutOff, isSilent                  atomic.Bool
+	confirmationCount, historyConnCount atomic.Int32
+	errorCount                          lineCounter
 }
 
 type lineCounter struct{ atomic.Int32 }
@@ -117,7 +121,7 @@ func startCluster(tb testing.TB, voterCount int, tailBytes int64) *testCluster {
 func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.tb, err)
-	identity := &transport.Identity{Name: name}
+	identity := &transport.Identity{Name: name, Versions: c.versions}
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role, store: &memoryStore{}}
 	config := Config{
@@ -144,12 +148,11 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 		}
 	}
 	handlers := transport.Handlers{
-		transport.ChannelHistory: injectFaults(m.ServeHistory),
-		transport.ChannelFeed: injectFaults(func(conn *transport.Conn) {
-			m.childCount.Add(1)
-			defer m.childCount.Add(-1)
-			m.ServeFeed(conn)
+		transport.ChannelHistory: injectFaults(func(conn *transport.Conn) {
+			m.historyConnCount.Add(1)
+			m.ServeHistory(conn)
 		}),
+		transport.ChannelFeed: injectFaults(m.ServeFeed),
 	}
 	var goroutines sync.WaitGroup
 	// A stopped member resets its connections but keeps its port, which its peers still dial

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -28,11 +29,11 @@ const (
 func (l *Log) ServeFeed(conn *transport.Conn) {
 	conn.SetReceiveDeadline(time.Now().Add(peerTimeout))
 	frame, err := conn.Receive()
-	if err != nil || frame.Kind != kindSubscribe {
-		return
+	var childTip event.Tip
+	if err == nil && frame.Kind == kindSubscribe {
+		childTip, _, err = decodeFeedFrame(frame)
 	}
-	childTip, _, err := decodeFeedFrame(frame)
-	if err != nil {
+	if err != nil || frame.Kind != kindSubscribe && frame.Kind != kindWatch {
 		return
 	}
 	conn.SetReceiveDeadline(time.Time{})
@@ -43,17 +44,40 @@ func (l *Log) ServeFeed(conn *transport.Conn) {
 		_, _ = conn.Receive() // The child sends nothing more, so this returns when it leaves.
 		conn.Close()
 	})
-	err = l.streamFeed(conn, childTip.Index)
-	l.config.Logger.Debug("feed ended", "child", conn.Peer().Name, "error", err)
+	if frame.Kind == kindWatch {
+		err = l.reportPositions(conn)
+	} else {
+		err = l.streamFeed(conn, childTip.Index)
+	}
+	l.config.Logger.Debug("feed ended", "child", conn.Peer().Name, "remaining_child_count", l.childCount.Load(), "error", err)
+}
+
+func sendFeedFrame(conn *transport.Conn, kind transport.Kind, parts ...[]byte) error {
+	if err := conn.Send(kind, parts...); err != nil {
+		return err
+	}
+	return conn.WaitForQueue(conn.Context(), 0)
+}
+
+func (l *Log) reportPositions(conn *transport.Conn) error {
+	for {
+		if err := l.CheckDivergence(); err != nil {
+			return err
+		}
+		tip := l.Tip()
+		if err := sendFeedFrame(conn, kindPosition, encodeTip(tip)); err != nil {
+			return err
+		}
+		notify.Sleep(conn.Context(), feedplan.ReportInterval)
+		if err := l.WaitForIndex(conn.Context(), tip.Index+1); err != nil {
+			return err
+		}
+	}
 }
 
 func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
-	sendFrame := func(kind transport.Kind, parts ...[]byte) error {
-		if err := conn.Send(kind, parts...); err != nil {
-			return err
-		}
-		return conn.WaitForQueue(conn.Context(), 0)
-	}
+	l.childCount.Add(1)
+	defer l.childCount.Add(-1)
 	frameInterval := remoteFrameInterval
 	if conn.IsLocal() {
 		frameInterval = localFrameInterval
@@ -62,7 +86,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 	defer idleTimer.Stop()
 	err := l.CheckDivergence()
 	if err == nil {
-		err = sendFrame(kindPosition, encodeTip(l.Tip()))
+		err = sendFeedFrame(conn, kindPosition, encodeTip(l.Tip()))
 	}
 	for err == nil {
 		var memory memoryResult
@@ -71,18 +95,18 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 		case err != nil:
 		case memory.batches != nil:
 			sentIndex += event.Index(len(memory.batches))
-			err = sendFrame(kindBatches, listParts(nil, memory.batches)...)
+			err = sendFeedFrame(conn, kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
 			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
 				time.Sleep(frameInterval)
 			}
 		case memory.changed == nil:
-			return sendFrame(kindEvicted, encodeTip(memory.base))
+			return sendFeedFrame(conn, kindEvicted, encodeTip(memory.base))
 		default:
 			select {
 			case <-memory.changed:
 			case <-idleTimer.C:
-				err = sendFrame(kindPosition, encodeTip(memory.tip))
+				err = sendFeedFrame(conn, kindPosition, encodeTip(memory.tip))
 			case <-conn.Context().Done():
 				return nil
 			}

@@ -26,9 +26,10 @@ type fetcher struct {
 	pool connectionPool
 	gate *gate
 
-	// mutex guards selector.
+	// mutex guards selector and hedger.
 	mutex    sync.Mutex
 	selector feedplan.SourceSelector
+	hedger   feedplan.Hedger
 }
 
 // exchange is the result of one request to one source.
@@ -44,6 +45,7 @@ func (f *fetcher) rankSources() []feedplan.Source {
 	topology := f.log.getTopology()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.hedger.RecordRequest()
 	return f.selector.RankSources(clock.Now(), topology)
 }
 
@@ -98,16 +100,25 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 	var activityTime atomic.Int64
 	recordActivity := func() { activityTime.Store(int64(clock.Now())) }
 	lastError, hasNewFailure := errNoSource, false
+	// latest is the source that was asked last, at startTime.
+	var latest feedplan.Source
+	var startTime clock.Instant
 	for openCount := 0; openCount > 0 || len(sources) > 0; {
-		timeout := feedplan.IsolationTimeout
-		if len(sources) > 0 {
-			timeout = sources[0].StartDelay
+		now, lastTime := clock.Now(), clock.Instant(activityTime.Load())
+		timeout := feedplan.IsolationTimeout - now.Sub(lastTime)
+		switch {
+		case len(sources) == 0:
+		case openCount == 0 || hasNewFailure && !sources[0].IsLeader:
+			timeout = 0
+		default:
+			wait := feedplan.HistoryWait{Priority: request.priority, Silence: now.Sub(lastTime), HasAnswered: lastTime > startTime}
+			timeout = f.decideHedge(latest, sources[0], wait)
 		}
-		timeout -= clock.Now().Sub(clock.Instant(activityTime.Load()))
-		if len(sources) > 0 && (timeout <= 0 || openCount == 0 || hasNewFailure && !sources[0].IsLeader) {
+		if len(sources) > 0 && timeout <= 0 {
 			source := sources[0]
 			sources, openCount, hasNewFailure = sources[1:], openCount+1, false
-			recordActivity()
+			latest, startTime = source, now
+			activityTime.Store(int64(now))
 			endRequest := f.beginRequest(source, request.priority)
 			attempts.Go(func() {
 				result := f.askForBatches(ctx, source, request, recordActivity)
@@ -127,6 +138,9 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 			openCount--
 			lastError, hasNewFailure = fmt.Errorf("source %q: %w", result.source.Name, result.err), true
 		case <-time.After(timeout):
+			if clock.MeasurePause(clock.Now(), now.Add(timeout)) > 0 {
+				recordActivity()
+			}
 		case <-ctx.Done():
 			return exchange{}, ctx.Err()
 		}
@@ -134,10 +148,26 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 	return exchange{}, lastError
 }
 
+func (f *fetcher) decideHedge(silent, next feedplan.Source, wait feedplan.HistoryWait) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hedger.DecideHedge(wait, f.selector.HasFailed(clock.Now(), silent.Name), next.IsLeader)
+}
+
 // askForBatches is askSource that requires the selected batches and records the source's health.
 func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
-	frameTime := time.Now()
-	result := f.askSource(ctx, source, request, func() { frameTime = time.Now(); onFrame() })
+	frameTime, wait := time.Now(), feedplan.HistoryWait{Priority: request.priority}
+	var answerTime, longestGap time.Duration
+	result := f.askSource(ctx, source, request, func() {
+		if gap := time.Since(frameTime); wait.HasAnswered {
+			longestGap = max(longestGap, gap)
+		} else {
+			answerTime = gap
+		}
+		frameTime, wait.HasAnswered = time.Now(), true
+		onFrame()
+	})
+	wait.Silence = time.Since(frameTime)
 	if result.err == nil && len(result.batches) == 0 {
 		result.err = errNotAtSource
 	} else if result.err == nil {
@@ -148,7 +178,8 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 	defer f.mutex.Unlock()
 	if result.err == nil {
 		f.selector.ObserveSuccess(source.Name)
-	} else if ctx.Err() == nil || time.Since(frameTime) >= feedplan.HedgeDelay/2 {
+		f.hedger.ObserveExchange(answerTime, longestGap)
+	} else if ctx.Err() == nil || f.hedger.IsLate(wait) {
 		f.selector.ObserveFailure(clock.Now(), source.Name)
 	}
 	return result

@@ -12,9 +12,7 @@ import (
 const (
 	// arrivalTimeout is how long a source waits for a batch that the receiver knows to be
 	// committed. Without it, a read just after a confirmation would miss everywhere but on the leader.
-	arrivalTimeout = feedplan.HedgeDelay / 2
-	// pendingInterval keeps the receiver of a queued request from asking other sources too.
-	pendingInterval = feedplan.HedgeDelay / 4
+	arrivalTimeout = 2 * feedplan.PendingInterval
 	// permitTimeout bounds how long a paused receiver or a stalled disk occupies the send window.
 	permitTimeout = 100 * time.Millisecond
 )
@@ -143,7 +141,7 @@ func awaitPermit(conn *transport.Conn, reservation *permit) error {
 		select {
 		case <-reservation.granted:
 			return nil
-		case <-time.After(pendingInterval):
+		case <-time.After(feedplan.PendingInterval):
 			if err := conn.Send(kindQueued); err != nil {
 				return err
 			}

@@ -63,6 +63,9 @@ type Log struct {
 	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
 	storedEventBytes atomic.Int64
 
+	// childCount counts the feeds that this member sends, without watches.
+	childCount atomic.Int32
+
 	// confirmSignal wakes Run, and selectSignal wakes followParents.
 	confirmSignal, selectSignal notify.Signal
 
@@ -73,6 +76,8 @@ type Log struct {
 	foreignSources feedplan.ForeignSources
 	// changed, unless nil, is closed when the view next changes.
 	changed chan struct{}
+	// confirmTime is when the leader last answered a confirmation.
+	confirmTime clock.Instant
 	// isSubscribed is true while followParents runs.
 	isSubscribed bool
 	// waiterCount counts the readers that wait for new batches; the last one left at waiterExitTime.
@@ -96,7 +101,7 @@ func New(config Config) *Log {
 		selectSignal:    notify.NewSignal(),
 		view:            feedplan.NewView(config.Committed, config.TailBytes),
 	}
-	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes)}
+	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes), hedger: feedplan.NewHedger()}
 	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
 	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
 	l.SetStoredIndex(config.Committed.Index)

@@ -11,9 +11,11 @@ import (
 
 // On transport.ChannelFeed the child sends one kindSubscribe. The parent answers with
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
-// kindEvicted ends the stream.
+// kindEvicted ends the stream. From wire.Version2 the child may send kindWatch instead, and then
+// gets only kindPosition: at once, and at most every feedplan.ReportInterval while the tip advances.
 //
 //	kindSubscribe  the child's tip
+//	kindWatch      no payload
 //	kindPosition   the parent's tip
 //	kindBatches    one or more consecutive batches
 //	kindEvicted    the tip before the oldest batch in the parent's memory
@@ -22,6 +24,7 @@ const (
 	kindPosition
 	kindBatches
 	kindEvicted
+	kindWatch
 )
 
 // transport.ChannelHistory carries one exchange at a time:

@@ -68,6 +68,7 @@ func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Ti
 		return event.Tip{}, fmt.Errorf("this member has committed batch %d, but the leader's log ends at %d, so they hold different histories", previous.Index, tip.Index)
 	}
 	l.updateView(func(now clock.Instant) {
+		l.confirmTime = now
 		l.view.RecordConfirmedTip(now, tip)
 		if !l.isReceivingLocked() {
 			l.view.SkipToConfirmed(now)

@@ -2,21 +2,27 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
+
+// pollInterval separates the requests for the tip of a source of wire.Version1, which has no watches.
+const pollInterval = 100 * time.Millisecond
 
 // subscriber drives a feedplan.ParentSelector, with one goroutine for each subscription.
 type subscriber struct {
 	log *Log
 	// mutex guards selector.
 	mutex    sync.Mutex
-	selector feedplan.ParentSelector
+	selector *feedplan.ParentSelector
 }
 
 // followParents appends the batches of the best available parent until ctx ends.
@@ -30,20 +36,30 @@ func (l *Log) followParents(ctx context.Context) {
 	})
 	var receivers sync.WaitGroup
 	defer receivers.Wait()
-	s := &subscriber{log: l}
+	s := &subscriber{log: l, selector: feedplan.NewParentSelector()}
 	cancelByID := make(map[uint64]context.CancelFunc)
+	startReceiver := func(subscription feedplan.Subscription, receive receiveFunc) {
+		if subscription.ID != 0 && cancelByID[subscription.ID] == nil {
+			subscriptionCtx, cancel := context.WithCancel(ctx)
+			cancelByID[subscription.ID] = cancel
+			receivers.Go(func() { s.runSubscription(subscriptionCtx, subscription, receive) })
+		}
+	}
 	for ctx.Err() == nil {
 		selection := s.selectParents()
+		open := append([]feedplan.Subscription{selection.Parent, selection.Candidate}, selection.Watches...)
 		for id, cancel := range cancelByID {
-			if id != selection.Parent.ID && id != selection.Candidate.ID {
+			if !slices.ContainsFunc(open, func(subscription feedplan.Subscription) bool { return subscription.ID == id }) {
 				cancel()
 				delete(cancelByID, id)
 			}
 		}
-		if candidate := selection.Candidate; candidate.ID != 0 && cancelByID[candidate.ID] == nil {
-			subscriptionCtx, cancel := context.WithCancel(ctx)
-			cancelByID[candidate.ID] = cancel
-			receivers.Go(func() { s.runSubscription(subscriptionCtx, candidate) })
+		startReceiver(selection.Candidate, s.receiveFeed)
+		for _, watch := range selection.Watches {
+			startReceiver(watch, s.receiveReports)
+		}
+		if selection.MustConfirm {
+			l.confirmSignal.Notify()
 		}
 		notify.WaitWithTimeout(ctx, l.selectSignal, selection.Deadline.Sub(clock.Now()))
 	}
@@ -51,37 +67,91 @@ func (l *Log) followParents(ctx context.Context) {
 
 func (s *subscriber) selectParents() feedplan.Selection {
 	l := s.log
-	ranking, hint := l.getTopology().RankParents(), l.config.GetLeadership().Commit
+	topology, hint := l.getTopology(), l.config.GetLeadership().Commit
 	l.mutex.Lock()
-	tip, confirmed := l.view.Tip(), l.view.GetConfirmedTip()
+	progress := feedplan.Progress{TipIndex: l.view.Tip().Index, CommitIndex: max(l.view.GetConfirmedTip().Index, hint.Index), ConfirmTime: l.confirmTime}
 	l.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.selector.SelectSubscriptions(clock.Now(), ranking, tip.Index, max(confirmed.Index, hint.Index))
+	return s.selector.SelectSubscriptions(clock.Now(), topology, progress)
 }
 
-func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription) {
+// receiveFunc serves one connection of a subscription, and returns nil if it needs another.
+type receiveFunc func(context.Context, *transport.Conn, feedplan.Subscription) error
+
+func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription, receive receiveFunc) {
 	var err error
 	for err == nil {
-		err = s.receiveFeed(ctx, subscription)
+		var conn *transport.Conn
+		if conn, err = dialSource(ctx, s.log.config.Dialer, subscription.Source.Address, transport.ChannelFeed); err == nil {
+			stopCancellation := context.AfterFunc(ctx, conn.Abort)
+			err = receive(ctx, conn, subscription)
+			stopCancellation()
+			conn.Abort()
+		}
 	}
 	s.log.recordSourceResult(subscription.Source, err)
 	s.mutex.Lock()
-	s.selector.ObserveFailure(subscription.ID)
+	s.selector.ObserveFailure(clock.Now(), subscription.ID)
 	s.mutex.Unlock()
 	s.log.selectSignal.Notify()
 }
 
-// receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
-// the same source can continue.
-func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subscription) error {
-	l := s.log
-	conn, err := dialSource(ctx, l.config.Dialer, subscription.Source.Address, transport.ChannelFeed)
-	if err != nil {
+func (s *subscriber) observeFrame(id uint64, sourceIndex event.Index, hasBatches bool) (mustSelect bool) {
+	tip := s.log.Tip()
+	s.mutex.Lock()
+	mustSelect = s.selector.ObserveFrame(clock.Now(), id, sourceIndex, tip.Index, hasBatches)
+	s.mutex.Unlock()
+	if mustSelect {
+		s.log.selectSignal.Notify()
+	}
+	return mustSelect
+}
+
+// receiveReports serves a watch. Its positions need no proof: they only start a subscription, which has its own.
+func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, watch feedplan.Subscription) error {
+	if conn.Version() < wire.Version2 {
+		conn.Abort()
+		return s.pollPositions(ctx, watch)
+	}
+	if err := conn.Send(kindWatch); err != nil {
 		return err
 	}
-	defer conn.Abort()
-	defer context.AfterFunc(ctx, conn.Abort)()
+	for {
+		frame, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		if frame.Kind != kindPosition {
+			return newKindError(frame.Kind)
+		}
+		tip, _, err := decodeFeedFrame(frame)
+		if err == nil {
+			err = s.log.checkTip(tip)
+		}
+		if err != nil {
+			return err
+		}
+		s.observeFrame(watch.ID, tip.Index, false)
+	}
+}
+
+func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscription) error {
+	for ctx.Err() == nil {
+		result := s.log.fetcher.askSource(ctx, feedplan.Source{Endpoint: watch.Source}, historyRequest{}, func() {})
+		if result.err != nil {
+			return result.err
+		}
+		s.observeFrame(watch.ID, result.tip.Index, false)
+		notify.Sleep(ctx, pollInterval)
+	}
+	return ctx.Err()
+}
+
+// receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
+// the same source can continue.
+func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription) error {
+	l := s.log
 	if err := conn.Send(kindSubscribe, encodeTip(l.Tip())); err != nil {
 		return err
 	}
@@ -114,14 +184,8 @@ func (s *subscriber) receiveFeed(ctx context.Context, subscription feedplan.Subs
 		if err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		mustSelect := s.selector.ObserveFrame(clock.Now(), subscription.ID, tip.Index, batches != nil)
-		s.mutex.Unlock()
-		if mustSelect && !isVerified {
+		if s.observeFrame(subscription.ID, tip.Index, batches != nil) && !isVerified {
 			l.recordSourceResult(subscription.Source, nil)
-		}
-		if mustSelect {
-			l.selectSignal.Notify()
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 func (c *testCluster) waitForChildCounts(members []*testMember, expected ...int32) {
@@ -61,6 +62,28 @@ func TestLeaderFeedsOnlyWhileOthersFail(t *testing.T) {
 	c.waitUntilCurrent(follower)
 	c.replicas[1].isSilent.Store(false)
 	c.waitForChildCounts(c.replicas, 0, 1, 0)
+}
+
+func TestWatchRevealsLaggingParent(t *testing.T) {
+	t.Parallel()
+	for _, version := range []wire.Version{wire.Version1, wire.Version2} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 2, 1<<20)
+			c.versions = wire.VersionRange{Min: wire.Version1, Max: version}
+			voters := append(slices.Clone(c.replicas), c.startMember(service.RoleVoter, "voter-3"))
+			c.versions = wire.VersionRange{}
+			follower := c.startMember(service.RoleFollower, "follower-1")
+			c.waitForChildCounts(voters, 0, 1, 0)
+			// Neither the parent nor the leader's feed gets the batch, and a voter is tried only after its report.
+			c.replicas = voters[2:]
+			c.commitBatches(1, 1, 50)
+			c.waitUntilCurrent(follower)
+			c.waitForChildCounts(voters, 0, 0, 1)
+			requireNoError(t, voters[1].installBatches(c.listCommitted()))
+			c.waitForChildCounts(voters, 0, 1, 0)
+		})
+	}
 }
 
 func TestGatewayIsIdleWithoutWaitingReaders(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 // The zero value is ready to use.
 type IsolationTimer struct {
 	deadline clock.Instant
-	// waitTotal sums the waits since deadline last changed, each limited to its timeout.
+	// waitTotal sums the waits since deadline last changed, without the pauses of this process.
 	waitTotal     time.Duration
 	waitStartTime clock.Instant
 	waitTimeout   time.Duration
@@ -37,5 +37,5 @@ func (t *IsolationTimer) BeginWait(now, deadline clock.Instant) time.Duration {
 
 // EndWait records the end of the wait, which may precede its timeout.
 func (t *IsolationTimer) EndWait(now clock.Instant) {
-	t.waitTotal += min(now.Sub(t.waitStartTime), t.waitTimeout)
+	t.waitTotal += now.Sub(t.waitStartTime) - clock.MeasurePause(now, t.waitStartTime.Add(t.waitTimeout))
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -13,153 +15,299 @@ const (
 	// IdleNoticeDelay is the time after its last batch at which a parent reports its position.
 	// Longer silence after a batch is thus a failure, and an idle feed needs no heartbeats.
 	IdleNoticeDelay = 50 * time.Millisecond
+	// ReportInterval separates the reports of a watched source. It sends none while its log is idle.
+	ReportInterval = 25 * time.Millisecond
 
-	// silenceTimeout bounds a parent's silence after a batch, and a candidate's time to qualify.
-	silenceTimeout = 200 * time.Millisecond
-	// lagTimeout bounds the time to reach a known commit index. It exceeds silenceTimeout, so
-	// that a parent replaces its own silent parent before its children leave.
-	lagTimeout = 400 * time.Millisecond
-	// After all candidates have failed, a member tries them again after reconnectDelay if it
-	// has no parent, and after upgradeDelay otherwise.
-	reconnectDelay = 50 * time.Millisecond
-	upgradeDelay   = time.Second
-	// Each timeout doubles the next, or a link too slow for one large batch would never deliver it.
-	maxBackoffShift   = 4
-	backoffResetDelay = 5 * time.Second
+	maxParentLag = 90 * time.Millisecond
+	// relayAllowance is added to the timeout for a parent that is a follower, so that it replaces
+	// its own bad parent before its children leave.
+	relayAllowance = 50 * time.Millisecond
+	// commitAllowance is added for an index from the leader, which the other voters learn later.
+	commitAllowance = 150 * time.Millisecond
+	// budgetInterval is the duration of a feed that counts as one request of the hedge budget.
+	budgetInterval = 50 * time.Millisecond
+	// failedSilence is the silence from which a parent's replacement is no hedge, and needs no budget.
+	failedSilence = time.Second
 )
 
-// Subscription is one connection to a parent. Its ID is never reused, and 0 means none.
+var (
+	parentLagBounds = phi.Bounds{MinTimeout: 40 * time.Millisecond, MaxTimeout: maxParentLag, Threshold: 8}
+	connectBounds   = phi.Bounds{MinTimeout: 100 * time.Millisecond, MaxTimeout: 500 * time.Millisecond, Threshold: 8}
+	// trialBackoff extends a candidate's time while nothing delivers, or a link that is too slow for
+	// one large batch would never deliver it.
+	trialBackoff = backoff.Policy{Min: 100 * time.Millisecond, Max: 3200 * time.Millisecond}
+)
+
+// Subscription is one connection to a source. Its ID is never reused, and 0 means none.
 type Subscription struct {
 	ID     uint64
 	Source service.Endpoint
 }
 
-// ParentSelector chooses the feed's source. A candidate replaces the parent only after it has
-// shown that it is current, so trying a better-ranked member that is still down adds no lag.
-// The zero value is ready to use.
-type ParentSelector struct {
-	parent, candidate Subscription
-	lastID            uint64
-	// silenceDeadline is clock.Never while the parent is idle.
-	silenceDeadline clock.Instant
-	// The candidate must report requiredIndex by candidateDeadline.
-	requiredIndex     event.Index
-	candidateDeadline clock.Instant
-	// The member must reach lagIndex by lagDeadline.
-	lagIndex    event.Index
-	lagDeadline clock.Instant
-	// failed holds the sources to skip. It is cleared at retryTime, which is 0 until set.
-	failed    []service.Endpoint
-	retryTime clock.Instant
-
-	backoffShift int
-	backoffTime  clock.Instant
+// Progress is a member's position in the log.
+type Progress struct {
+	// CommitIndex is the highest index that the leader has stated to be committed.
+	TipIndex, CommitIndex event.Index
+	// ConfirmTime is when the leader last answered a confirmation.
+	ConfirmTime clock.Instant
 }
 
-// Selection is the set of subscriptions that must be open.
+// Selection is the set of connections that must be open.
 type Selection struct {
 	Parent, Candidate Subscription
+	// Watches only report the tips of their sources.
+	Watches []Subscription
+	// MustConfirm asks for an early confirmation by the leader.
+	MustConfirm bool
 	// Deadline is the latest time for the next call of SelectSubscriptions.
 	Deadline clock.Instant
 }
 
-// SelectSubscriptions applies timeouts and chooses a candidate. ranking is from Topology.RankParents,
-// tipIndex is the member's tip, and commitIndex the highest index known to be committed.
-func (s *ParentSelector) SelectSubscriptions(now clock.Instant, ranking []service.Endpoint, tipIndex, commitIndex event.Index) Selection {
-	if now.Sub(s.backoffTime) >= backoffResetDelay {
-		s.backoffShift = 0
+// ParentSelector chooses the feed's source. It watches the tips of the best alternatives, and times
+// how long the parent takes to deliver what they have. When phi of that lag is high, a candidate
+// streams beside the parent, and replaces it only by delivering first. See journal/parent-selection.md.
+type ParentSelector struct {
+	// alternatives is the ranking, which includes the parent unless that has left it.
+	alternatives []*alternative
+	// departed keeps the probation of sources that have left the ranking, as one does in each long pause.
+	departed  []*alternative
+	parent    parent
+	candidate candidate
+	lastID    uint64
+	tipIndex  event.Index
+
+	// lagModel is fitted to the lag behind the watched sources, and connectModel to the time to a watch's first report.
+	lagModel, connectModel phi.Model
+	hedgeBudget            phi.HedgeBudget
+	budgetTime             clock.Instant
+	trialExtension         time.Duration
+
+	// commitLag is the lag behind the leader. reconfirmTime, unless clock.Never, is when the leader
+	// answered after that lag had timed out: it runs, so its pause is not why the others lack the batch.
+	commitLag     lagMeter
+	reconfirmTime clock.Instant
+	// deadline is that of the latest Selection.
+	deadline clock.Instant
+}
+
+type parent struct {
+	Subscription
+	// allowance is relayAllowance or 0.
+	allowance time.Duration
+	frameTime clock.Instant
+	// isIdle is true if the latest frame had no batches.
+	isIdle bool
+}
+
+type candidate struct {
+	Subscription
+	allowance time.Duration
+	// requiredIndex is what the candidate must reach. If isHedge, it must do so before the parent.
+	requiredIndex event.Index
+	isHedge       bool
+	startTime     clock.Instant
+}
+
+// NewParentSelector returns a ParentSelector without a parent.
+func NewParentSelector() *ParentSelector {
+	return &ParentSelector{lagModel: phi.NewModel(parentLagBounds), connectModel: phi.NewModel(connectBounds), reconfirmTime: clock.Never, deadline: clock.Never}
+}
+
+// SelectSubscriptions applies timeouts, and chooses the candidate and the watches.
+func (s *ParentSelector) SelectSubscriptions(now clock.Instant, topology Topology, progress Progress) Selection {
+	if clock.MeasurePause(now, s.deadline) > 0 {
+		s.restartTiming(now)
 	}
-	if tipIndex >= s.lagIndex {
-		s.lagIndex, s.lagDeadline = commitIndex, clock.Never
-		if commitIndex > tipIndex {
-			s.lagDeadline = now.Add(lagTimeout << s.backoffShift)
+	s.deadline = clock.Never
+	s.updateRanking(now, topology)
+	s.observeTip(now, progress.TipIndex)
+	s.commitLag.observeTarget(now, progress.CommitIndex)
+	for _, source := range s.alternatives {
+		if s.hasElapsed(now, source.getWatchDeadline()) {
+			source.recordFailure(now)
 		}
 	}
-	if s.parent.ID != 0 && now >= min(s.silenceDeadline, s.lagDeadline) {
-		s.ObserveFailure(s.parent.ID)
-		s.increaseBackoff(now)
+	if s.candidate.ID != 0 && s.hasElapsed(now, s.getCandidateDeadline()) {
+		if s.parent.ID == 0 || s.parent.frameTime < s.candidate.startTime && s.candidate.isHedge {
+			s.trialExtension = trialBackoff.GetDelay(s.trialExtension)
+		}
+		s.ObserveFailure(now, s.candidate.ID)
 	}
-	if s.candidate.ID != 0 && now >= s.candidateDeadline {
-		s.ObserveFailure(s.candidate.ID)
+	commitDeadline := s.commitLag.getDeadline(s.getLagTimeout() + commitAllowance)
+	if progress.ConfirmTime < commitDeadline {
+		s.reconfirmTime = clock.Never
+	} else {
+		s.reconfirmTime = min(s.reconfirmTime, progress.ConfirmTime)
 	}
+	isBehindLeader := s.hasElapsed(now, commitDeadline)
 	if s.candidate.ID == 0 {
-		s.requiredIndex = max(tipIndex, commitIndex)
-		s.chooseCandidate(now, ranking)
+		s.chooseCandidate(now, topology)
 	}
-	return Selection{Parent: s.parent, Candidate: s.candidate, Deadline: s.getDeadline()}
+	isSearching := isBehindLeader || s.hasElapsed(now, s.getSilenceDeadline()) ||
+		s.parent.ID == 0 && slices.ContainsFunc(s.alternatives, func(source *alternative) bool { return source.retryDelay > 0 })
+	watches := s.chooseWatches(now, topology.Role, isSearching)
+	return Selection{
+		Parent: s.parent.Subscription, Candidate: s.candidate.Subscription, Watches: watches,
+		MustConfirm: isBehindLeader && s.reconfirmTime == clock.Never, Deadline: s.deadline,
+	}
 }
 
-func (s *ParentSelector) chooseCandidate(now clock.Instant, ranking []service.Endpoint) {
-	if s.retryTime != 0 && now >= s.retryTime {
-		s.failed, s.retryTime = nil, 0
+// hasElapsed reports whether dueTime has come. If not, the Selection's deadline is no later than it.
+func (s *ParentSelector) hasElapsed(now, dueTime clock.Instant) bool {
+	if now < dueTime {
+		s.deadline = min(s.deadline, dueTime)
 	}
-	for _, source := range ranking {
-		if source == s.parent.Source {
-			break
+	return now >= dueTime
+}
+
+// restartTiming follows a pause of this process, during which frames waited in its sockets.
+func (s *ParentSelector) restartTiming(now clock.Instant) {
+	s.parent.frameTime, s.candidate.startTime = now, now
+	s.commitLag.restartTiming(now)
+	for _, source := range s.alternatives {
+		source.contactTime = now
+		source.memberLag.restartTiming(now)
+		source.sourceLag.restartTiming(now)
+	}
+}
+
+func (s *ParentSelector) updateRanking(now clock.Instant, topology Topology) {
+	known := slices.Concat(s.alternatives, s.departed)
+	s.alternatives = s.alternatives[:0]
+	for _, endpoint := range topology.RankParents() {
+		var source *alternative
+		if index := slices.IndexFunc(known, func(source *alternative) bool { return source.Endpoint == endpoint }); index >= 0 {
+			source = known[index]
+			known = slices.Delete(known, index, index+1)
+		} else {
+			source = &alternative{Endpoint: endpoint}
 		}
-		if !slices.Contains(s.failed, source) {
-			s.lastID++
-			s.candidate = Subscription{ID: s.lastID, Source: source}
-			s.candidateDeadline = now.Add(silenceTimeout << s.backoffShift)
-			return
+		if source.isLeader = endpoint.Name == topology.Leader; source.isLeader {
+			source.watch = watch{}
+		}
+		s.alternatives = append(s.alternatives, source)
+	}
+	s.departed = slices.DeleteFunc(known, func(source *alternative) bool {
+		source.watch = watch{}
+		return source.probation == 0 || now.Sub(source.faultTime) >= probationRetention
+	})
+}
+
+func (s *ParentSelector) findAlternative(endpoint service.Endpoint) *alternative {
+	return s.findFirst(func(source *alternative) bool { return source.Endpoint == endpoint })
+}
+
+// findFirst returns the best-ranked source that satisfies isMatch, or nil.
+func (s *ParentSelector) findFirst(isMatch func(*alternative) bool) *alternative {
+	if index := slices.IndexFunc(s.alternatives, isMatch); index >= 0 {
+		return s.alternatives[index]
+	}
+	return nil
+}
+
+func (s *ParentSelector) getLagTimeout() time.Duration {
+	return s.lagModel.GetTimeout() + s.parent.allowance
+}
+
+func (s *ParentSelector) getSilenceDeadline() clock.Instant {
+	if s.parent.ID == 0 || s.parent.isIdle {
+		return clock.Never
+	}
+	return s.parent.frameTime.Add(IdleNoticeDelay + s.getLagTimeout())
+}
+
+// getCandidateDeadline allows for two connections: the feed, and the proof of its history.
+func (s *ParentSelector) getCandidateDeadline() clock.Instant {
+	return s.candidate.startTime.Add(2*s.connectModel.GetTimeout() + s.trialExtension)
+}
+
+func (s *ParentSelector) observeTip(now clock.Instant, tipIndex event.Index) {
+	s.tipIndex = max(s.tipIndex, tipIndex)
+	s.commitLag.observeProgress(now, s.tipIndex)
+	for _, source := range s.alternatives {
+		if source.watchID == 0 {
+			continue
+		}
+		if lag, hasReached := source.memberLag.observeProgress(now, s.tipIndex); hasReached {
+			s.lagModel.Observe(lag)
+		}
+		if source.hasReported {
+			source.sourceLag.observeTarget(now, s.tipIndex)
 		}
 	}
-	switch {
-	case s.retryTime != 0:
-	case s.parent.ID == 0:
-		s.retryTime = now.Add(reconnectDelay << s.backoffShift)
-		s.increaseBackoff(now)
-	case len(s.failed) > 0:
-		s.retryTime = now.Add(upgradeDelay)
-	}
 }
 
-func (s *ParentSelector) increaseBackoff(now clock.Instant) {
-	s.backoffShift, s.backoffTime = min(s.backoffShift+1, maxBackoffShift), now
-}
-
-func (s *ParentSelector) getDeadline() clock.Instant {
-	deadline := clock.Never
-	if s.parent.ID != 0 {
-		deadline = min(s.silenceDeadline, s.lagDeadline)
-	}
-	if s.candidate.ID != 0 {
-		return min(deadline, s.candidateDeadline)
-	}
-	if s.retryTime != 0 {
-		return min(deadline, s.retryTime)
-	}
-	return deadline
-}
-
-// ObserveFrame records that the source of subscription id has sourceIndex, as shown by batches
-// or by a report of its position. It returns true if SelectSubscriptions must be called before its deadline.
-func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex event.Index, hasBatches bool) (mustSelect bool) {
-	if id == s.candidate.ID && sourceIndex >= s.requiredIndex {
-		s.parent, s.candidate, s.lagIndex = s.candidate, Subscription{}, 0
+// ObserveFrame records that the source of subscription id has sourceIndex, as shown by batches or by a
+// report of its position, and that the member then had tipIndex. It returns true if
+// SelectSubscriptions must be called before its deadline.
+func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex, tipIndex event.Index, hasBatches bool) (mustSelect bool) {
+	s.observeTip(now, tipIndex)
+	if id == s.candidate.ID && sourceIndex >= s.candidate.requiredIndex && (!s.candidate.isHedge || s.tipIndex >= s.candidate.requiredIndex) {
+		s.promoteCandidate(now)
 		mustSelect = true
 	}
 	if id != s.parent.ID {
-		return false
+		return s.observeReport(now, id, sourceIndex)
 	}
-	previousDeadline := s.silenceDeadline
-	s.silenceDeadline = clock.Never
-	if hasBatches {
-		s.silenceDeadline = now.Add(silenceTimeout << s.backoffShift)
+	if s.candidate.isHedge && sourceIndex >= s.candidate.requiredIndex {
+		s.candidate, s.trialExtension, mustSelect = candidate{}, 0, true
 	}
-	return mustSelect || s.silenceDeadline < previousDeadline
+	if now.Sub(s.budgetTime) >= budgetInterval {
+		s.budgetTime = now
+		s.hedgeBudget.RecordRequest()
+	}
+	mustSelect = mustSelect || now >= s.getSilenceDeadline()
+	s.parent.frameTime, s.parent.isIdle = now, !hasBatches
+	return mustSelect || s.getSilenceDeadline() < s.deadline
 }
 
-// ObserveFailure records the end of subscription id. Call SelectSubscriptions afterwards.
-func (s *ParentSelector) ObserveFailure(id uint64) {
+func (s *ParentSelector) observeReport(now clock.Instant, id uint64, sourceIndex event.Index) (mustSelect bool) {
+	source := s.findFirst(func(source *alternative) bool { return source.watchID == id })
+	if source == nil {
+		return false
+	}
+	isFirst, wasCurrent := !source.hasReported, source.isCurrent(now)
+	if isFirst {
+		s.connectModel.Observe(now.Sub(source.contactTime))
+		source.sourceLag.observeTarget(now, s.tipIndex)
+	}
+	if source.observeReport(now, sourceIndex); !isFirst && sourceIndex <= s.tipIndex && source.isPunctual {
+		s.lagModel.Observe(0)
+	}
+	lagDeadline := source.memberLag.getDeadline(s.getLagTimeout())
+	return isFirst || source.isCurrent(now) != wasCurrent || s.candidate.ID == 0 && lagDeadline < s.deadline
+}
+
+func (s *ParentSelector) promoteCandidate(now clock.Instant) {
+	if former := s.findAlternative(s.parent.Source); former != nil && s.candidate.isHedge {
+		former.extendProbation(now)
+	}
+	if source := s.findAlternative(s.candidate.Source); source != nil {
+		source.retryDelay = 0
+	}
+	s.parent = parent{Subscription: s.candidate.Subscription, allowance: s.candidate.allowance, frameTime: now}
+	s.candidate, s.trialExtension = candidate{}, 0
+	// The lag so far is not the new parent's.
+	s.commitLag.restartTiming(now)
+	for _, source := range s.alternatives {
+		source.memberLag.restartTiming(now)
+	}
+}
+
+// ObserveFailure records the end of subscription or watch id. Call SelectSubscriptions afterwards.
+func (s *ParentSelector) ObserveFailure(now clock.Instant, id uint64) {
+	source := s.findFirst(func(source *alternative) bool { return source.watchID == id })
 	switch id {
 	case s.parent.ID:
-		// Earlier failures are cleared, so that the leader is chosen only after every other
-		// source has failed again.
-		s.failed, s.retryTime = []service.Endpoint{s.parent.Source}, 0
-		s.parent = Subscription{}
+		source, s.parent, s.candidate.isHedge = s.findAlternative(s.parent.Source), parent{}, false
 	case s.candidate.ID:
-		s.failed = append(s.failed, s.candidate.Source)
-		s.candidate = Subscription{}
+		source, s.candidate = s.findAlternative(s.candidate.Source), candidate{}
 	}
+	if source == nil {
+		return
+	}
+	if source.watchID != id {
+		source.extendProbation(now)
+	}
+	source.recordFailure(now)
 }

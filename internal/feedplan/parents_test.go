@@ -8,8 +8,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -49,60 +47,6 @@ func TestParentRankingIsAcyclicInEveryView(t *testing.T) {
 			}
 		}
 	})
-}
-
-// selectorScript drives a ParentSelector whose ranking is v00, v01, v02.
-type selectorScript struct {
-	ParentSelector
-	t                     *testing.T
-	ranking               []service.Endpoint
-	tipIndex, commitIndex event.Index
-}
-
-// startScript makes v00 the parent, with subscription ID 1.
-func startScript(t *testing.T) *selectorScript {
-	s := &selectorScript{t: t, ranking: buildEndpoints("v", 3), tipIndex: 10, commitIndex: 10}
-	s.ObserveFrame(0, s.requireSelection(0, "", "v00").Candidate.ID, 10, false)
-	requireEqual(t, s.requireSelection(0, "v00", "").Deadline, clock.Never)
-	return s
-}
-
-func (s *selectorScript) requireSelection(milliseconds int, parent, candidate string) Selection {
-	s.t.Helper()
-	selection := s.SelectSubscriptions(atMillisecond(milliseconds), s.ranking, s.tipIndex, s.commitIndex)
-	requireEqual(s.t, []string{selection.Parent.Source.Name, selection.Candidate.Source.Name}, []string{parent, candidate})
-	return selection
-}
-
-func TestSilentParentIsReplacedAndLaterRestored(t *testing.T) {
-	s := startScript(t)
-	requireEqual(t, s.ObserveFrame(0, 1, 10, true), true)
-	s.requireSelection(199, "v00", "")
-	s.ObserveFrame(0, s.requireSelection(200, "", "v01").Candidate.ID, 10, false)
-	s.requireSelection(200, "v01", "")
-	s.requireSelection(1200, "v01", "v00")
-	s.requireSelection(1600, "v01", "")
-	s.ObserveFrame(0, s.requireSelection(2600, "v01", "v00").Candidate.ID, 10, false)
-	s.requireSelection(2600, "v00", "")
-}
-
-func TestLeaderIsChosenOnlyAfterOthersLag(t *testing.T) {
-	s := startScript(t)
-	s.commitIndex = 20
-	requireEqual(t, s.requireSelection(1000, "v00", "").Deadline, atMillisecond(1400))
-	s.ObserveFrame(0, s.requireSelection(1400, "", "v01").Candidate.ID, 19, true)
-	s.requireSelection(1401, "", "v01")
-	s.ObserveFailure(s.requireSelection(1800, "", "v02").Candidate.ID)
-	requireEqual(t, s.requireSelection(1800, "", "").Deadline, atMillisecond(1900))
-	s.requireSelection(1900, "", "v00")
-}
-
-func TestParentThatBecomesLeaderFeedsUntilReplaced(t *testing.T) {
-	s := startScript(t)
-	s.ranking = rotateLeft(s.ranking, 1)
-	s.ObserveFrame(0, s.requireSelection(10, "v00", "v01").Candidate.ID, 10, false)
-	s.ObserveFailure(1)
-	s.requireSelection(10, "v01", "")
 }
 
 func TestSourcesRotateAndFailuresRankBeforeOnlyTheLeader(t *testing.T) {

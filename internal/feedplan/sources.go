@@ -6,33 +6,29 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
-	// HedgeDelay is the silence after which a history request also goes to the next source.
-	HedgeDelay = 200 * time.Millisecond
-	// failedHedgeDelay replaces HedgeDelay for a source that failed recently.
-	failedHedgeDelay = 20 * time.Millisecond
+	// unmeasuredServiceTime is assumed for a source that has not replied yet.
+	unmeasuredServiceTime = 200 * time.Millisecond
 	// maxFollowerSources bounds the followers that one request tries.
 	maxFollowerSources = 4
 
-	minSourceBackoff = time.Second
-	maxSourceBackoff = 16 * time.Second
 	// backoffRetention is how long after its end a backoff is kept. A departed source never succeeds.
 	backoffRetention = time.Minute
 	// loadRetention is how long the sourceLoad of an idle source is kept.
 	loadRetention = 10 * time.Second
 )
 
+var failedSourceBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
+
 // Source is a member to request history from.
 type Source struct {
 	service.Endpoint
 	IsLeader bool
-	// StartDelay is how long the sources before this one must be silent before it is asked too.
-	// It is asked at once when they have all failed.
-	StartDelay time.Duration
 }
 
 type sourceBackoff struct {
@@ -51,7 +47,7 @@ type sourceLoad struct {
 // estimateBacklog returns the time that the source needs for its open requests. It is 0 for an
 // idle source, which therefore gets a request however slow it was, and so is measured again.
 func (l sourceLoad) estimateBacklog() time.Duration {
-	return time.Duration(l.openCount) * cmp.Or(l.serviceTime, HedgeDelay)
+	return time.Duration(l.openCount) * cmp.Or(l.serviceTime, unmeasuredServiceTime)
 }
 
 // OpenRequest is the result of BeginRequest.
@@ -75,20 +71,16 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 	s.requestCount++
 	followers := slices.DeleteFunc(rotateLeft(topology.Followers, topology.hashName()),
 		func(follower service.Endpoint) bool { return follower.Name == topology.Name })
-	followers = takeFirst(s.moveFailedLast(now, followers), maxFollowerSources)
+	followers, failedFollowers := s.splitFailed(now, followers)
+	followers = takeFirst(followers, maxFollowerSources)
+	failedFollowers = takeFirst(failedFollowers, maxFollowerSources-len(followers))
 	voters, leader := topology.splitVoters(0)
-	endpoints := slices.Concat(s.sortByBacklog(followers), s.sortByBacklog(voters))
-
-	sources := make([]Source, 0, len(endpoints)+len(leader))
-	var delay time.Duration
-	for _, endpoint := range s.moveFailedLast(now, endpoints) {
-		sources = append(sources, Source{Endpoint: endpoint, StartDelay: delay})
-		if delay = HedgeDelay; s.hasFailed(now, endpoint.Name) {
-			delay = failedHedgeDelay
-		}
-	}
-	for _, endpoint := range leader {
-		sources = append(sources, Source{Endpoint: endpoint, IsLeader: true, StartDelay: HedgeDelay})
+	// Failed sources are removed before the rotation, or the next source would get their turns too.
+	voters, failedVoters := s.splitFailed(now, voters)
+	endpoints := slices.Concat(s.sortByBacklog(followers), s.sortByBacklog(voters), s.sortByBacklog(failedFollowers), s.sortByBacklog(failedVoters), leader)
+	sources := make([]Source, len(endpoints))
+	for i, endpoint := range endpoints {
+		sources[i] = Source{Endpoint: endpoint, IsLeader: i >= len(endpoints)-len(leader)}
 	}
 	return sources
 }
@@ -104,20 +96,20 @@ func (s *SourceSelector) sortByBacklog(endpoints []service.Endpoint) []service.E
 	return sorted
 }
 
-func (s *SourceSelector) moveFailedLast(now clock.Instant, endpoints []service.Endpoint) []service.Endpoint {
-	var failed []service.Endpoint
-	healthy := make([]service.Endpoint, 0, len(endpoints))
+func (s *SourceSelector) splitFailed(now clock.Instant, endpoints []service.Endpoint) (healthy, failed []service.Endpoint) {
+	healthy = make([]service.Endpoint, 0, len(endpoints))
 	for _, endpoint := range endpoints {
-		if s.hasFailed(now, endpoint.Name) {
+		if s.HasFailed(now, endpoint.Name) {
 			failed = append(failed, endpoint)
 		} else {
 			healthy = append(healthy, endpoint)
 		}
 	}
-	return append(healthy, failed...)
+	return healthy, failed
 }
 
-func (s *SourceSelector) hasFailed(now clock.Instant, name string) bool {
+// HasFailed reports whether a source failed recently.
+func (s *SourceSelector) HasFailed(now clock.Instant, name string) bool {
 	return now < s.backoffs[name].endTime
 }
 
@@ -149,14 +141,14 @@ func (s *SourceSelector) EndRequest(now clock.Instant, request OpenRequest, hasB
 // ObserveFailure records that a source was unreachable, was silent or lacked the batches.
 // Concurrent requests that fail together count once.
 func (s *SourceSelector) ObserveFailure(now clock.Instant, name string) {
-	if s.hasFailed(now, name) {
+	if s.HasFailed(now, name) {
 		return
 	}
 	if s.backoffs == nil {
 		s.backoffs = make(map[string]sourceBackoff)
 	}
-	maps.DeleteFunc(s.backoffs, func(_ string, backoff sourceBackoff) bool { return now.Sub(backoff.endTime) > backoffRetention })
-	duration := min(max(2*s.backoffs[name].duration, minSourceBackoff), maxSourceBackoff)
+	maps.DeleteFunc(s.backoffs, func(_ string, previous sourceBackoff) bool { return now.Sub(previous.endTime) > backoffRetention })
+	duration := failedSourceBackoff.GetDelay(s.backoffs[name].duration)
 	s.backoffs[name] = sourceBackoff{duration: duration, endTime: now.Add(duration)}
 }
 

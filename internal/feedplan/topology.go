@@ -33,6 +33,10 @@ func (t Topology) RankParents() []service.Endpoint {
 	tree := buildTree(t.Name, t.Followers, len(t.Voters))
 	voters, leader := t.splitVoters(t.selectVoterIndex(tree.rank))
 	if tree.parentIndex == noParent {
+		// The two heads of one voter take different alternatives, so that its failure adds one copy to each.
+		if len(voters) > 1 && tree.rank >= tree.rootCount/remoteFanOut {
+			slices.Reverse(voters[1:])
+		}
 		return slices.Concat(voters, takeFirst(tree.heads, maxFollowerParents), leader)
 	}
 	return slices.Concat(tree.rankHeads(), voters, leader)

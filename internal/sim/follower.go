@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/service"
@@ -14,8 +15,9 @@ const feedInterval = 25 * time.Millisecond
 // is that of a wiped follower.
 type follower struct {
 	*uplink
-	view     *feedplan.View
-	selector feedplan.ParentSelector
+	view        *feedplan.View
+	selector    *feedplan.ParentSelector
+	confirmTime clock.Instant
 	// shownEndOffset is the highest end offset that any process of this follower has served.
 	shownEndOffset event.Offset
 }
@@ -29,8 +31,13 @@ func newFollower(member *uplink) *follower {
 func (f *follower) startFollower() {
 	f.startUplink()
 	f.startGossip(service.RoleFollower, func(service.Member) {})
-	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.ParentSelector{}
-	f.scheduleRepeatedly(feedplan.ConfirmInterval, func() { f.confirmCommit(func(tip event.Tip) { f.view.RecordConfirmedTip(f.getTime(), tip) }) })
+	f.view, f.selector = feedplan.NewView(event.Tip{}, f.cluster.tailBytes), feedplan.NewParentSelector()
+	f.scheduleRepeatedly(feedplan.ConfirmInterval, func() {
+		f.confirmCommit(func(tip event.Tip) {
+			f.confirmTime = f.getTime()
+			f.view.RecordConfirmedTip(f.confirmTime, tip)
+		})
+	})
 	f.scheduleRepeatedly(feedInterval, f.pollParents)
 }
 
@@ -41,30 +48,35 @@ func (f *follower) pollParents() {
 		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name})
 	}
 	topology.Followers = f.gossip.ListEndpoints(service.RoleFollower)
-	selection := f.selector.SelectSubscriptions(f.getTime(), topology.RankParents(), f.view.Tip().Index, f.view.GetConfirmedTip().Index)
-	for _, subscription := range []feedplan.Subscription{selection.Parent, selection.Candidate} {
+	progress := feedplan.Progress{TipIndex: f.view.Tip().Index, CommitIndex: f.view.GetConfirmedTip().Index, ConfirmTime: f.confirmTime}
+	selection := f.selector.SelectSubscriptions(f.getTime(), topology, progress)
+	for i, subscription := range append(selection.Watches, selection.Parent, selection.Candidate) {
+		isWatch := i < len(selection.Watches)
 		for _, source := range c.voters {
-			f.pollSource(subscription, source.host, &source.view)
+			f.pollSource(subscription, isWatch, source.host, &source.view)
 		}
 		for _, source := range c.followers {
-			f.pollSource(subscription, source.host, &source.view)
+			f.pollSource(subscription, isWatch, source.host, &source.view)
 		}
 	}
 }
 
-func (f *follower) pollSource(subscription feedplan.Subscription, source *host, view **feedplan.View) {
+func (f *follower) pollSource(subscription feedplan.Subscription, isWatch bool, source *host, view **feedplan.View) {
 	if subscription.ID == 0 || subscription.Source.Name != source.name {
 		return
 	}
 	from := f.view.Tip().Index + 1
 	f.cluster.network.sendRequest(f.host, source, func() (int, func()) {
 		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes)), (*view).Tip()
+		if isWatch {
+			batches = nil
+		}
 		return feedplan.CountBytes(batches), func() {
 			f.cluster.checker.requireSuccess(f.view.Append(f.getTime(), batches))
-			if batches == nil && sourceTip.Index >= from {
+			if !isWatch && batches == nil && sourceTip.Index >= from {
 				f.view.SkipToConfirmed(f.getTime())
 			}
-			f.selector.ObserveFrame(f.getTime(), subscription.ID, sourceTip.Index, batches != nil)
+			f.selector.ObserveFrame(f.getTime(), subscription.ID, sourceTip.Index, f.view.Tip().Index, batches != nil)
 		}
 	})
 }
