@@ -133,3 +133,17 @@ func TestStartRejectsInvalidConfigs(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysOfAHostShareAnIP(t *testing.T) {
+	config := Config{VoterCount: 5, FollowerCount: 2, GatewayCount: 7, BasePort: DefaultBasePort, HasDistinctIPs: true, GatewaysPerHost: 3}
+	var memberCounts []int
+	for index := range config.CountMembers() {
+		if index == 0 || config.getAddress(index).Addr() != config.getAddress(index-1).Addr() {
+			memberCounts = append(memberCounts, 0)
+		}
+		memberCounts[len(memberCounts)-1]++
+	}
+	if expected := []int{1, 1, 1, 1, 1, 1, 1, 3, 3, 1}; !slices.Equal(memberCounts, expected) {
+		t.Errorf("the hosts have %v members, expected %v", memberCounts, expected)
+	}
+}
