@@ -110,6 +110,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [soak](soak.md): Measuring growth, the leaks found, and an hour of faults at peak load on 18 machines
 - [fault-injection](fault-injection.md): Faults in an unmodified binary
 - [operator-mistakes](operator-mistakes.md): Wrong directories, duplicate names and clock steps as faults; what Go clients wait
+- [producer-waits](producer-waits.md): A load of default Go clients, and delay without netem
 - [failure-scenarios](failure-scenarios.md): Measuring failure detection and catch-up
 - [audit](audit.md): Checks of the promises with an independent client
 - [assumptions-storage](assumptions-storage.md): Assumptions about Linux, S3 and libraries, compared with their sources
