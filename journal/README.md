@@ -57,6 +57,8 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 ## Failure detection
 
 - [leader-witness](leader-witness.md): Distinguishing a paused leader from a dead one through its kernel
+- [adaptive-failover](adaptive-failover.md): Timeouts fitted to the leader's heartbeats, and the switch that replaces a paused leader
+- [slow-leader](slow-leader.md): When a leader that is alive but slow transfers, and how it knows that another voter is better
 - [failover-protections](failover-protections.md): What each failover protection gains by itself
 - [gossip-cost](gossip-cost.md): Gossip's traffic and convergence
 - [gossip-verdicts](gossip-verdicts.md): Which members may declare a death

@@ -38,6 +38,11 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 		leader.pause()
 		load.schedule(toleratedPause, leader.resume)
 	},
+	"leader-paused-under-loss": func(load *producers, leader *voter) {
+		load.setVoterLinks(linkConditions{packetLossRatio: 0.05})
+		leader.pause()
+		load.schedule(toleratedPause, leader.resume)
+	},
 	"leader-keeps-pausing": func(_ *producers, leader *voter) {
 		leader.setCPU(cpuConditions{runDuration: 2*time.Second - toleratedPause, pauseDuration: toleratedPause})
 	},

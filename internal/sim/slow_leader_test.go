@@ -30,7 +30,7 @@ func TestSlowLeaderIsReplacedOnceWithinThreeSeconds(t *testing.T) {
 func TestLeaderStaysUnlessAnotherVoterWouldDoBetter(t *testing.T) {
 	for _, name := range []string{
 		"all-voters-late", "all-voters-lossy", "all-voters-very-lossy", "all-voters-small-links", "leader-slow-cpu",
-		"replica-late", "one-link-late", "gateway-late", "noisy-network", "leader-paused",
+		"replica-late", "one-link-late", "gateway-late", "noisy-network", "leader-paused", "leader-paused-under-loss",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
