@@ -29,6 +29,7 @@ type runOptions struct {
 	indexedIDCount  int
 	historySize     string
 	windowSize      string
+	voterMemorySize string
 	isPeak          bool
 	enforcesTargets bool
 }
@@ -61,6 +62,8 @@ and a failed one also the members' logs.`,
 	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
 	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
 	flags.IntVar(&options.indexedIDCount, "indexed-ids", 0, "start every scenario on a log with this many request IDs; each takes 40 bytes of disk, and 24 of memory to build")
+	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
+	flags.StringVar(&options.voterMemorySize, "voter-memory", "", "each voter's --memory-limit, a `SIZE` such as 1GiB")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")
@@ -70,6 +73,18 @@ and a failed one also the members' logs.`,
 	}
 	command.MarkFlagsMutuallyExclusive("indexed-ids", "history-size")
 	return command
+}
+
+// parseOptionalSize returns 0 for an empty text.
+func parseOptionalSize(flagName, text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil || int64(byteCount) < humanize.MiByte {
+		return 0, fmt.Errorf("--%s is %q; use a size of at least 1MiB", flagName, text)
+	}
+	return int64(byteCount), nil
 }
 
 func (o *runOptions) completeConfig() error {
@@ -97,11 +112,11 @@ func (o *runOptions) completeConfig() error {
 		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.historySize)
 	}
 	config.History = &chaos.PrebuiltLog{MinBytes: int64(historyBytes)}
-	if o.windowSize != "" {
-		windowBytes, err := humanize.ParseBytes(o.windowSize)
-		if config.WindowBytes = int64(windowBytes); err != nil || config.WindowBytes < humanize.MiByte {
-			return fmt.Errorf("--local-window is %q; use a size of at least 1MiB", o.windowSize)
-		}
+	if config.WindowBytes, err = parseOptionalSize("local-window", o.windowSize); err != nil {
+		return err
+	}
+	if config.VoterLimits.MemoryBytes, err = parseOptionalSize("voter-memory", o.voterMemorySize); err != nil {
+		return err
 	}
 	if config.Seed == 0 {
 		config.Seed = 1 + rand.Uint64N(1e9)

@@ -9,30 +9,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// permanentBytes is added to the garbage that accumulates between two collections. Unlike
-	// a higher GOGC, it does not multiply a heap that is large already.
-	permanentBytes = 384 << 20
-	// hugePageHeapBytes exceeds a voter's heap under overload.
-	hugePageHeapBytes = 1 << 30
-	// peakHeapBytes covers the heap that a leader touches at peak load.
-	peakHeapBytes = 768 << 20
-)
-
-// PrepareHeap makes garbage collections rare, and puts the heap on huge pages. The caller keeps
-// ballast reachable; it is never written, so it occupies no memory. Setting GOGC or GOMEMLIMIT
-// leaves the heap to the runtime. journal/commit-path.md has the measurements.
+// PrepareHeap makes garbage collections rare, and puts the heap on huge pages. byteCount is added to the garbage
+// that accumulates between two collections; unlike a higher GOGC, it does not multiply a heap that is large already.
+// The caller keeps ballast reachable; it is never written, so it occupies no memory. journal/commit-path.md has the measurements.
 //
-// With coversPeak, peakHeapBytes become resident at once, and the heap beyond them gets no advice,
+// With coversPeak, twice byteCount becomes resident at once, and the heap beyond it gets no advice,
 // because faults of huge pages delay commits even from another thread. See journal/huge-page-faults.md.
-func PrepareHeap(coversPeak bool) (ballast []byte) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return nil
-	}
-	ballast = make([]byte, permanentBytes)
-	advisedBytes, leadBytes := hugePageHeapBytes, prefaultLeadBytes
+func PrepareHeap(byteCount int, coversPeak bool) (ballast []byte) {
+	ballast = make([]byte, byteCount)
+	// This exceeds a voter's heap under overload.
+	advisedBytes, leadBytes := byteCount/3*8, prefaultLeadBytes
 	if coversPeak {
-		advisedBytes, leadBytes = peakHeapBytes, peakHeapBytes
+		// This covers the heap that a leader touches at peak load.
+		advisedBytes, leadBytes = 2*byteCount, 2*byteCount
 	}
 	heapAddress := adviseHugePages(advisedBytes)
 	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
@@ -40,7 +29,7 @@ func PrepareHeap(coversPeak bool) (ballast []byte) {
 	isPrefaultingPeak.Store(coversPeak)
 	go func() {
 		defer isPrefaultingPeak.Store(false)
-		prefaultHeap(heapAddress, advisedBytes, leadBytes)
+		prefaultHeap(heapAddress, advisedBytes, leadBytes, byteCount)
 	}()
 	return ballast
 }

@@ -18,7 +18,7 @@ const (
 // prefaultHeap keeps leadBytes above the heap's used part resident, until the range of
 // advisedBytes at startAddress is. On a virtual machine the first touch of a huge page can take
 // tens of milliseconds, which a new leader would otherwise spend on the commit path.
-func prefaultHeap(startAddress uintptr, advisedBytes, leadBytes int) {
+func prefaultHeap(startAddress uintptr, advisedBytes, leadBytes, permanentBytes int) {
 	objects := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	for residentBytes := 0; residentBytes < advisedBytes; time.Sleep(prefaultInterval) {
 		metrics.Read(objects)

@@ -1,6 +1,12 @@
 package budget
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
+
+// MaxDecoderCount lowers the slots of each DecoderSlots below the thread count. A member sets it before it serves.
+var MaxDecoderCount = math.MaxInt
 
 // DecoderSlots bounds the temporary memory of decoding by the thread count, and not by the connection
 // count. The holder of a slot must not wait for a client. The zero value is ready to use.
@@ -11,7 +17,7 @@ type DecoderSlots struct {
 
 // Acquire waits for a slot.
 func (s *DecoderSlots) Acquire() {
-	s.once.Do(func() { s.slots = make(chan struct{}, GetThreadLimit()) })
+	s.once.Do(func() { s.slots = make(chan struct{}, min(GetThreadLimit(), MaxDecoderCount)) })
 	s.slots <- struct{}{}
 }
 

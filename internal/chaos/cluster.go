@@ -57,7 +57,7 @@ func startCluster(r *run) (err error) {
 func (r *run) planCluster() localcluster.Config {
 	config := localcluster.Config{
 		Executable: r.config.Executable, Directory: r.directory,
-		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount,
+		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount, VoterLimits: r.config.VoterLimits,
 		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, IsSecure: r.config.IsSecure, Archive: r.planArchive(),
 	}
 	if r.scenario.hasLaggingVoter {

@@ -45,6 +45,8 @@ type Config struct {
 	Payload                     loadgen.Payload
 	// Protocol, unless empty, replaces the scenario's choice between the native and the client protocol.
 	Protocol loadgen.Protocol
+	// VoterLimits holds each voter to a part of the machine.
+	VoterLimits localcluster.VoterLimits
 	// IsSecure runs the cluster with TLS and tokens.
 	IsSecure bool
 	// Seed determines the workload and the random choices of faults, but not the timing of processes.

@@ -34,6 +34,8 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.IntVar(&config.GatewayCount, "gateways", 3, "number of gateways")
 	flags.StringVar(&config.Directory, "data-dir", "quorlog-data", "`DIR` for the members' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of the members' consecutive ports")
+	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
+	flags.Var((*byteSize)(&config.VoterLimits.MemoryBytes), "voter-memory", "each voter's --memory-limit")
 	addArchiveFlags(flags, &config.Archive)
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens, with credentials in DIR/credentials")
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")

@@ -17,32 +17,27 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/follower"
 	"github.com/quorlog/quorlog/internal/gateway"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 	"github.com/quorlog/quorlog/internal/voter"
 )
 
-// roleImplementations holds what differs between the roles of `quorlog serve`.
-var roleImplementations = map[service.Role]struct {
-	run              func(context.Context, member.Config) error
-	defaultTailBytes int64
-}{
-	// A killed voter looks paused until its memory is freed, so a larger tail slows failover.
-	service.RoleVoter:    {voter.Run, 64 * humanize.MiByte},
-	service.RoleFollower: {follower.Run, 256 * humanize.MiByte},
-	service.RoleGateway:  {gateway.Run, 4 * humanize.MiByte},
+var runFunctionsByRole = map[service.Role]func(context.Context, member.Config) error{
+	service.RoleVoter:    voter.Run,
+	service.RoleFollower: follower.Run,
+	service.RoleGateway:  gateway.Run,
 }
 
 type serveOptions struct {
 	config        member.Config
 	voters        []string
+	memory        sizing.Inputs
 	threadCount   uint16
 	prefaultsHeap bool
 	cpuList       string
@@ -51,7 +46,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{config: member.Config{CacheBytes: 16 * humanize.GiByte, IndexMemoryBytes: dedup.DefaultMemoryBytes}}
+	options := serveOptions{config: member.Config{CacheBytes: 16 * humanize.GiByte}}
 	command := &cobra.Command{
 		Use:   "serve --role voter|follower|gateway --name NAME",
 		Short: "Run one member",
@@ -76,12 +71,13 @@ func newServeCommand() *cobra.Command {
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "on a follower or gateway: `ADDRESS,...` of any members")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for a voter's log or a follower's cache")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", "", "`DIR` for a voter's freshness marker, which no backup may include (default in "+sharedMemoryDirectory+")")
-	flags.Var((*byteSize)(&config.TailBytes), "tail-size", "memory for the newest events (default 64MiB on a voter, 256MiB on a follower, 4MiB on a gateway)")
+	flags.Var((*byteSize)(&options.memory.LimitBytes), "memory-limit", "memory from which caches and queues are sized (default the cgroup's limit, or the machine's memory)")
+	flags.Var((*byteSize)(&options.memory.TailBytes), "tail-size", "memory for the newest events (default up to 64MiB on a voter, up to 256MiB on a follower, 4MiB on a gateway)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "disk space for a follower's cache")
 	// Off by default, because a follower with its own disk should cache everything. Turn it on where
 	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
-	flags.Var((*byteSize)(&config.IndexMemoryBytes), "index-memory", "memory for a voter's request ID index")
+	flags.Var((*byteSize)(&options.memory.IndexBytes), "index-memory", "memory for a voter's request ID index (default a quarter of --memory-limit, up to 1GiB)")
 	// A pause of 900 ms then delays appends for about 100 ms instead of all of it. It is off because an isolated
 	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/adaptive-failover.md.
 	flags.BoolVar(&config.ReplacesPausedLeader, "replace-paused-leader", false, "on every voter: replace a paused leader after about 100 ms instead of 1.1 s")
@@ -97,7 +93,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&options.cpuList, "cpus", "", "run only on this `LIST` of CPUs, such as 0-3,8")
 	// It avoids stalls of tens of milliseconds while the heap grows. It is off on loopback, where voters share
 	// one machine's memory; turn it on to measure latency there. See journal/huge-page-faults.md.
-	flags.BoolVar(&options.prefaultsHeap, "prefault-heap", false, "on a voter on loopback: make 768 MiB of heap resident at start-up, as every other voter does")
+	flags.BoolVar(&options.prefaultsHeap, "prefault-heap", false, "on a voter on loopback: make up to 768 MiB of heap resident at start-up, as every other voter does")
 	options.logFormat = choice{value: "text", options: []string{"text", "json"}}
 	flags.Var(&options.logFormat, "log-format", "write each log record as key=value pairs, or as a JSON object")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
@@ -115,9 +111,10 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 		}
 	}
 	runtime.GOMAXPROCS(int(o.threadCount))
-	if config.Role == service.RoleVoter {
-		defer runtime.KeepAlive(ballast.PrepareHeap(o.prefaultsHeap || !config.ListensOnLoopback()))
+	if config.Memory, err = o.planMemory(); err != nil {
+		return err
 	}
+	defer runtime.KeepAlive(o.applyMemoryPlan(config))
 	if config.Role == service.RoleGateway && o.threadCount == 0 {
 		go budget.ScaleThreads(command.Context())
 	}
@@ -131,7 +128,8 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	logOutput := &logWriter{output: command.ErrOrStderr(), isJSON: o.logFormat.value == "json"}
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
-	return roleImplementations[config.Role].run(command.Context(), config)
+	config.Logger.Info("sized for the available resources", "memory_limit", humanize.IBytes(uint64(config.Memory.LimitBytes)), "thread_count", budget.GetThreadLimit())
+	return runFunctionsByRole[config.Role](command.Context(), config)
 }
 
 // buildConfig applies the defaults that depend on other flags, and validates the result.
@@ -144,7 +142,6 @@ func (o *serveOptions) buildConfig() (config member.Config, err error) {
 		}
 		config.Voters = append(config.Voters, service.Endpoint{Name: name, Address: address})
 	}
-	config.TailBytes = cmp.Or(config.TailBytes, roleImplementations[config.Role].defaultTailBytes)
 	config.HTTPListenAddress = cmp.Or(config.HTTPListenAddress, incrementPort(config.ListenAddress))
 	if config.Role == service.RoleVoter && config.RuntimeDirectory == "" {
 		dataDirectory, err := filepath.Abs(config.DataDirectory)

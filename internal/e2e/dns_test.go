@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/gateway"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 	"github.com/quorlog/quorlog/internal/transport/dnstest"
 	"github.com/quorlog/quorlog/internal/voter"
 )
@@ -53,7 +54,7 @@ func (c *namedCluster) startMember(endpoint service.Endpoint, role service.Role,
 	_, port, _ := net.SplitHostPort(endpoint.Address)
 	config := member.Config{
 		Role: role, Name: endpoint.Name, ListenAddress: "127.0.0.1:" + port, AdvertiseAddress: endpoint.Address, HTTPListenAddress: "127.0.0.1:0",
-		DataDirectory: c.t.TempDir(), RuntimeDirectory: c.t.TempDir(), TailBytes: 1 << 20, IndexMemoryBytes: 1 << 20, CacheBytes: 1 << 30,
+		DataDirectory: c.t.TempDir(), RuntimeDirectory: c.t.TempDir(), Memory: sizing.Plan{TailBytes: 1 << 20, IndexBytes: 1 << 20}, CacheBytes: 1 << 30,
 		SystemResolver: c.nameServer.NewResolver(), Logger: slog.New(slog.DiscardHandler),
 	}
 	if role == service.RoleVoter {

@@ -4,6 +4,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -36,6 +37,8 @@ type Config struct {
 	Committed event.Tip
 	// TailBytes bounds the newest batches that are kept in memory.
 	TailBytes int64
+	// HistoryBytes bounds each use of history in memory. Zero selects the most that the role uses.
+	HistoryBytes int
 	// Dialer's Identity names this member. Sources must have its cluster ID.
 	Dialer    transport.Dialer
 	Confirmer service.CommitConfirmer
@@ -91,6 +94,7 @@ func New(config Config) *Log {
 	if config.Role == service.RoleGateway {
 		budgetBytes = gatewayHistoryBytes
 	}
+	budgetBytes = cmp.Or(config.HistoryBytes, budgetBytes)
 	l := &Log{
 		config:          config,
 		store:           newStoreReader(config.Store, config.Logger),

@@ -20,6 +20,7 @@ import (
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -166,7 +167,7 @@ func startLeader(t *testing.T, isFeedDown *atomic.Bool) (log *feed.Log, address 
 	address = findFreeAddress(t)
 	host, err := member.Open(member.Config{
 		Role: service.RoleVoter, Name: "voter-1", ListenAddress: address, HTTPListenAddress: "127.0.0.1:0",
-		DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), TailBytes: 1 << 20, Logger: discardLogger,
+		DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Memory: sizing.Plan{TailBytes: 1 << 20}, Logger: discardLogger,
 		Voters: []service.Endpoint{{Name: "voter-1", Address: address}},
 	})
 	requireNoError(t, err)
@@ -214,7 +215,7 @@ func TestFirstReadAfterRestartCoversEarlierCommits(t *testing.T) {
 	log, leaderAddress := startLeader(t, new(atomic.Bool))
 	config := member.Config{
 		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", JoinAddresses: []string{leaderAddress},
-		TailBytes: 1 << 20, CacheBytes: 1 << 20, Logger: discardLogger,
+		Memory: sizing.Plan{TailBytes: 1 << 20}, CacheBytes: 1 << 20, Logger: discardLogger,
 	}
 	directory, emptyDirectory := t.TempDir(), t.TempDir()
 	for _, config.DataDirectory = range []string{directory, directory, emptyDirectory} {
@@ -251,7 +252,7 @@ func TestFollowerWithStalledFeedIsNotReady(t *testing.T) {
 	log, leaderAddress := startLeader(t, &isFeedDown)
 	config := member.Config{
 		Role: service.RoleFollower, Name: "follower-1", ListenAddress: "127.0.0.1:0", HTTPListenAddress: findFreeAddress(t),
-		JoinAddresses: []string{leaderAddress}, DataDirectory: t.TempDir(), TailBytes: 1 << 20, CacheBytes: 1 << 20, Logger: discardLogger,
+		JoinAddresses: []string{leaderAddress}, DataDirectory: t.TempDir(), Memory: sizing.Plan{TailBytes: 1 << 20}, CacheBytes: 1 << 20, Logger: discardLogger,
 	}
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {
 		if err := Run(ctx, config); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
 )
@@ -102,7 +103,7 @@ func startGateway(t *testing.T, name, listenAddress, joinAddress string) (baseUR
 	return "http://" + httpAddress, startMember(t, func(ctx context.Context) error {
 		return Run(ctx, member.Config{
 			Role: service.RoleGateway, Name: name, ListenAddress: listenAddress, HTTPListenAddress: httpAddress,
-			JoinAddresses: []string{joinAddress}, TailBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+			JoinAddresses: []string{joinAddress}, Memory: sizing.Plan{TailBytes: 1 << 20}, Logger: slog.New(slog.DiscardHandler),
 		})
 	})
 }

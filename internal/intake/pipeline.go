@@ -53,7 +53,9 @@ type Config struct {
 	IndexDirectory string
 	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
 	IndexMemoryBytes int64
-	Log              Log
+	// MaxPendingBytes is as in sequencer.Limits. Zero selects the default.
+	MaxPendingBytes int
+	Log             Log
 	// Codec compresses the batches that this voter builds.
 	Codec event.Codec
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
@@ -64,6 +66,14 @@ type Config struct {
 	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
 	GroupReplies func(deliver func())
 	Logger       *slog.Logger
+}
+
+func (c Config) getLimits() sequencer.Limits {
+	limits := sequencer.GetDefaultLimits()
+	if c.MaxPendingBytes > 0 {
+		limits.MaxPendingBytes, limits.MaxHeldBytes = c.MaxPendingBytes, min(limits.MaxHeldBytes, c.MaxPendingBytes/4)
+	}
+	return limits
 }
 
 // Pipeline implements service.Appender and service.RequestFinder for a voter.
@@ -89,7 +99,7 @@ func New(config Config) (*Pipeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	inbox := newInbox(sequencer.GetDefaultLimits().MaxPendingBytes)
+	inbox := newInbox(config.getLimits().MaxPendingBytes)
 	indexer := newIndexer(index, config.Log, config.Logger)
 	return &Pipeline{
 		config:    config,

@@ -21,10 +21,6 @@ const (
 	assumedEventBytes = 256
 )
 
-// readAheadMemory covers two pages for each of 16 consumers. It is apart from budget.ClientMemory
-// so that replays cannot displace producers. Further consumers are served without read-ahead.
-var readAheadMemory = &budget.Budget{Limit: 16 * 2 * maxPageBytes, Granularity: 1, EvictionAge: transferTimeout}
-
 var pageBuffers = sync.Pool{New: func() any { return new([maxPageBytes]byte) }}
 
 type pageQuery struct {
@@ -62,7 +58,7 @@ type fetcher struct {
 
 func (f *fetcher) initialize(reader service.Reader, evict func()) {
 	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: evict}
-	f.reader, f.memory = reader, readAheadMemory.NewReservation(evict)
+	f.reader, f.memory = reader, budget.KafkaReadAheadMemory.NewReservation(evict)
 	// The encoded batch is copied to the response's frame, whose capacity is up to twice its length.
 	f.pages = client.NewReader(reader, readbudget.Format{DecodesEvents: true, GetBufferBytes: func(page service.Page, eventBytes int) int {
 		return 3 * boundEncodedBytes(page, f.maxEncodedBytes+min(eventBytes, event.MaxEventBytes))

@@ -41,6 +41,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := config.checkVoterCPUs(cpus); err != nil {
+		return nil, err
+	}
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return nil, err
 	}

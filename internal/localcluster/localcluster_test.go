@@ -147,3 +147,21 @@ func TestGatewaysOfAHostShareAnIP(t *testing.T) {
 		t.Errorf("the hosts have %v members, expected %v", memberCounts, expected)
 	}
 }
+
+func TestLimitedVotersGetCPUsOfTheirOwn(t *testing.T) {
+	config := Config{VoterCount: 5, FollowerCount: 30, GatewayCount: 600, BasePort: DefaultBasePort, VoterLimits: VoterLimits{CPUCount: 2, MemoryBytes: 1 << 30}}
+	members := planMembers(config, listCPUs(32))
+	for index, expected := range map[int]string{0: "0,1", 4: "8,9", 5: "10,11,12,13"} {
+		if actual := getFlagValue(members[index], "--cpus"); actual != expected {
+			t.Errorf("%s has the CPUs %q, expected %q", members[index].Name, actual, expected)
+		}
+	}
+	for flag, expected := range map[string]string{"--threads": "2", "--memory-limit": "1073741824", "--index-memory": ""} {
+		if actual := getFlagValue(members[0], flag); actual != expected {
+			t.Errorf("a voter's %s is %q, expected %q", flag, actual, expected)
+		}
+	}
+	if config.checkVoterCPUs(listCPUs(10)) != nil || config.checkVoterCPUs(listCPUs(9)) == nil {
+		t.Error("expected 10 CPUs to be accepted and 9 to be refused")
+	}
+}

@@ -41,6 +41,9 @@ type Config struct {
 
 	VoterCount, FollowerCount, GatewayCount int
 
+	// VoterLimits holds each voter to a part of the machine.
+	VoterLimits VoterLimits
+
 	// DeferredNames are the members that Start leaves to StartDeferredMembers.
 	DeferredNames []string
 
@@ -136,7 +139,7 @@ func planMembers(config Config, cpus []int) []Member {
 			member.Command = slices.Concat(
 				[]string{config.Executable, "serve", "--role", string(role), "--name", name, "--listen", member.Address, "--http-listen", httpAddress},
 				listRoleFlags(config, member),
-				listSizingFlags(config, role, cpus),
+				listSizingFlags(config, role, roleIndex, cpus),
 			)
 			if role != service.RoleVoter {
 				member.KafkaAddress = config.getKafkaAddress(len(members)).String()

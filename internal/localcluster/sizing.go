@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -23,6 +24,21 @@ const (
 	totalCacheMiBPerSecond = 128
 )
 
+// VoterLimits imitates voters on small machines. A field that is 0 sets no limit.
+type VoterLimits struct {
+	// CPUCount is the number of CPUs to which each voter is pinned. No two voters share one.
+	CPUCount uint16
+	// MemoryBytes is each voter's --memory-limit. The kernel does not enforce it.
+	MemoryBytes int64
+}
+
+func (c Config) checkVoterCPUs(cpus []int) error {
+	if neededCount := int(c.VoterLimits.CPUCount) * c.VoterCount; neededCount > len(cpus) {
+		return fmt.Errorf("--voter-cpus is %d, so the voters need %d CPUs, but only %d are available", c.VoterLimits.CPUCount, neededCount, len(cpus))
+	}
+	return nil
+}
+
 // listAllowedCPUs returns the CPUs on which this process may run.
 func listAllowedCPUs() ([]int, error) {
 	var set unix.CPUSet
@@ -40,10 +56,12 @@ func listAllowedCPUs() ([]int, error) {
 
 // listSizingFlags returns the flags that give a member its share of the machine. A Go process
 // with idle threads wakes one for each packet, so members of a numerous role get few threads.
-func listSizingFlags(config Config, role service.Role, cpus []int) []string {
+func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int) []string {
+	limits := config.VoterLimits
+	voterEnd := cmp.Or(int(limits.CPUCount)*config.VoterCount, len(cpus)*8/32)
 	// The last CPUs stay free for clients, which would otherwise queue behind the gateways too.
-	voterEnd, followerEnd, gatewayEnd := len(cpus)*8/32, len(cpus)*13/32, len(cpus)*26/32
-	isPinned := len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount
+	followerEnd, gatewayEnd := voterEnd+(len(cpus)-voterEnd)*5/24, voterEnd+(len(cpus)-voterEnd)*18/24
+	isPinned := len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount && followerEnd > voterEnd
 	var threadCount int
 	var roleCPUs []int
 	var flags []string
@@ -51,6 +69,12 @@ func listSizingFlags(config Config, role service.Role, cpus []int) []string {
 	case service.RoleVoter:
 		threadCount, roleCPUs = clamp(len(cpus)/2, 2, 16), cpus[:voterEnd]
 		flags = []string{"--index-memory", formatMiB(256)}
+		if limits.MemoryBytes > 0 {
+			flags = []string{"--memory-limit", strconv.FormatInt(limits.MemoryBytes, 10)}
+		}
+		if count := int(limits.CPUCount); count > 0 {
+			isPinned, threadCount, roleCPUs = true, count, cpus[roleIndex*count:][:count]
+		}
 		if isPinned {
 			threadCount, flags = min(threadCount, len(roleCPUs)), append(flags, "--prefault-heap")
 		}

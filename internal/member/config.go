@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 	"github.com/quorlog/quorlog/internal/uplink"
 )
 
@@ -41,14 +42,12 @@ type Config struct {
 	// JoinAddresses are members to join through, on followers and gateways.
 	JoinAddresses []string
 
-	// TailBytes bounds the newest committed batches that are kept in memory.
-	TailBytes int64
+	// Memory sizes the caches and queues. A size of 0, other than the tail's, selects that of a large machine.
+	Memory sizing.Plan
 	// CacheBytes bounds a follower's disk cache.
 	CacheBytes int64
 	// CacheBytesPerSecond bounds the writes to that cache, unless it is 0.
 	CacheBytesPerSecond int64
-	// IndexMemoryBytes bounds the memory of a voter's request ID index.
-	IndexMemoryBytes int64
 	// Codec compresses the batches that a voter builds as the leader.
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.

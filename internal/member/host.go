@@ -74,12 +74,13 @@ func Open(config Config) (*Host, error) {
 	}
 	h.Membership = membership.New(gossip)
 	uplinkConfig := uplink.ClientConfig{
-		Dialer:       h.Dialer,
-		IsVoter:      config.Role == service.RoleVoter,
-		ListVoters:   func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
-		ListGateways: func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
-		RelayMode:    config.RelayMode,
-		Logger:       config.Logger,
+		Dialer:          h.Dialer,
+		IsVoter:         config.Role == service.RoleVoter,
+		ListVoters:      func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		ListGateways:    func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
+		RelayMode:       config.RelayMode,
+		MaxPendingBytes: int(config.Memory.PendingBytes),
+		Logger:          config.Logger,
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness = h.reportSlowness
@@ -131,7 +132,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 // Call it before Serve. store is nil on gateways.
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
-		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.TailBytes, Dialer: h.Dialer,
+		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, HistoryBytes: int(h.Config.Memory.HistoryBytes), Dialer: h.Dialer,
 		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listDialedEndpoints, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)

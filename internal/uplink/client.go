@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -35,8 +36,10 @@ type ClientConfig struct {
 	ListGateways func() []service.Endpoint
 	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
 	ReportSlowness func(evidence string)
-	RelayMode      RelayMode
-	Logger         *slog.Logger
+	// MaxPendingBytes is as in forward.Config.
+	MaxPendingBytes int
+	RelayMode       RelayMode
+	Logger          *slog.Logger
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -84,11 +87,12 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 // NewClient returns a Client that holds requests until Run has connected it.
 func NewClient(config ClientConfig) *Client {
 	receiptKey := generateReceiptKey()
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes)
 	return &Client{
 		config:        config,
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
-		forwarder:     forward.New[completion](forward.Config{Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
+		forwarder:     forward.New[completion](forward.Config{MaxPendingBytes: config.MaxPendingBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
 		links:         map[string]*voterLink{},
 		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayLink{targetChanged: notify.NewSignal()},

@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
@@ -30,8 +29,6 @@ const (
 	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
 	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
 	replicaRedialDelay = 2 * time.Second
-	// sendQueueBytes leaves capacity for copies whose attempts have already ended.
-	sendQueueBytes = 2 * forward.DefaultMaxPendingBytes
 )
 
 // redialBackoff's minimum keeps hundreds of members from dialing a dead leader during the election.
@@ -211,7 +208,8 @@ func (c *Client) dialMember(ctx context.Context, member service.Endpoint, channe
 		conn.Abort()
 		return nil, fmt.Errorf("the member at %s is %q, expected %q", member.Address, name, member.Name)
 	}
-	conn.SetQueueLimit(sendQueueBytes)
+	// The factor leaves capacity for copies whose attempts have already ended.
+	conn.SetQueueLimit(2 * c.config.MaxPendingBytes)
 	return conn, nil
 }
 

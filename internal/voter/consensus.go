@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -29,6 +30,8 @@ import (
 // consensus is the protocol loop. Whichever goroutine has an input steps the node under the
 // mutex, which saves a goroutine hand-off for each message. Nothing blocks under that mutex.
 type consensus struct {
+	memoryLimitBytes int64
+
 	// names is indexed by raft.VoterID.
 	names    []string
 	self     raft.VoterID
@@ -67,10 +70,13 @@ type waiter struct {
 func newConsensus(host *member.Host, names []string, image raft.DiskImage) *consensus {
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
-		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
+		memoryLimitBytes: host.Config.Memory.LimitBytes,
+		identity:         host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
 	}
+	limits := raft.DefaultLimits
+	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
-		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: raft.DefaultLimits,
+		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, names, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sys/unix"
 
 	"github.com/quorlog/quorlog/internal/dedup"
 )
@@ -12,22 +11,16 @@ import (
 const (
 	// minWarnedReadsPerID is 7,000 reads a second at peak load.
 	minWarnedReadsPerID = 0.1
-	// Beyond 1/machineMemoryDivisor of the machine's memory, filters are no remedy, and the page cache hides few reads.
-	machineMemoryDivisor = 4
+	// Beyond 1/memoryLimitDivisor of the memory limit, filters are no remedy, and the page cache hides few reads.
+	memoryLimitDivisor = 4
 )
 
 // listIndexMemoryWarnings reports index reads that the page cache hides until a failover. Only the
 // leader looks up request IDs, so its successor's cache is cold. See journal/index-at-scale.md.
-func listIndexMemoryWarnings(cost dedup.ReadCost, machineMemoryBytes int64) []string {
-	if cost.ReadsPerID < minWarnedReadsPerID || cost.MissingMemoryBytes == 0 || cost.MissingMemoryBytes > machineMemoryBytes/machineMemoryDivisor {
+func listIndexMemoryWarnings(cost dedup.ReadCost, memoryLimitBytes int64) []string {
+	if cost.ReadsPerID < minWarnedReadsPerID || cost.MissingMemoryBytes == 0 || cost.MissingMemoryBytes > memoryLimitBytes/memoryLimitDivisor {
 		return nil
 	}
 	return []string{fmt.Sprintf("the request ID index needs %.2f reads for each append, which a new leader must take from its disk; raise --index-memory by at least %s on every voter",
 		cost.ReadsPerID, humanize.IBytes(uint64(cost.MissingMemoryBytes)))}
-}
-
-func getMachineMemoryBytes() int64 {
-	var info unix.Sysinfo_t
-	_ = unix.Sysinfo(&info) // Fails only for an invalid address.
-	return int64(info.Totalram) * int64(info.Unit)
 }

@@ -49,7 +49,7 @@ func (r *statusReporter) getStatus() service.Status {
 	if err := c.log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
 	}
-	status.Warnings = append(status.Warnings, listIndexMemoryWarnings(c.pipeline.GetIndexReadCost(), getMachineMemoryBytes())...)
+	status.Warnings = append(status.Warnings, listIndexMemoryWarnings(c.pipeline.GetIndexReadCost(), c.memoryLimitBytes)...)
 	status.Warnings = append(status.Warnings, c.wallClocks.listWarnings(leadership.Commit.Timestamp)...)
 	if r.storage.isFull.Load() {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))

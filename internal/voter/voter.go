@@ -131,8 +131,9 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.log = host.NewFeed(c.history, image.Committed)
 	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
 	c.pipeline, err = intake.New(intake.Config{
-		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.IndexMemoryBytes,
-		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
+		MaxPendingBytes: int(config.Memory.PendingBytes),
+		Log:             c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)

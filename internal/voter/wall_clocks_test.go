@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/sizing"
 )
 
 const year = 365 * 24 * time.Hour
@@ -41,7 +42,7 @@ func newClockTestVoters(t *testing.T, ip string, count int) (voters []*clockTest
 		v := new(clockTestVoter)
 		v.config = member.Config{
 			Role: service.RoleVoter, Name: endpoint.Name, ListenAddress: endpoint.Address, AdvertiseAddress: endpoint.Address, HTTPListenAddress: "127.0.0.1:0",
-			DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Voters: endpoints, TailBytes: 1 << 20, IndexMemoryBytes: 1 << 20,
+			DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), Voters: endpoints, Memory: sizing.Plan{TailBytes: 1 << 20, IndexBytes: 1 << 20},
 			Logger:        slog.New(slog.DiscardHandler),
 			ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(v.clockError.Load())) },
 		}
