@@ -32,7 +32,7 @@ var errSourcesFailed = errors.New("no source is available")
 // a copy that started above them would leave them in place.
 //
 // getTarget returns a tip that the cluster committed, and only batches whose chain leads to it are
-// installed. The copy is paced unless isUrgent returns true. Both are called concurrently.
+// installed. The copy is paced unless isUrgent returns true. isUrgent is called concurrently.
 //
 // CatchUp returns nil on reaching the target, and waits while no source supplies the batches. Its
 // errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
@@ -69,6 +69,8 @@ type catchUp struct {
 	install   func([]event.Batch) error
 	// tip is the last installed batch, and target the end of the current pass.
 	tip, target event.Tip
+	// anchor is at or after target. Requests do not call getTarget, which may wait for an install.
+	anchor atomic.Pointer[event.Tip]
 
 	startTime                      time.Time
 	startOffset, startTargetOffset event.Offset
@@ -84,6 +86,7 @@ func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
 	if c.target = c.getTarget(); c.target.Index <= c.tip.Index {
 		return true, feedplan.CheckTips(c.target, c.tip)
 	}
+	c.anchor.Store(new(c.target))
 	if c.copiedBytes == 0 {
 		c.startTime, c.startTargetOffset = time.Now(), c.target.EndOffset
 	}
@@ -107,12 +110,7 @@ func (c *catchUp) getPriority() feedplan.Priority {
 }
 
 func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	// A pass can take hours, and sources have a recent anchor in memory.
-	anchor := c.getTarget()
-	if anchor.Index < c.target.Index {
-		anchor = c.target
-	}
-	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority(), anchor: anchor})
+	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority(), anchor: *c.anchor.Load()})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSourcesFailed, err)
 	}
@@ -127,6 +125,10 @@ func (c *catchUp) installBatches(batches []event.Batch) error {
 	tip, byteCount := feedplan.GetLastTip(batches), feedplan.CountBytes(batches)
 	if err := c.install(batches); err != nil {
 		return err
+	}
+	// A pass can take hours, and sources have a recent anchor in memory.
+	if anchor := c.getTarget(); anchor.Index >= c.target.Index {
+		c.anchor.Store(&anchor)
 	}
 	c.tip = tip
 	c.copiedBytes += int64(byteCount)
