@@ -35,6 +35,8 @@ and the requester tries the next source.
 
 ## Detecting a bad parent
 
+The fixed timeouts below were [later replaced](parent-selection.md) by the lag behind other sources.
+
 | Option | Cost | Choice |
 |---|---|---|
 | A heartbeat every 50 ms | 1,200 wake-ups/s in an idle cluster, and a parent that is itself cut off still sends them | No |

@@ -46,6 +46,19 @@ has 200 ms to qualify, and the backlog can be the whole tail. Serving only confi
 A source with a mismatch is skipped for 10 s, and named in the status until it restarts or proves itself. The first version kept the
 warning for ten minutes after the directory had been corrected, because an idle gateway never asks again.
 
+### Cost
+
+A replay and a catch-up of 720 MB each, from three voters' memory in one process, ran nine times with v0.1.0 and nine times with proofs, on a busy machine.
+
+| Median (range) | v0.1.0 | With proofs |
+|---|---|---|
+| Replay, CPU ms for each MB | 1.83 (1.52 to 2.05) | 1.81 (1.49 to 1.98) |
+| Catch-up, CPU ms for each MB | 1.20 (1.15 to 1.36) | 1.22 (1.11 to 1.34) |
+| Exchanges for each MB | 3.84 and 3.86 | 3.84 |
+
+That log was idle, so every reply's tip was its own proof. A test counts the other case: one extra read for 299 requests on one connection.
+The one cost that we found was by reading: each request of a catch-up took its anchor under the consensus mutex, and so waited for installs. The anchor now advances with each install.
+
 ## Leaders
 
 A member admits a voter's announcements only after that voter has returned the member's anchor. The request is sent when the connection

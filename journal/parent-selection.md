@@ -1,0 +1,62 @@
+# Leaving a paused or slow parent
+
+## Problem
+
+A follower left its parent after 200 ms of silence, or 400 ms behind a tip that the leader confirmed once a second. Each timeout doubled the next,
+so a parent that kept pausing made healthy followers lag by up to 3.9 s. A parent that sent 300 ms late broke neither rule, and was kept for ever.
+The target is at most 200 ms of added lag.
+
+## The signal
+
+The first three were rejected by reasoning, not measured.
+
+| Signal | Fault |
+|---|---|
+| Phi of the gaps between frames | A late parent has normal gaps, and a paused leader has long ones |
+| Arrival time minus the batch's timestamp | Two clocks; and a slow leader looks like a slow parent |
+| Two full feeds at all times | Twice the traffic on every link |
+| **The lag behind the tips that the alternatives report** | Chosen. A fault of the leader delays both sides equally, and an idle log sends nothing. |
+
+A follower **watches** two alternatives, on other hosts if it can, and a gateway one. Each reports its tip at most every 25 ms: 2,400 small frames
+a second for 30 followers under load, and none from the leader. A source of v0.1.0 is asked for its tip every 100 ms instead.
+
+A `phi.Model` of that lag gives a timeout of 40 to 90 ms. When it passes, a second feed starts from the source that is ahead. It replaces the parent only by
+delivering first, so a wrong guess costs one short feed, and `phi.HedgeBudget` limits those. If the parent is silent or the leader's tip is ahead, the member watches
+all its sources at once. Trying them in turn cost 200 ms for each one that had vanished with the same zone.
+
+A leader that pauses just after a confirmation leaves every other voter one batch behind that tip. So the leader is tried only after it has answered again, and the others still lack the batch.
+
+## What each rule gains
+
+These figures are from `treeModel`: the production selector in virtual time, with 30 followers on six hosts, as the worst of three seeds. A cell has the worst lag
+of a healthy member in ms, and the number of changes of parent, returns included.
+
+| Fault | Kept | No watches until a timeout | No extra 50 ms for a parent that is a follower | Probation always 1 s |
+|---|---|---|---|---|
+| A follower is paused for 3 s | 122, 8 | 206, 8 | 72, 8 | 122, 8 |
+| The same while the log is idle | 100, 8 | 844, 8 | 50, 8 | 100, 8 |
+| It is paused six times | 122, 16 | 206, 16 | 72, 16 | 122, 48 |
+| It sends 300 ms late | 122, 8 | 206, 8 | 72, 8 | 122, 8 |
+| 3% of its frames wait 200 ms | 124, 22 | 204, 22 | 74, 22 | 122, 42 |
+| A voter is paused for 3 s | 72, 4 | 156, 4 | 70, 21 | 72, 4 |
+| A voter is paused six times | 72, 8 | 156, 8 | 70, 39 | 72, 24 |
+| 3% of a voter's frames wait 200 ms | 74, 10 | 156, 12 | 74, 60 | 76, 24 |
+
+The extra 50 ms is a trade-off. Without it a follower's children lag less, but a voter's fault moves its whole subtree, and every one of those followers then takes a copy from another host.
+
+A member returns to its own parent in the tree once that source has been punctual for a **probation** of 1 s, which doubles with each fault up to 16 s. The first version
+forgot the probation when the source left the ranking, which happens in every pause that gossip takes for a death.
+
+Single runs of real processes at 3,000 appends a second, on a busy machine, added 79 ms of lag for `follower-parent-paused`, 56 for `-late`, 40 for `-killed` and 101 for `-vanishes`.
+
+## History requests
+
+The next source was asked after a fixed 200 ms. Now one model has the time to a source's first frame (50 to 150 ms), and one the longest gap after it (150 to 400 ms).
+A catch-up uses only the second, because its first frames queue behind its own replies. Failed sources were rotated with the rest and then moved last, which gave their turns
+to one neighbour: 75% to 25% with two of four failed. They are now removed first.
+
+## What remains
+
+- While a parent is out, each alternative sends one more copy than the tree allows.
+- A leader that loses packets delays each voter at different times. That looks like a slow parent, and only the budget and the probation limit the moves.
+- On a link that needs longer than the timeout for one large batch, the second feed shares that link until the batch has arrived.
