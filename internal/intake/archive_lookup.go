@@ -1,26 +1,20 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// Lookups that wait for the archive total at most half of a sequencer's MaxInflightLookups.
-	archiveWorkerCount      = 64
-	maxQueuedArchiveLookups = 448
-	// archiveQueueTimeout lets a burst of archived IDs wait for a working archive. It is also the
-	// longest that a hung archive occupies a worker of the lookupPool.
-	archiveQueueTimeout = 50 * time.Millisecond
-)
-
-var errArchiveQueueFull = fmt.Errorf("%d lookups are waiting for the archive", maxQueuedArchiveLookups)
+// archiveWorkerCount is the number of parallel reads that an archive.Reader permits.
+const archiveWorkerCount = 64
 
 // ArchivedLog is implemented by a Log whose oldest events may be in an archive.
 type ArchivedLog interface {
@@ -58,32 +52,54 @@ func (p *lookupPool) lookUpLocally(ctx context.Context, requestID string, fetche
 // runJob completes job, or passes it to the archive workers.
 func (p *lookupPool) runJob(ctx context.Context, job lookupJob) {
 	result, err := p.lookUpLocally(ctx, job.requestID, nil)
-	if _, isArchived := errors.AsType[archivedError](err); !isArchived {
-		job.complete(result, err)
-		return
+	if archived, isArchived := errors.AsType[archivedError](err); isArchived {
+		job.reportDeferral()
+		if err = p.archiveJobs.addJob(archiveJob{job, archived}); err == nil {
+			return
+		}
 	}
-	select {
-	case p.archiveJobs <- job:
-	case <-time.After(archiveQueueTimeout):
-		job.complete(dedup.Result{}, errArchiveQueueFull)
-	}
+	job.complete(result, err)
 }
 
 func (p *lookupPool) serveArchiveJobs(ctx context.Context) {
-	for {
-		select {
-		case job := <-p.archiveJobs:
-			job.complete(p.lookUpWithArchive(ctx, job.requestID))
-		case <-ctx.Done():
-			return
+	for ctx.Err() == nil {
+		if job, exists := p.archiveJobs.takeNextJob(); exists {
+			p.runArchiveJob(ctx, job)
+		} else {
+			notify.Wait(ctx, p.archiveJobs.wakeup)
 		}
 	}
 }
 
-func (p *lookupPool) lookUpWithArchive(ctx context.Context, requestID string) (dedup.Result, error) {
+// runArchiveJob completes first, and every queued job that needs the same batch.
+func (p *lookupPool) runArchiveJob(ctx context.Context, first archiveJob) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	for fetched := map[event.Offset]event.Batch{}; ; {
+	batch, err := first.log.ReadArchivedBatchAt(ctx, first.offset)
+	if err != nil {
+		first.complete(dedup.Result{}, err)
+		return
+	}
+	jobs := append(p.archiveJobs.takeJobsInRange(batch.FirstOffset(), batch.EndOffset()), first)
+	slices.SortFunc(jobs, func(a, b archiveJob) int { return cmp.Compare(a.offset, b.offset) })
+	// unconfirmed have a hash collision or a damaged index entry, which only the index can tell apart.
+	var unconfirmed []archiveJob
+	for stored := range batch.Directory() {
+		for ; len(jobs) > 0 && jobs[0].offset <= stored.Offset; jobs = jobs[1:] {
+			if string(stored.RequestID) == jobs[0].requestID {
+				jobs[0].complete(dedup.Result{IsFound: true, Original: dedup.NewOriginal(stored)}, nil)
+			} else {
+				unconfirmed = append(unconfirmed, jobs[0])
+			}
+		}
+	}
+	for _, job := range append(unconfirmed, jobs...) {
+		job.complete(p.lookUpWithArchive(ctx, job.requestID, map[event.Offset]event.Batch{job.offset: batch}))
+	}
+}
+
+func (p *lookupPool) lookUpWithArchive(ctx context.Context, requestID string, fetched map[event.Offset]event.Batch) (dedup.Result, error) {
+	for {
 		result, err := p.lookUpLocally(ctx, requestID, fetched)
 		archived, isArchived := errors.AsType[archivedError](err)
 		if !isArchived {

@@ -100,10 +100,18 @@ func (d *driver) StartDelivery(replies sequencer.Replies) {
 }
 
 func (d *driver) StartLookup(lookup node.Lookup) error {
-	return d.lookups.addJob(lookup.RequestID, func(result dedup.Result, err error) {
-		completed := lookup
-		completed.Result, completed.Err = result, err
-		d.inbox.addLookup(completed)
+	return d.lookups.addJob(lookupJob{
+		requestID: lookup.RequestID,
+		reportDeferral: func() {
+			deferred := lookup
+			deferred.IsDeferred = true
+			d.inbox.addLookup(deferred)
+		},
+		complete: func(result dedup.Result, err error) {
+			completed := lookup
+			completed.Result, completed.Err = result, err
+			d.inbox.addLookup(completed)
+		},
 	})
 }
 

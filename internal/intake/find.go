@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
@@ -49,13 +50,14 @@ func (p *Pipeline) runLookup(ctx context.Context, requestID string) (dedup.Resul
 		return dedup.Result{}, newLookupError(err)
 	}
 	var lookup node.Lookup
+	releaseSlot := sync.OnceFunc(func() { p.findSlots.Release(1) })
 	done := make(chan struct{})
 	complete := func(result dedup.Result, err error) {
 		lookup.Result, lookup.Err = result, err
-		p.findSlots.Release(1)
+		releaseSlot()
 		close(done)
 	}
-	if err := p.lookups.addJob(requestID, complete); err != nil {
+	if err := p.lookups.addJob(lookupJob{requestID: requestID, reportDeferral: releaseSlot, complete: complete}); err != nil {
 		complete(dedup.Result{}, err)
 	}
 	if err := p.receiveFrom(ctx, done); err != nil {

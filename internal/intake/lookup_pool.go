@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quorlog/quorlog/internal/dedup"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -22,24 +23,26 @@ var errLookupQueueFull = problem.Errorf(problem.Overloaded, "%d request ID looku
 
 type lookupJob struct {
 	requestID string
-	// complete must not block.
-	complete func(dedup.Result, error)
+	// reportDeferral precedes complete if the lookup waits for the archive. Neither may block.
+	reportDeferral func()
+	complete       func(dedup.Result, error)
 }
 
 // lookupPool runs the lookups that may read the disk or the log.
 type lookupPool struct {
-	indexer           *indexer
-	jobs, archiveJobs chan lookupJob
+	indexer     *indexer
+	jobs        chan lookupJob
+	archiveJobs archiveQueue
 }
 
 func newLookupPool(indexer *indexer) *lookupPool {
-	return &lookupPool{indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), archiveJobs: make(chan lookupJob, maxQueuedArchiveLookups)}
+	return &lookupPool{indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), archiveJobs: archiveQueue{wakeup: notify.NewSignal()}}
 }
 
-// addJob never blocks. Unless it fails or the Pipeline stops, a worker calls complete.
-func (p *lookupPool) addJob(requestID string, complete func(dedup.Result, error)) error {
+// addJob never blocks. Unless it fails or the Pipeline stops, a worker calls job.complete.
+func (p *lookupPool) addJob(job lookupJob) error {
 	select {
-	case p.jobs <- lookupJob{requestID: requestID, complete: complete}:
+	case p.jobs <- job:
 		return nil
 	default:
 		return errLookupQueueFull

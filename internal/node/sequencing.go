@@ -18,7 +18,8 @@ type SequencingDriver interface {
 	HasRejection() bool
 	// FinishTerm completes all proposals and deliveries, and returns how many of the newest drafts entered no log.
 	FinishTerm() (rejectedCount int)
-	// StartLookup fills in the result of lookup, and later adds it to Inputs.Lookups.
+	// StartLookup fills in the result of lookup, and later adds it to Inputs.Lookups. Before that, it
+	// may add a copy with IsDeferred.
 	StartLookup(lookup Lookup) error
 	// StartDelivery calls the callbacks of replies.
 	StartDelivery(replies sequencer.Replies)
@@ -33,6 +34,8 @@ type Lookup struct {
 	RequestID string
 	Result    dedup.Result
 	Err       error
+	// IsDeferred means that the lookup waits for the archive, and has no result yet.
+	IsDeferred bool
 	// requester's term may be over when the result arrives.
 	requester *sequencer.Sequencer
 }
@@ -87,7 +90,11 @@ func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 		return
 	}
 	for _, lookup := range inputs.Lookups {
-		if lookup.requester == s.current {
+		switch {
+		case lookup.requester != s.current:
+		case lookup.IsDeferred:
+			s.current.DeferLookup(lookup.RequestID)
+		default:
 			s.current.CompleteLookup(lookup.RequestID, lookup.Result, lookup.Err)
 		}
 	}

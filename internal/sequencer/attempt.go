@@ -23,9 +23,12 @@ type attempt struct {
 	predecessor *idState
 	// orderDeadline is when the attempt is refused unless its request ID has been ordered.
 	orderDeadline clock.Instant
+	arrivalTime   clock.Instant
 	byteCount     int
 	// isOriginal is true once this copy is in a batch.
 	isOriginal bool
+	// isHeld is true while the attempt waits for a predecessor or a deferred lookup.
+	isHeld bool
 
 	// isHeldInChain is true while the attempt is at heapIndex in chain.held.
 	isHeldInChain bool
@@ -41,7 +44,9 @@ type attempt struct {
 	previous, next *attempt
 }
 
-func (a *attempt) isHeld() bool { return a.predecessor != nil && a.list == &a.predecessor.waiters }
+func (a *attempt) isWaitingForPredecessor() bool {
+	return a.predecessor != nil && a.list == &a.predecessor.waiters
+}
 
 // attemptList is an intrusive doubly linked list.
 type attemptList struct {
@@ -120,8 +125,10 @@ func (s *attemptSet) selectAttempts(matches func(*attempt) bool) []*attempt {
 
 // unlinkAttempt removes an attempt from its list or heap, if any, and returns it.
 func (s *Sequencer) unlinkAttempt(current *attempt) *attempt {
-	if current.isHeld() || current.isHeldInChain {
+	if current.isHeld {
+		current.isHeld = false
 		s.heldBytes -= current.byteCount
+		s.heldCount--
 	}
 	if current.isHeldInChain {
 		heap.Remove(&current.chain.held, current.heapIndex)

@@ -10,6 +10,7 @@ import (
 func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
 	s.expireAttempts(now)
 	s.routeReleasedAttempts()
+	defer s.evictHeldAttempts(now)
 	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
 		return nil
 	}
@@ -72,14 +73,7 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 // holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a
 // slow relay or about to be resent, so an immediate refusal would break a valid chain.
 func (s *Sequencer) holdAttempt(current *attempt) {
-	switch predecessor := current.predecessor; {
-	case s.heldBytes < s.limits.MaxHeldBytes:
-		s.lookups.addIfUnresolved(predecessor)
-		predecessor.waiters.pushBack(current)
-		s.heldBytes += current.byteCount
-	case predecessor.status == statusAbsent && predecessor.attemptCount == 0:
-		s.refuseAttempt(current, newPredecessorMissingError(current))
-	default:
-		s.refuseAttempt(current, ErrQueueFull)
-	}
+	s.lookups.addIfUnresolved(current.predecessor, current.Link.ChainID)
+	current.predecessor.waiters.pushBack(current)
+	s.markHeld(current)
 }

@@ -84,15 +84,12 @@ func (a *attempt) isAheadOfChain() bool {
 }
 
 func (s *Sequencer) holdInChain(current *attempt) {
-	switch {
-	case current.Link.Sequence > current.chain.refusedSequence:
+	if current.Link.Sequence > current.chain.refusedSequence {
 		s.refuseAttempt(current, errChainIncomplete)
-	case s.heldBytes >= s.limits.MaxHeldBytes:
-		s.refuseAttempt(current, ErrQueueFull)
-	default:
-		heap.Push(&current.chain.held, current)
-		s.heldBytes += current.byteCount
+		return
 	}
+	heap.Push(&current.chain.held, current)
+	s.markHeld(current)
 }
 
 // settleAttempt ends the attempt's part in its chain.

@@ -48,7 +48,7 @@ func (s *Sequencer) expireAttempts(now clock.Instant) {
 	for _, current := range expired {
 		if current.isHeldInChain || current.list == &s.released {
 			s.refuseAttempt(current, errChainIncomplete)
-		} else if current.isHeld() && current.predecessor.status == statusAbsent {
+		} else if current.isWaitingForPredecessor() && current.predecessor.status == statusAbsent {
 			s.refuseAttempt(current, newPredecessorMissingError(current))
 		} else {
 			s.refuseAttempt(current, errExpiredUnordered)

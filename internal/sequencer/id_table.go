@@ -41,6 +41,8 @@ type idState struct {
 	referenceCount  int32
 	status          idStatus
 	isLookupPending bool
+	// isLookupDeferred is true from DeferLookup to CompleteLookup.
+	isLookupDeferred bool
 }
 
 // idTable holds the request IDs that are in use or that the index may lack.

@@ -3,9 +3,9 @@ package sequencer
 // Limits bounds a Sequencer's memory and its use of the log. All fields but CachedIDs must be
 // positive. A byte limit can be exceeded by one append or batch, so that any append fits.
 type Limits struct {
-	// MaxPendingBytes bounds all unanswered appends. Beyond it, appends are refused at once.
+	// MaxPendingBytes bounds the unanswered appends that are not held. Beyond it, appends are refused at once.
 	MaxPendingBytes int
-	// MaxHeldBytes bounds the part of MaxPendingBytes that waits for a predecessor.
+	// MaxHeldBytes bounds the held appends, which wait for a predecessor or a deferred lookup.
 	MaxHeldBytes int
 	// BatchBytes bounds a batch of several appends. It is at most event.MaxAppendBytes.
 	BatchBytes int
@@ -14,7 +14,7 @@ type Limits struct {
 	// MaxInflightBatches and MaxInflightBytes bound the uncommitted batches.
 	MaxInflightBatches int
 	MaxInflightBytes   int
-	// MaxInflightLookups bounds the lookups that the driver has taken and not completed.
+	// MaxInflightLookups bounds the lookups that the driver has taken, and neither deferred nor completed.
 	MaxInflightLookups int
 	// CachedIDs is the number of committed request IDs that are kept although the index has
 	// them, so that a recent `after` or resend needs no lookup.

@@ -5,31 +5,12 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-// lookupQueue holds the unresolved request IDs that the driver has not taken yet.
-type lookupQueue struct {
-	queued        []*idState
-	inflightCount int
-}
-
-func (q *lookupQueue) addIfUnresolved(state *idState) {
-	if state.status == statusUnresolved && !state.isLookupPending {
-		state.isLookupPending = true
-		state.referenceCount++
-		q.queued = append(q.queued, state)
-	}
-}
-
-// getByteCount counts toward Limits.MaxPendingBytes, because queued lookups outlive their
-// expired attempts while the index rebuilds or its disk hangs.
-func (q *lookupQueue) getByteCount() int { return len(q.queued) * attemptOverheadBytes }
-
 // NextLookup returns a request ID for the driver to pass to dedup.Index.Lookup. Lookups may run
 // in parallel and finish in any order, each with one call to CompleteLookup.
 func (s *Sequencer) NextLookup() (requestID string, exists bool) {
 	queue := &s.lookups
-	for len(queue.queued) > 0 && queue.inflightCount < s.limits.MaxInflightLookups && s.ids.isLogCovered() {
-		state := queue.queued[0]
-		queue.queued[0], queue.queued = nil, queue.queued[1:]
+	for queue.queuedCount > 0 && queue.inflightCount < s.limits.MaxInflightLookups && s.ids.isLogCovered() {
+		state := queue.takeNext()
 		if hasAttempts := state.referenceCount > 1; hasAttempts {
 			queue.inflightCount++
 			return state.requestID, true
@@ -39,11 +20,24 @@ func (s *Sequencer) NextLookup() (requestID string, exists bool) {
 	return "", false
 }
 
+// DeferLookup reports, at most once before CompleteLookup, that a lookup waits for the archive. It
+// then shares no limit with other lookups, and its appends are held. The driver bounds such lookups.
+func (s *Sequencer) DeferLookup(requestID string) {
+	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
+	state.isLookupDeferred = true
+	s.lookups.inflightCount--
+	for waiter := state.waiters.first; waiter != nil; waiter = waiter.next {
+		s.markHeld(waiter)
+	}
+}
+
 // CompleteLookup takes the results of dedup.Index.Lookup for an ID from this Sequencer's NextLookup.
 func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err error) {
 	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
-	state.isLookupPending = false
-	s.lookups.inflightCount--
+	if !state.isLookupDeferred {
+		s.lookups.inflightCount--
+	}
+	state.isLookupPending, state.isLookupDeferred = false, false
 	switch {
 	case err != nil:
 		refusal := problem.Errorf(problem.Overloaded, "the leader could not look up request ID %q: %v; retry later", requestID, err)
@@ -59,7 +53,7 @@ func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err er
 	default:
 		// The index is rebuilding. The lookup is repeated once it covers the log again.
 		s.ids.indexedOffset = result.AbsentBefore
-		s.lookups.addIfUnresolved(state)
+		s.lookups.addIfUnresolved(state, 0)
 	}
 	s.ids.release(state)
 }

@@ -69,6 +69,10 @@ func (r *randomSchedule) advanceLookup(t *rapid.T) {
 	requestID := rapid.SampledFrom(r.openLookups).Draw(t, "requestID")
 	result, hasResult := r.lookupResults[requestID]
 	if !hasResult {
+		if rapid.Bool().Draw(t, "isDeferred") {
+			r.DeferLookup(requestID)
+			r.drainOutputs()
+		}
 		r.lookupResults[requestID] = r.searchLog(requestID, r.indexedOffset)
 		return
 	}

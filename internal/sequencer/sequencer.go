@@ -52,8 +52,8 @@ type Sequencer struct {
 	released attemptList
 	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.
 	awaitingCommit attemptList
-	// heldBytes is the size of the attempts that wait for a predecessor.
-	heldBytes int
+	// heldBytes and heldCount cover the attempts with isHeld.
+	heldBytes, heldCount int
 	// nextExpiry is not later than any pending attempt's expiry.
 	nextExpiry clock.Instant
 
@@ -100,7 +100,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 		s.addDuplicateReply(request, state.original)
 	case request.Deadline <= now:
 		s.refuseRequest(request, state, errExpiredUnordered)
-	case s.pending.byteCount+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
+	case s.pending.byteCount-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
 		// The append's own size is not counted, or small appends would starve large ones.
 		s.refuseRequest(request, state, ErrQueueFull)
 	default:
@@ -110,14 +110,14 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 
 func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
 	admitted := s.pending.add(request)
-	admitted.orderDeadline = getOrderDeadline(now, request.Deadline)
+	admitted.arrivalTime, admitted.orderDeadline = now, getOrderDeadline(now, request.Deadline)
 	s.nextExpiry = min(s.nextExpiry, admitted.orderDeadline)
 	admitted.state = state
 	state.referenceCount++
 	state.attemptCount++
 	if after := request.Append.After; after != "" {
 		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
-		s.lookups.addIfUnresolved(admitted.predecessor)
+		s.lookups.addIfUnresolved(admitted.predecessor, request.Link.ChainID)
 	}
 	if !request.Link.IsZero() {
 		s.joinChain(admitted)
@@ -135,8 +135,10 @@ func (s *Sequencer) routeAttempt(current *attempt) {
 		s.acknowledgeAttempt(current)
 	case state.status != statusAbsent:
 		// A conflict with an uncommitted original waits too, since the original may be lost.
-		s.lookups.addIfUnresolved(state)
-		state.waiters.pushBack(current)
+		s.lookups.addIfUnresolved(state, current.Link.ChainID)
+		if state.waiters.pushBack(current); state.isLookupDeferred {
+			s.markHeld(current)
+		}
 	case s.admission.getRefusal() != nil:
 		s.refuseAttempt(current, s.admission.getRefusal())
 	default:

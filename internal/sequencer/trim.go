@@ -11,9 +11,7 @@ func (s *Sequencer) TrimQueues() {
 	s.pending.attempts = capacity.Trim(s.pending.attempts)
 	s.ids.states.trimCapacity()
 	s.ids.committed.trimCapacity()
-	if len(s.lookups.queued) == 0 {
-		s.lookups.queued = nil // Its capacity omits the taken elements, which are in the same array.
-	}
+	s.lookups.trimCapacity()
 }
 
 func getPowerOfTwoAbove(count int) int { return 1 << bits.Len(uint(count)) }
