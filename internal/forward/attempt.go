@@ -37,6 +37,7 @@ type attempt[Token any] struct {
 	// wasRelayed is true if the first copy went to the relay. isRelayed is true while the relay
 	// is responsible for the attempt, which includes resending it to a new leader.
 	mayUseRelay, wasRelayed, isRelayed bool
+	sendQueueEntry[Token]
 }
 
 func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
@@ -80,6 +81,7 @@ type attemptTable[Token any] struct {
 	peakCount int
 	// relayedCount counts the attempts with isRelayed.
 	relayedCount int
+	sent         sendQueue[Token]
 }
 
 func (t *attemptTable[Token]) add(a *attempt[Token]) {
@@ -91,6 +93,7 @@ func (t *attemptTable[Token]) add(a *attempt[Token]) {
 
 func (t *attemptTable[Token]) remove(a *attempt[Token]) {
 	t.setRelayed(a, false)
+	t.sent.remove(a)
 	delete(t.byID, a.id)
 	t.byteCount -= a.getSize()
 	heap.Remove(&t.byDueTime, a.heapIndex)

@@ -35,11 +35,18 @@ func (f *Forwarder[Token]) TakeSubmissionCount() (count int) {
 	return count
 }
 
+func (r *Reply) isNewlyStored() bool { return r.Problem == nil && !r.Receipt.Duplicate }
+
+// IsAwaited reports whether the attempt of a reply has no result yet.
+func (f *Forwarder[Token]) IsAwaited(reply *Reply) bool {
+	return f.pending.byID[reply.ID.Attempt] != nil
+}
+
 // GetCommitLatency returns the latency of a reply that ReceiveReply has not yet been given. Only a
 // newly stored append has one, because other replies can overtake the leader's queue.
 func (f *Forwarder[Token]) GetCommitLatency(now clock.Instant, reply *Reply) (latency time.Duration, exists bool) {
 	a := f.pending.byID[reply.ID.Attempt]
-	if a == nil || a.operation.Kind != KindAppend || reply.ID.Number != a.copyCount || reply.Problem != nil || reply.Receipt.Duplicate {
+	if a == nil || a.operation.Kind != KindAppend || reply.ID.Number != a.copyCount || !reply.isNewlyStored() {
 		return 0, false
 	}
 	return now.Sub(a.sentAt), true

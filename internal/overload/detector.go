@@ -37,6 +37,8 @@ type Detector struct {
 	queueLength atomic.Int64
 	// overloadedUntil is a clock.Instant.
 	overloadedUntil atomic.Int64
+	// storedArrivalTime is a clock.Instant, about the latest arrival of a stored append, or 0.
+	storedArrivalTime atomic.Int64
 	// commitDuration is the last argument of ObserveCommitDuration.
 	commitDuration atomic.Int64
 
@@ -67,10 +69,24 @@ func (d *Detector) GetQueueLength() int64 { return d.queueLength.Load() }
 
 // ObserveReply must follow each ObserveArrival. delay is the time between the two, and err the outcome.
 func (d *Detector) ObserveReply(now clock.Instant, delay time.Duration, err error) (isOverloaded bool) {
-	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay && (!d.isOverloaded(now) || d.hasQueued(delay)) {
+	if queueLength := d.queueLength.Add(-1); delay >= backlogDelay && !d.wasOvertaken(now.Add(-delay)) && (!d.isOverloaded(now) || d.hasQueued(delay)) {
 		d.observeBacklog(now, delay, queueLength, errors.Is(err, problem.Overloaded))
 	}
 	return d.isOverloaded(now)
+}
+
+// ObserveStoredAppend records the arrival time of an append that has committed and is no duplicate.
+func (d *Detector) ObserveStoredAppend(arrivalTime clock.Instant) {
+	if arrivalTime.Sub(clock.Instant(d.storedArrivalTime.Load())) >= time.Millisecond {
+		d.storedArrivalTime.Store(int64(arrivalTime))
+	}
+}
+
+// wasOvertaken reports whether an append that arrived backlogDelay later has been stored. The
+// earlier one has then waited for its predecessor or the archive, and its delay shows no overload.
+func (d *Detector) wasOvertaken(arrivalTime clock.Instant) bool {
+	storedArrivalTime := clock.Instant(d.storedArrivalTime.Load())
+	return storedArrivalTime != 0 && storedArrivalTime.Sub(arrivalTime) >= backlogDelay
 }
 
 // hasQueued reports whether delay is too long for the commit alone, and the wait for the next batch.

@@ -19,3 +19,23 @@ func TestQueueThatKeepsExpiringIsAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryOfOvertakenAppendsIsNoOverload(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		var detector Detector
+		for range MinQueueLength {
+			detector.ObserveArrival()
+		}
+		isOverloaded := false
+		for now := clock.Instant(time.Second); now < clock.Instant(5*time.Second); now = now.Add(10 * time.Millisecond) {
+			if isOvertaken {
+				detector.ObserveStoredAppend(now.Add(-10 * time.Millisecond))
+			}
+			detector.ObserveArrival()
+			isOverloaded = detector.ObserveReply(now, time.Second, problem.Overloaded)
+		}
+		if isOverloaded == isOvertaken {
+			t.Errorf("isOverloaded is %t with isOvertaken %t", isOverloaded, isOvertaken)
+		}
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// minWindowCopies lets one pipelined producer fill its own window.
 	minWindowCopies = 4096
 	rateInterval    = 100 * time.Millisecond
+	// minLateLatency is the commit latency from which the unanswered copies may be a queue.
+	minLateLatency = 100 * time.Millisecond
 	// maxReplyInterval separates a slow path from a paused leader, whose backlog is held.
 	maxReplyInterval = 300 * time.Millisecond
 )
@@ -26,12 +28,16 @@ type Window struct {
 	limit                    int
 	intervalReplyCount       int
 	intervalStart, lastReply clock.Instant
-	fairShare                fairWindow
+	// lateUntil is maxReplyInterval after the last late reply. Until replies are late, the unanswered
+	// copies may be a burst that waits for a predecessor, and that nothing has overtaken yet.
+	lateUntil clock.Instant
+	fairShare fairWindow
 }
 
 // Forwarder is the part of a forward.Forwarder that a Window reads.
 type Forwarder interface {
 	TakeSubmissionCount() int
+	IsAwaited(reply *forward.Reply) bool
 	GetCommitLatency(now clock.Instant, reply *forward.Reply) (latency time.Duration, exists bool)
 }
 
@@ -51,9 +57,19 @@ func (w *Window) ObserveReplies(now clock.Instant, forwarder Forwarder, replies 
 	w.fairShare.observeCounts(now, len(replies), forwarder.TakeSubmissionCount())
 	for i := range replies {
 		if latency, exists := forwarder.GetCommitLatency(now, &replies[i]); exists {
-			w.fairShare.observeLatency(now, latency)
+			w.observeLatency(now, latency)
 			return
 		}
+	}
+	// In a queue that is longer than the timeout, no reply has a latency.
+	if !forwarder.IsAwaited(&replies[len(replies)-1]) {
+		w.lateUntil = now.Add(maxReplyInterval)
+	}
+}
+
+func (w *Window) observeLatency(now clock.Instant, latency time.Duration) {
+	if w.fairShare.observeLatency(now, latency); latency >= minLateLatency {
+		w.lateUntil = now.Add(maxReplyInterval)
 	}
 }
 
@@ -79,10 +95,12 @@ func (w *Window) updateLimit(now clock.Instant, count int) {
 	}
 }
 
-// GetMinAttemptNumber returns the argument of forward.Forwarder.SetMinAttemptNumber.
-func (w *Window) GetMinAttemptNumber(now clock.Instant) int {
-	if w.limit > 0 && w.unansweredCount >= w.limit && now.Sub(w.lastReply) <= maxReplyInterval {
+// GetMinAttemptNumber returns the argument of forward.Forwarder.SetMinAttemptNumber. overtakenCount
+// is forward.Forwarder.GetOvertakenCount: those copies delay no new append, and do not count.
+func (w *Window) GetMinAttemptNumber(now clock.Instant, overtakenCount int) int {
+	queuedCount := w.unansweredCount - overtakenCount
+	if w.limit > 0 && queuedCount >= w.limit && now <= w.lateUntil {
 		return math.MaxInt
 	}
-	return w.fairShare.getMinAttemptNumber(now, w.unansweredCount)
+	return w.fairShare.getMinAttemptNumber(now, queuedCount)
 }

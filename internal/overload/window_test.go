@@ -1,21 +1,31 @@
 package overload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
+// modelWindow is a Window whose copies are answered in order.
+type modelWindow struct {
+	Window
+	sendTimes []clock.Instant
+}
+
 // offerCopies runs in steps of a millisecond, and returns the number of refused copies.
-func offerCopies(window *Window, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
+func offerCopies(window *modelWindow, now *clock.Instant, duration time.Duration, offeredPerStep, answeredPerStep int) (refusedCount int) {
 	for end := now.Add(duration); *now < end; *now = now.Add(time.Millisecond) {
-		if window.GetMinAttemptNumber(*now) > 1 {
+		if window.GetMinAttemptNumber(*now, 0) > 1 {
 			refusedCount += offeredPerStep
 		} else {
 			window.unansweredCount += offeredPerStep
+			window.sendTimes = append(window.sendTimes, slices.Repeat([]clock.Instant{*now}, offeredPerStep)...)
 		}
 		if count := min(answeredPerStep, window.unansweredCount); count > 0 {
+			window.observeLatency(*now, now.Sub(window.sendTimes[0]))
+			window.sendTimes = window.sendTimes[count:]
 			window.updateLimit(*now, count)
 		}
 	}
@@ -23,7 +33,7 @@ func offerCopies(window *Window, now *clock.Instant, duration time.Duration, off
 }
 
 func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
-	window, now := new(Window), new(clock.Instant)
+	window, now := new(modelWindow), new(clock.Instant)
 	offerCopies(window, now, 10*time.Second, 100, 20)
 	if delay := time.Duration(window.unansweredCount/20) * time.Millisecond; delay > maxQueueingDelay+rateInterval {
 		t.Errorf("the queue takes %s to answer", delay)
@@ -31,7 +41,7 @@ func TestOverloadedConnectionKeepsItsQueueShort(t *testing.T) {
 }
 
 func TestPausedLeaderCausesNoRefusal(t *testing.T) {
-	window, now := new(Window), new(clock.Instant)
+	window, now := new(modelWindow), new(clock.Instant)
 	refusedCount := offerCopies(window, now, time.Second, 70, 200) +
 		offerCopies(window, now, 900*time.Millisecond, 70, 0) + offerCopies(window, now, time.Second, 70, 200)
 	if refusedCount > 0 || window.unansweredCount > 0 {
@@ -42,14 +52,31 @@ func TestPausedLeaderCausesNoRefusal(t *testing.T) {
 func TestFairWindowAppliesOnlyWhileTheLeaderIsSaturated(t *testing.T) {
 	now := clock.Instant(time.Hour)
 	window := Window{unansweredCount: minFairWindowCopies}
-	if window.GetMinAttemptNumber(now) > 1 {
+	if window.GetMinAttemptNumber(now, 0) > 1 {
 		t.Error("the window is full before any saturated reply")
 	}
 	window.fairShare.observeOverload(now)
-	if window.GetMinAttemptNumber(now) <= 1 {
+	if window.GetMinAttemptNumber(now, 0) <= 1 {
 		t.Error("the window is not full after a saturated reply")
 	}
-	if window.GetMinAttemptNumber(now.Add(overloadTimeout)) > 1 {
+	if window.GetMinAttemptNumber(now.Add(overloadTimeout), 0) > 1 {
 		t.Errorf("the window is still full %s after a saturated reply", overloadTimeout)
+	}
+}
+
+func TestCopiesThatWaitOnTheLeaderCauseNoRefusal(t *testing.T) {
+	const waitingCount = 2 * minWindowCopies
+	window, now := new(modelWindow), new(clock.Instant)
+	offerCopies(window, now, time.Second, 1, 1)
+	if window.unansweredCount += waitingCount; window.GetMinAttemptNumber(*now, 0) > 0 {
+		t.Error("the window is full before any reply is late")
+	}
+	window.observeLatency(*now, minLateLatency)
+	window.fairShare.observeOverload(*now)
+	if window.GetMinAttemptNumber(*now, waitingCount) > 0 {
+		t.Error("overtaken copies fill the window")
+	}
+	if window.GetMinAttemptNumber(*now, 0) == 0 {
+		t.Error("queued copies do not fill the window after a late reply")
 	}
 }

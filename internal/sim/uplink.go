@@ -127,7 +127,7 @@ func (u *uplink) confirmCommit(receive func(event.Tip)) {
 
 func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	c := u.cluster
-	u.forwarder.SetMinAttemptNumber(u.routeWindow.GetMinAttemptNumber(u.getTime()))
+	u.forwarder.SetMinAttemptNumber(u.routeWindow.GetMinAttemptNumber(u.getTime(), u.forwarder.GetOvertakenCount()))
 	input(u.getTime())
 	effects := u.forwarder.TakeEffects()
 	for _, name := range effects.Redials {
@@ -193,6 +193,9 @@ func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome f
 	detector, arrivedAt := &v.intake.overload, v.getTime()
 	detector.ObserveArrival()
 	v.serveRequest(request, func(outcome forward.Outcome) {
+		if outcome.Problem == nil && !outcome.Receipt.Duplicate {
+			detector.ObserveStoredAppend(arrivedAt)
+		}
 		reply(outcome, detector.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), outcome.Err()))
 	})
 }

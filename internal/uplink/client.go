@@ -178,7 +178,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
-	c.forwarder.SetMinAttemptNumber(c.routeWindow.GetMinAttemptNumber(now))
+	c.forwarder.SetMinAttemptNumber(c.routeWindow.GetMinAttemptNumber(now, c.forwarder.GetOvertakenCount()))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.

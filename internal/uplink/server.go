@@ -170,6 +170,9 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 		s.overload.ObserveArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+			if err == nil && !receipt.Duplicate {
+				s.overload.ObserveStoredAppend(arrivedAt)
+			}
 			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), encodeReply, forward.Reply{ID: id, Outcome: outcome})
 			s.replies.requestFlush(conn)
 		})
