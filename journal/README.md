@@ -65,6 +65,8 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [gossip-cost](gossip-cost.md): Gossip's traffic and convergence
 - [gossip-verdicts](gossip-verdicts.md): Which members may declare a death
 - [gossip-starvation](gossip-starvation.md): Members that are starved of CPU
+- [gossip-mass-failure](gossip-mass-failure.md): A census when most members fail at once, and phi's part in gossip
+- [gossip-impairments](gossip-impairments.md): Naming members that are late, lossy, starved or without UDP
 - [verdict-cost](verdict-cost.md): The cost of a voter's death to the other members
 
 ## APIs and clients

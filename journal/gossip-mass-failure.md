@@ -1,0 +1,60 @@
+# Gossip: most members fail at once
+
+## Problem
+
+When 270 of 300 gateways were killed, the survivors listed them as dead after 23 to 31 s, and Kafka clients were sent to them meanwhile.
+With 89% gone, half of the failed members have lost all five observers, nine in ten gossip packets go to the dead, and so do the relays of a probe.
+Lifeguard reads the missing nacks as the prober's own fault, and slows it up to eight times.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Observers and gossip alone | The last column below. |
+| Walk the hash ring past silent members, then accuse and gossip as usual | Not built. On paper, 3.25 s of silence must pass after the first ping, which leaves about 0.5 s to spread 270 verdicts. They fill 34 packets, sent twice, at 20 a second. |
+| **A census: each survivor pings every member and reaches its own verdicts** | Needs no observer and no gossip. It costs a packet for each live member and about six for each failed one, once. |
+
+`go test ./internal/swim -run MassFailure -v`, in virtual time, seed 1. The time runs until every survivor lists every failed member as dead.
+
+| Failure | With the census | Packets per member and second, first 3 s | Without; its packets |
+|---|---|---|---|
+| 270 of 305 killed | 3.9 s | 564 | 128 s; 65 |
+| 270 of 305 silent | 4.4 s | 466 | 149 s; 55 |
+| The same with 5% loss | 4.4 s | 474 | 43 s; 59 |
+| 300 of 305 silent | 4.6 s | 484 | Over 200 s; 47 |
+| 211 of 635 silent | 4.3 s | 526 | 8.5 s; 64 |
+| 13 of 40 silent | 4.5 s | 97 | 4.5 s; 42 |
+
+With 305 real processes on 7 cores of a busy machine (load average 150 on 32 cores), one run each, polling the leader and every surviving gateway in turn:
+270 killed took 4.5 s, 270 paused 4.7 s, and 100 paused 5.1 s. After a kill, none of 20 new Kafka clients failed at 3 s, because the census lists
+the silent members as suspect after 1.2 s. Idle traffic is the same 5.65 packets a second.
+
+## Keeping it rare and right
+
+A census by everyone is quadratic, so it must not start under mere overload.
+
+- Two failing subjects start only a sample of 64 members. A census needs a fifth of them to stay silent for a timeout that phi fits to the round trips.
+  Other members join on the requests of two whose samples agreed, and still judge only by their own pings.
+- A census that finds nothing delays the next by 5 s to a minute.
+- It waits as long as an observer would, spares members that are reported as starved, and ends if its taker hears nobody.
+- Four silent members are also tried through relays and over TCP. If two answer only that way, a path has failed, and nobody is declared dead.
+
+What failed: the first version gave up at the second indirect answer. With a third killed and 5% loss, observers had already reported nearly all the dead,
+so the few silent members were live ones that had lost two pings, and they answered through relays. Six of eight seeds missed 5 s. Indirect answers now count
+only for members that miss every ping. The sample also has to count the deaths of the last second.
+
+A failure of less than a fifth takes the ordinary path, where a member that lost four of its five observers takes about a second longer.
+
+## Phi
+
+Phi was a fixed timeout in effect: its floors gave 1.96 s whatever it observed. It now fits the lateness of heartbeats, and starts the probe after 1.26 s on a quiet
+network and 1.7 s with 500 ms of jitter. The earlier start is what brings the census within 5 s. It does not hasten a single verdict, because a member
+may pause for 3 s on any network: the suspicion is extended by the time gained.
+
+Seed sweeps of that change found a false death. One observer loses a heartbeat and probes just as a 3 s pause begins. A second observer's accusation arrives a second later,
+and shortened the first one's timer as if both had missed the same heartbeat. The timer now counts from that second accusation.
+
+## Silence just after a pause
+
+A member that went silent within 1.5 s after a long pause was listed dead after 10.5 s. It now sends an extra heartbeat once it has run for 0.3 s, which ends the long
+grace period. The rest cannot be removed: a member that runs for 50 ms and stops looks exactly like a starved one that loses its next two time slices.
