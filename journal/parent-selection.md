@@ -55,6 +55,10 @@ The next source was asked after a fixed 200 ms. Now one model has the time to a 
 A catch-up uses only the second, because its first frames queue behind its own replies. Failed sources were rotated with the rest and then moved last, which gave their turns
 to one neighbour: 75% to 25% with two of four failed. They are now removed first.
 
+We feared that followers which leave a slow voter would load the links of the voters that commits wait for. `history-slow-source` ran four times before and after the change, side by side,
+at 8,000 appends a second on an overloaded machine. Both used at least 94% of the spare link. The p99 ratios were 0.64, 2.23, 3.34 and 3.80 before, and 0.78, 1.49, 3.64 and 4.50 after,
+with 3.09 in a fifth run. Both miss 1.5 there, and the noise hides any difference.
+
 ## What remains
 
 - While a parent is out, each alternative sends one more copy than the tree allows.
