@@ -55,11 +55,16 @@ The resignation has a price. Uncommitted appends end with an unknown outcome and
   outgoing direction. Padding now avoids the leader, and the result travels beside the heartbeats.
 - **One report without evidence restarted the wait.** A congested leader misses reports for a retransmission timeout. That is our explanation for one of the next three runs being late; with a grace of 300 ms, nine of nine transferred within 3 s.
 - **Equal loss passed for a lossy leader.** An idle voter sends so few packets that it often loses none. The comparison now uses an upper confidence bound of the candidate's loss.
+- **Equal loss also passed for delay.** With real processes and 5% loss everywhere, three of five runs transferred, which the simulator never did. The busy leader's mean round trip was often 20 to 55 ms,
+  through retransmission timeouts, and a trial of 500 ms often met none. Loss that the candidate shares now rules out `delay`, and the leader's own clock must confirm the whole total of its pauses.
+  Five further runs of 40 s had no transfer. The price is that a leader that is late as well stays on such a network.
 - **The winner of a needless election did not know that it was needless.** Its monitor learned of terms only from heartbeats, so a fault that followed the leadership caused an election and then a transfer.
 
 ## Real processes
 
 `quorlog-chaos run --rate 3000`, on a 32-core machine with a load average of 50 to 240 from other work. These show behaviour, and are no benchmark.
 `leader-late`, `leader-lossy`, `leader-runs-half-time` and `leader-small-link` each had one transfer, and no append failed. `all-voters-late`, `overload-voters` and `overload-leader` had none.
-The ratio of the p99 from 3 s to that before was 0.6 to 1.7 for the first three, except for one run at a load average of 240 whose transfer came after 3 s.
-For the small link it was 0.95 to 4.3. The two timelines that we read had recovered within 2.7 s, and had isolated spikes later.
+The ratio of the p99 from 3 s to that before was 0.1 to 3.1 for the first three, except for one run at a load average of 240 whose transfer came after 3 s.
+For the small link it was 0.2 to 6.4. The machine's noise hides the target of 1.5: the timelines that we read had recovered, and had isolated spikes seconds later.
+
+A cluster without a fault ran at 1,000 appends/s on that machine for 28 minutes, with no suspicion and no transfer.

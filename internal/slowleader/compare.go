@@ -90,11 +90,17 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 	own := p.getStanding(slow, Link{})
 	other := p.getStanding(alternative, Link{Delay: maxDuration, PauseDuration: maxDuration, LossRatio: 1})
 	comparison := Comparison{Slow: slow, Alternative: alternative, slow: own, alternative: other}
+	hasMorePauses := own.pauseDuration >= max(minPauseDuration, pauseFactor*other.pauseDuration)
+	isOwnLeadership := slow == p.self && p.leading != nil
 	switch {
 	case other.delay > own.getDelayLimit(), other.lossRatio >= max(minLossRatio, lossFactor*own.lossRatio),
 		other.pauseDuration >= max(minPauseDuration, lossFactor*own.pauseDuration):
 		// The alternative is worse in another respect.
-	case own.pauseDuration >= max(minPauseDuration, pauseFactor*other.pauseDuration) && p.isPausing(slow):
+	case hasMorePauses && isOwnLeadership && p.leading.isPausing(p.now):
+		comparison.Cause = service.SlowPauses
+	case own.lossRatio >= minLossRatio && lossFactor*p.sumPackets(comparison).getLossRatio() > own.lossRatio:
+		// Loss that both share delays and silences the busier voter more, because it waits for more retransmissions.
+	case hasMorePauses && !isOwnLeadership:
 		comparison.Cause = service.SlowPauses
 	case own.delay > other.getDelayLimit():
 		comparison.Cause = service.SlowDelay
@@ -102,12 +108,6 @@ func (p *Policy) compareVoters(slow, alternative raft.VoterID) Comparison {
 		comparison.Cause = service.SlowPacketLoss
 	}
 	return comparison
-}
-
-// isPausing requires the leader's own clock to confirm a pause in its term. Otherwise the silences
-// were the network's, and may be the result of overload.
-func (p *Policy) isPausing(id raft.VoterID) bool {
-	return id != p.self || p.leading == nil || p.now < p.leading.pauseEvidenceExpiresAt
 }
 
 // findAlternative compares slow with the voter of the lowest delay among those that are measurably
@@ -130,17 +130,21 @@ func (p *Policy) findAlternative(slow raft.VoterID, isEligible func(raft.VoterID
 	return best
 }
 
-// getMaxLossRatio bounds the loss on the paths between id and the voters other than this one. An idle
-// path carries so few packets that it often shows no loss by chance.
-func (p *Policy) getMaxLossRatio(id raft.VoterID) float64 {
-	var total PacketCounts
-	for _, other := range p.peerIDs {
-		if other != id && p.hasReport(other) {
+// sumPackets adds up the paths between the alternative and the voters other than the slow one.
+func (p *Policy) sumPackets(comparison Comparison) (total PacketCounts) {
+	id := comparison.Alternative
+	for other := range raft.VoterID(p.voterCount) {
+		if other != id && other != comparison.Slow && p.hasReport(other) {
 			total.Add(p.getLinks(id)[other].Packets)
 			total.Add(p.getLinks(other)[id].Packets)
 		}
 	}
-	return math.Pow(math.Sqrt(float64(total.LostCount))+lossConfidenceScore, 2) / float64(max(1, total.SentCount))
+	return total
+}
+
+// getMaxLossRatio is an upper confidence bound. An idle path carries so few packets that it often shows no loss by chance.
+func (c PacketCounts) getMaxLossRatio() float64 {
+	return math.Pow(math.Sqrt(float64(c.LostCount))+lossConfidenceScore, 2) / float64(max(1, c.SentCount))
 }
 
 // Describe returns the evidence for operators. names is indexed by raft.VoterID.

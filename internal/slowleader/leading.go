@@ -40,8 +40,9 @@ type leading struct {
 	// eligibleSince also requires that neither the leader's CPU load nor a hold-down forbade a transfer.
 	slowSince, eligibleSince clock.Instant
 	// initialCommittedBytes is load.committedBytes at eligibleSince.
-	initialCommittedBytes  uint64
-	pauseEvidenceExpiresAt clock.Instant
+	initialCommittedBytes uint64
+	// ownPauses are from the leader's own clock.
+	ownPauses series
 
 	// requested is the comparison before the trial that began at requestedAt. Its Cause is empty without one.
 	requested   Comparison
@@ -55,11 +56,19 @@ type leading struct {
 
 func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {
 	if pause >= minPause {
-		l.pauseEvidenceExpiresAt = now.Add(pauseEvidenceLifetime)
+		l.ownPauses.addSample(now, min(pause, maxCountedPause), pauseWindow)
 	}
 	if pause >= minIsolatedPause {
 		l.slowSince, l.eligibleSince, l.requested = clock.Never, clock.Never, Comparison{}
 	}
+}
+
+// isPausing reports whether the leader's own clock confirms recent pauses in its term. Otherwise the
+// silences that the others saw were the network's, and may be the result of overload.
+func (l *leading) isPausing(now clock.Instant) bool {
+	total, _ := l.ownPauses.sumSamples(now, pauseWindow)
+	_, recentCount := l.ownPauses.sumSamples(now, pauseEvidenceLifetime)
+	return total >= minPauseDuration && recentCount > 0
 }
 
 func (l *leading) finishAttempt(now clock.Instant, candidate raft.VoterID) {
@@ -130,7 +139,9 @@ func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
 		return Comparison{}
 	}
 	l.finishAttempt(p.now, candidate)
-	isAsLossy := requested.Cause == service.SlowPacketLoss && lossFactor*p.getMaxLossRatio(candidate) > l.latest.slow.lossRatio
+	ownLossRatio, maxLossRatio := l.latest.slow.lossRatio, p.sumPackets(requested).getMaxLossRatio()
+	isAsLossy := lossFactor*maxLossRatio > ownLossRatio &&
+		(requested.Cause == service.SlowPacketLoss || min(ownLossRatio, maxLossRatio) >= minLossRatio)
 	if !isReady || l.trialDelay > requested.alternative.getDelayLimit() || isAsLossy {
 		return Comparison{}
 	}

@@ -119,6 +119,24 @@ func TestCandidateThatFailsItsTrialIsPassedOver(t *testing.T) {
 	}
 }
 
+func TestLossThatAllVotersShareExplainsTheLeadersDelay(t *testing.T) {
+	for otherLostCount, expectedCause := range map[uint64]service.SlowCause{5: "", 0: service.SlowDelay} {
+		h := newHarness(5, delayLeaderTo(1, 2, 3, 4))
+		for id, policy := range h.policies {
+			counts := PacketCounts{SentCount: 100, LostCount: otherLostCount}
+			if id == 0 {
+				counts.LostCount = 5
+			}
+			for index := range lossIntervalCount * len(h.policies) {
+				policy.ObservePackets(raft.VoterID(index%len(h.policies)), counts)
+			}
+		}
+		if decision := h.runUntilDecision(10 * time.Second); decision.Cause != expectedCause {
+			t.Errorf("with otherLostCount %d the decision is %+v, expected the cause %q", otherLostCount, decision, expectedCause)
+		}
+	}
+}
+
 func TestLeaderStaysWhileItsOwnWorkSaturatesItsCores(t *testing.T) {
 	h := newHarness(5, delayLeaderTo(1, 2, 3, 4))
 	h.leaderUsage = CPUUsage{Duration: 2 * raft.TickInterval, CoreCount: 2}
