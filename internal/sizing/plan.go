@@ -17,8 +17,10 @@ import (
 const (
 	mib = humanize.MiByte
 
-	// The last 1/kernelShareDivisor of the limit is left for socket buffers, the page cache and the program's code.
+	// The last 1/kernelShareDivisor of the limit, and at least minKernelBytes, is left for socket buffers,
+	// the page cache and the program's code.
 	kernelShareDivisor = 8
+	minKernelBytes     = 28 * mib
 	// decoderBytes is the temporary memory for decoding one large line or Kafka batch.
 	decoderBytes        = 20 * mib
 	decoderShareDivisor = 8
@@ -119,12 +121,13 @@ func ComputePlan(inputs Inputs) Plan {
 		HistoryBytes:        shares.history.computeBytes(limitBytes),
 		KafkaReadAheadBytes: shares.kafkaReadAhead.computeBytes(limitBytes),
 		DecoderCount:        int(max(1, min(limitBytes/decoderShareDivisor/decoderBytes, int64(inputs.ThreadCount)))),
-		HeapBytes:           limitBytes - limitBytes/kernelShareDivisor,
 	}
 	if inputs.Role == service.RoleVoter {
 		plan.IndexBytes = cmp.Or(inputs.IndexBytes, shares.index.computeBytes(limitBytes))
-		// An index fills its memory over months. A large explicit size must not make the collector run constantly before then.
-		plan.HeapBytes = max(plan.HeapBytes-plan.IndexBytes, limitBytes/2)
+	}
+	// An index fills its memory over months. A large explicit size must not make the collector run constantly before then.
+	plan.HeapBytes = max(limitBytes-max(limitBytes/kernelShareDivisor, minKernelBytes)-plan.IndexBytes, limitBytes/2)
+	if inputs.Role == service.RoleVoter {
 		plan.BallastBytes = min(plan.HeapBytes/ballastShareDivisor, maxBallastBytes)
 	}
 	return plan
