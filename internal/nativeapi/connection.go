@@ -124,6 +124,7 @@ func (c *connection) finishAppend(id native.CorrelationID, receipt event.Receipt
 	reply := native.Reply{Kind: native.KindReceipt, ID: id, Receipt: receipt}
 	if err != nil {
 		reply.Kind, reply.Problem = native.KindProblem, problem.ConvertForUser(err, problem.OutcomeUnknown)
+		c.conn.CopyNextFrames()
 	}
 	c.queueReply(&reply)
 	c.mutex.Lock()

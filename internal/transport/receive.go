@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
@@ -16,6 +17,8 @@ const (
 	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
 	// length field alone reserves no memory.
 	growthFactor = 16
+	// copiedFrameBytes spans many reads, so that recurring refusals keep the copying on.
+	copiedFrameBytes = 16 * maxScratchBytes
 )
 
 type receiver struct {
@@ -27,6 +30,8 @@ type receiver struct {
 	allocatedBytes int
 	// memory covers allocatedBytes while a frame is incomplete.
 	memory budget.Reservation
+	// remainingCopiedBytes is positive while frames get allocations of their own.
+	remainingCopiedBytes atomic.Int64
 
 	scratchReader scratchReader
 }
@@ -43,6 +48,11 @@ func (c *Conn) SetReceiveDeadline(deadline time.Time) {
 func (c *Conn) SetReceiveBudget(memory *budget.Budget) {
 	c.receiver.memory = memory.NewReservation(c.Abort)
 }
+
+// CopyNextFrames gives each of the next frames its own allocation. Frames otherwise share that of their
+// read, so a request that waits would keep up to 256 KiB of refused ones in memory, which no queue counts.
+// A server calls it, from any goroutine, whenever it refuses a request.
+func (c *Conn) CopyNextFrames() { c.receiver.remainingCopiedBytes.Store(copiedFrameBytes) }
 
 // HasBufferedFrame reports whether Receive would return without reading the socket.
 // Receivers use it to flush once for all frames of one read.
@@ -68,6 +78,11 @@ func (c *Conn) Receive() (Frame, error) {
 			encoded := r.pending[:length]
 			if r.pending = r.pending[length:]; len(r.pending) == 0 {
 				r.pending = nil
+			}
+			if r.remainingCopiedBytes.Load() > 0 {
+				if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length {
+					encoded = slices.Clone(encoded)
+				}
 			}
 			return parseFrame(encoded)
 		}
