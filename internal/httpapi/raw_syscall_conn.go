@@ -2,60 +2,61 @@ package httpapi
 
 import (
 	"cmp"
-	"io"
+	"errors"
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
+
+	"github.com/quorlog/quorlog/internal/rawsocket"
 )
 
-// rawSyscallConn reads and writes with RawSyscall, which is safe on a non-blocking socket.
-// One goroutine at a time may use it.
+// rawSyscallConn reads and writes through package rawsocket. One goroutine at a time may use it.
 type rawSyscallConn struct {
 	net.Conn
-	raw      syscall.RawConn
-	callback func(descriptor uintptr) (isDone bool)
+	raw                         syscall.RawConn
+	readCallback, writeCallback func(descriptor uintptr) (isDone bool)
 
-	// These are the arguments and results of callback, which a closure would allocate for each call.
-	number uintptr
-	buffer []byte
-	count  uintptr
-	errno  syscall.Errno
+	// These are the arguments and results of the callbacks, which a closure would allocate for each call.
+	buffer     []byte
+	count      int
+	readError  error
+	writeErrno syscall.Errno
 }
 
-// bypassMonitorThread keeps a TCP connection from waking the runtime's monitor thread, which takes
-// a sixth of the CPU time of a process that handles one packet at a time.
+// bypassMonitorThread keeps a TCP connection from waking the runtime's monitor thread.
 func bypassMonitorThread(conn net.Conn) net.Conn {
 	if socket, isTCP := conn.(*net.TCPConn); isTCP {
 		if raw, err := socket.SyscallConn(); err == nil {
 			wrapped := &rawSyscallConn{Conn: conn, raw: raw}
-			wrapped.callback = wrapped.makeSyscall
+			wrapped.readCallback, wrapped.writeCallback = wrapped.readDescriptor, wrapped.writeDescriptor
 			return wrapped
 		}
 	}
 	return conn
 }
 
-func (c *rawSyscallConn) makeSyscall(descriptor uintptr) (isDone bool) {
-	c.count, _, c.errno = syscall.RawSyscall(c.number, descriptor, uintptr(unsafe.Pointer(&c.buffer[0])), uintptr(len(c.buffer)))
-	return c.errno != syscall.EAGAIN
+func (c *rawSyscallConn) readDescriptor(descriptor uintptr) (isDone bool) {
+	c.count, c.readError = rawsocket.ReadStream(descriptor, c.buffer)
+	return !errors.Is(c.readError, syscall.EAGAIN)
+}
+
+func (c *rawSyscallConn) writeDescriptor(descriptor uintptr) (isDone bool) {
+	c.count, c.writeErrno = rawsocket.WriteChunk(descriptor, c.buffer)
+	return c.writeErrno != syscall.EAGAIN
 }
 
 func (c *rawSyscallConn) Read(buffer []byte) (int, error) {
-	c.number, c.buffer = syscall.SYS_READ, buffer
-	if err := c.raw.Read(c.callback); err != nil || c.errno != 0 {
-		return 0, cmp.Or(err, os.NewSyscallError("read", c.errno))
+	c.buffer = buffer
+	if err := c.raw.Read(c.readCallback); err != nil {
+		return 0, err
 	}
-	if c.count == 0 {
-		return 0, io.EOF
-	}
-	return int(c.count), nil
+	return c.count, c.readError
 }
 
 func (c *rawSyscallConn) Write(data []byte) (int, error) {
-	for c.number, c.buffer = syscall.SYS_WRITE, data; len(c.buffer) > 0; c.buffer = c.buffer[c.count:] {
-		if err := c.raw.Write(c.callback); err != nil || c.errno != 0 {
-			return len(data) - len(c.buffer), cmp.Or(err, os.NewSyscallError("write", c.errno))
+	for c.buffer = data; len(c.buffer) > 0; c.buffer = c.buffer[c.count:] {
+		if err := c.raw.Write(c.writeCallback); err != nil || c.writeErrno != 0 {
+			return len(data) - len(c.buffer), cmp.Or(err, os.NewSyscallError("write", c.writeErrno))
 		}
 	}
 	return len(data), nil

@@ -1,14 +1,13 @@
 package membership
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"syscall"
-	"unsafe"
 
+	"github.com/quorlog/quorlog/internal/rawsocket"
 	"github.com/quorlog/quorlog/internal/swim"
 )
 
@@ -20,8 +19,7 @@ const (
 	maxPacketsPerRead = 8
 )
 
-// packetSocket does non-blocking UDP I/O with RawSyscall, which avoids waking the runtime's
-// monitor thread for every packet.
+// packetSocket does non-blocking UDP I/O.
 type packetSocket struct {
 	raw          syscall.RawConn
 	localIP      netip.Addr
@@ -53,7 +51,7 @@ func (s *packetSocket) receivePackets() error {
 
 func (s *packetSocket) drainQueue(descriptor uintptr) (hasReceived bool) {
 	for range maxPacketsPerRead {
-		length, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&s.buffer[0])), uintptr(len(s.buffer)))
+		length, errno := rawsocket.ReadPacket(descriptor, s.buffer[:])
 		if s.hasBacklog = errno == 0; errno != 0 {
 			break
 		}
@@ -65,20 +63,7 @@ func (s *packetSocket) drainQueue(descriptor uintptr) (hasReceived bool) {
 
 // sendPacket never blocks. A failure is packet loss, which the protocol tolerates.
 func (s *packetSocket) sendPacket(destination netip.AddrPort, payload []byte) {
-	var portBytes [2]byte
-	binary.BigEndian.PutUint16(portBytes[:], destination.Port())
-	port := binary.NativeEndian.Uint16(portBytes[:])
-	var address unsafe.Pointer
-	var addressBytes uintptr
-	// Linux accepts an IPv4 address on a dual-stack socket too.
-	if ip := destination.Addr().Unmap(); ip.Is4() {
-		address, addressBytes = unsafe.Pointer(&syscall.RawSockaddrInet4{Family: syscall.AF_INET, Port: port, Addr: ip.As4()}), syscall.SizeofSockaddrInet4
-	} else {
-		address, addressBytes = unsafe.Pointer(&syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Port: port, Addr: ip.As16()}), syscall.SizeofSockaddrInet6
-	}
-	_ = s.raw.Control(func(descriptor uintptr) {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&payload[0])), uintptr(len(payload)), 0, uintptr(address), addressBytes)
-	})
+	_ = s.raw.Control(func(descriptor uintptr) { rawsocket.SendPacket(descriptor, destination, payload) })
 }
 
 // canReach reports whether the socket can send to the address family of ip.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net"
 	"syscall"
+
+	"github.com/quorlog/quorlog/internal/rawsocket"
 )
 
 // handshakeSocket carries the accepting side of a TLS handshake. Unlike the net.Conn that it
-// wraps, it does not wake the runtime's monitor thread; see readDescriptor.
+// wraps, it does not wake the runtime's monitor thread; see package rawsocket.
 type handshakeSocket struct {
 	net.Conn
 	owner *Conn
@@ -16,7 +18,7 @@ type handshakeSocket struct {
 
 func (s handshakeSocket) Read(target []byte) (count int, err error) {
 	waitError := s.owner.raw.Read(func(descriptor uintptr) bool {
-		count, err = readChunk(descriptor, target)
+		count, err = rawsocket.ReadStream(descriptor, target)
 		return !errors.Is(err, syscall.EAGAIN)
 	})
 	return count, cmp.Or(waitError, err)

@@ -2,16 +2,14 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
 
-const maxWriteVectors = 64
+	"github.com/quorlog/quorlog/internal/rawsocket"
+)
 
 // platformState lets readSocket and writeSocket run without an allocation.
 type platformState struct {
@@ -46,32 +44,15 @@ func (c *Conn) readSocket() error {
 }
 
 // readDescriptor returns false if the socket has no data.
-//
-// The socket is non-blocking, so RawSyscall is safe. It avoids waking the runtime's monitor
-// thread, which dominates the CPU time of a process that handles one packet at a time.
 func (c *Conn) readDescriptor(descriptor uintptr) (isDone bool) {
 	// A TLS session that has failed returns its error without a read, and no poll event would follow.
 	isDone = true
 	c.platform.readError = c.extendPending(func(target []byte) (int, error) {
-		count, err := readChunk(descriptor, target)
+		count, err := rawsocket.ReadStream(descriptor, target)
 		isDone = !errors.Is(err, syscall.EAGAIN)
 		return count, err
 	})
 	return isDone
-}
-
-// readChunk returns a positive count or an error, which is syscall.EAGAIN if the socket has no data.
-func readChunk(descriptor uintptr, target []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&target[0])), uintptr(len(target)))
-	switch {
-	case errno == syscall.EAGAIN:
-		return 0, syscall.EAGAIN
-	case errno != 0:
-		return 0, os.NewSyscallError("read", errno)
-	case count == 0:
-		return 0, io.EOF
-	}
-	return int(count), nil
 }
 
 // writeSocket writes a prefix of chunks. Unless mayBlock is true, that prefix may be empty.
@@ -92,9 +73,9 @@ func (c *Conn) writeSocket(chunks [][]byte, mayBlock bool) (int, error) {
 func (c *Conn) writeDescriptor(descriptor uintptr) (isDone bool) {
 	write := &c.platform.write
 	if len(write.chunks) == 1 {
-		write.count, write.errno = writeChunk(descriptor, write.chunks[0])
+		write.count, write.errno = rawsocket.WriteChunk(descriptor, write.chunks[0])
 	} else {
-		write.count, write.errno = writeVectors(descriptor, write.chunks)
+		write.count, write.errno = rawsocket.WriteChunks(descriptor, write.chunks)
 	}
 	if write.errno != syscall.EAGAIN || !write.mayBlock {
 		return true
@@ -103,30 +84,6 @@ func (c *Conn) writeDescriptor(descriptor uintptr) (isDone bool) {
 		write.hasDeadline = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) == nil
 	}
 	return false
-}
-
-// writeChunk is writeVectors without its large stack frame, which makes a new goroutine's stack grow.
-func writeChunk(descriptor uintptr, chunk []byte) (int, syscall.Errno) {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&chunk[0])), uintptr(len(chunk)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), 0
-}
-
-// writeVectors is a non-blocking writev; see readDescriptor for why it uses RawSyscall.
-func writeVectors(descriptor uintptr, chunks [][]byte) (int, syscall.Errno) {
-	var vectors [maxWriteVectors]syscall.Iovec
-	vectorCount := min(len(chunks), len(vectors))
-	for i, chunk := range chunks[:vectorCount] {
-		vectors[i].Base = &chunk[0]
-		vectors[i].SetLen(len(chunk))
-	}
-	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(vectorCount))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), 0
 }
 
 // GetStreamProgress returns the kernel's counters, or zeros for a closed connection.

@@ -1,0 +1,76 @@
+// Package rawsocket makes system calls on non-blocking sockets without notifying the Go scheduler.
+// An ordinary call wakes the runtime's monitor thread, which takes a sixth of the CPU time of a
+// process that handles one packet at a time. Every buffer must be non-empty.
+package rawsocket
+
+import (
+	"encoding/binary"
+	"io"
+	"net/netip"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxVectorCount = 64
+
+func transferBytes(number, descriptor uintptr, address unsafe.Pointer, length int) (int, syscall.Errno) {
+	count, _, errno := syscall.RawSyscall(number, descriptor, uintptr(address), uintptr(length))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), 0
+}
+
+// ReadPacket reads one datagram, which may be empty.
+func ReadPacket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return transferBytes(unix.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+}
+
+// ReadStream returns a positive count or an error, which is syscall.EAGAIN if the socket has no data.
+func ReadStream(descriptor uintptr, buffer []byte) (int, error) {
+	count, errno := transferBytes(unix.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
+	switch {
+	case errno == syscall.EAGAIN:
+		return 0, syscall.EAGAIN
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
+}
+
+// WriteChunk is WriteChunks without its large stack frame, which makes a new goroutine's stack grow.
+func WriteChunk(descriptor uintptr, chunk []byte) (int, syscall.Errno) {
+	return transferBytes(unix.SYS_WRITE, descriptor, unsafe.Pointer(&chunk[0]), len(chunk))
+}
+
+// WriteChunks writes a prefix of chunks with one call.
+func WriteChunks(descriptor uintptr, chunks [][]byte) (int, syscall.Errno) {
+	var vectors [maxVectorCount]syscall.Iovec
+	vectorCount := min(len(chunks), len(vectors))
+	for i, chunk := range chunks[:vectorCount] {
+		vectors[i].Base = &chunk[0]
+		vectors[i].SetLen(len(chunk))
+	}
+	return transferBytes(unix.SYS_WRITEV, descriptor, unsafe.Pointer(&vectors[0]), vectorCount)
+}
+
+// SendPacket sends one datagram, and reports no failure, which is the same as its loss.
+func SendPacket(descriptor uintptr, destination netip.AddrPort, payload []byte) {
+	var portBytes [2]byte
+	binary.BigEndian.PutUint16(portBytes[:], destination.Port())
+	port := binary.NativeEndian.Uint16(portBytes[:])
+	var address unsafe.Pointer
+	var addressBytes uintptr
+	// Linux accepts an IPv4 address on a dual-stack socket too.
+	if ip := destination.Addr().Unmap(); ip.Is4() {
+		address, addressBytes = unsafe.Pointer(&syscall.RawSockaddrInet4{Family: syscall.AF_INET, Port: port, Addr: ip.As4()}), syscall.SizeofSockaddrInet4
+	} else {
+		address, addressBytes = unsafe.Pointer(&syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Port: port, Addr: ip.As16()}), syscall.SizeofSockaddrInet6
+	}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&payload[0])), uintptr(len(payload)), 0, uintptr(address), addressBytes)
+}
