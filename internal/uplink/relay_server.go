@@ -66,5 +66,8 @@ type peerCompletion struct {
 }
 
 func (p *peerCompletion) complete(outcome forward.Outcome) {
+	if outcome.Problem != nil {
+		p.conn.CopyNextFrames()
+	}
 	queueMessage(p.conn, kindReply, encodeReply, forward.Reply{ID: p.id, Outcome: outcome})
 }

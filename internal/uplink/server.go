@@ -173,6 +173,9 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 			if err == nil && !receipt.Duplicate {
 				s.overload.ObserveStoredAppend(arrivedAt)
 			}
+			if err != nil {
+				conn.CopyNextFrames()
+			}
 			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), encodeReply, forward.Reply{ID: id, Outcome: outcome})
 			s.replies.requestFlush(conn)
 		})
