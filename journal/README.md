@@ -102,6 +102,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [load-generator](load-generator.md): Open-loop load and its verification
 - [peak-load](peak-load.md): The baseline, and steady peak load on one machine
+- [memory-limits](memory-limits.md): Sizing a member from its memory limit
 - [huge-page-faults](huge-page-faults.md): Stalls from page faults on huge pages
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
 - [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag

@@ -42,3 +42,35 @@ On a network with a round trip of 3 ms and a sync of 1.5 ms, with producers besi
 - Compression is what lets peak load fit 1 Gbit/s, and a million appends a second fit one disk.
 - A million appends a second leave the sequencing goroutine 1 µs, so it must touch no payload, socket or callback.
 - The tail is not in this table. It comes from pauses, which `commit-path.md` treats.
+
+## Where the CPU time goes with many connections
+
+100 gateways took 15,000 JSON appends a second on loopback, on a shared machine with a load average of 100 to 140. That inflates every time, so compare
+only shares and counts. Batches are small at this rate, so the costs of a batch weigh more than at peak load. The shares are from one `perf` profile of 6 s.
+
+| Part | Leader, 8 threads | Gateways |
+|---|---|---|
+| Socket writes, which on loopback include delivery and the receiver's wake-up | 24%: 15 for replies, 9 for the other voters and the feed | 24% |
+| Go's scheduler: sleeping, waking threads, polling | 24% | 39% |
+| Socket reads | 8% | 15% |
+| Encoding and compressing batches | 9% | |
+| Writing and syncing the log | 6% | |
+| Sequencing | 4% | |
+| Everything else, the runtime's monitor thread included | 25% | 22% |
+| Reads, writes and thread sleeps for each append | 2.2, 1.5, 1.2 | 3.2, 1.6, 1.6 |
+
+Three alternating runs each, in µs of CPU time for each append:
+
+| Variant | Leader | Its thread sleeps for each append | Kept |
+|---|---|---|---|
+| Unchanged, 8 threads | 127, 118, 142 | 1.9, 1.6, 1.8 | |
+| One goroutine writes the replies of eight connections, local ones included | 138, 99, 134 | 1.9, 1.3, 1.8 | No: no gain beyond the noise, and it delays replies |
+| `--threads 2` | 84, 81, 96 | 0.7, 0.7, 0.8 | No: its effect on p99 was not measured |
+
+The gateways took 122 to 153 µs in these runs.
+
+- Over half of both profiles is packets and wake-ups, and no function of ours has more than a few percent. No local change can halve the leader's time.
+- Idle threads cost the leader a third of its time, because the runtime wakes one for each packet. A voter with two CPUs gets that saving by itself.
+  Scaling a voter's threads [as a gateway does](gateway-threads.md) is the next candidate, and needs latency measurements on a quiet machine.
+- The rest needs fewer packets (`K` above 1), which [relays](relays.md) provide between hosts.
+- Skipping the empty read after a short one was not built. All reads together spend under 6% in the kernel, and with edge-triggered polling it would miss an end of stream that arrives with the data.
