@@ -15,6 +15,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -77,6 +78,9 @@ func (r *run) planCluster() localcluster.Config {
 		}
 		if r.scenario.usesRelays {
 			member.Command = append(member.Command, "--relay", "always")
+		}
+		if r.scenario.hasLargeIndex && member.Role == service.RoleVoter && config.VoterLimits.MemoryBytes == 0 {
+			member.Command = append(member.Command, "--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes))
 		}
 		member.Command = append(member.Command, r.scenario.memberFlags[member.Role]...)
 		if member.Role == service.RoleGateway {

@@ -24,6 +24,8 @@ type Scenario struct {
 	setupSteps []step
 	// finalSteps run after the cluster has recovered and the load has stopped.
 	finalSteps []step
+	// hasLargeIndex gives voters the index memory of `serve`, and not the smaller one of `dev`.
+	hasLargeIndex bool
 	// memberFlags are further flags of `serve` for each role.
 	memberFlags map[service.Role][]string
 	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.

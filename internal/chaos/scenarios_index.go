@@ -51,9 +51,8 @@ func (s Scenario) AddFillerLog() Scenario {
 	if s.Name == emptyLogScenarioName {
 		return s
 	}
-	s.hasHistory = true
-	// This is the default of `serve`, and not the smaller one of `dev`.
-	s.memberFlags = map[service.Role][]string{service.RoleVoter: {"--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes)}, service.RoleFollower: s.memberFlags[service.RoleFollower]}
+	s.hasHistory, s.hasLargeIndex = true, true
+	s.memberFlags = map[service.Role][]string{service.RoleFollower: s.memberFlags[service.RoleFollower]}
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
 	s.finalSteps = []step{expectOldDuplicates, measurePeakMemory}
