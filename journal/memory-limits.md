@@ -34,8 +34,11 @@ The limit was given with `--memory-limit`, so the kernel did not enforce it, and
 | Three disks stall for 6 s | 1,364, 841 | 704, 510 | 366, 277 |
 | A voter catches up on 1.4 million events | | 582, 505 | |
 
-The pause caused 624 refusals before, and 424 and 824 with 1 GiB. The index was nearly empty; when full it adds about 210 MiB to the middle column.
-A follower with a limit of 256 MiB peaked at 134 MiB with one live reader.
+The pause caused 624 refusals before, and 424 and 824 with 1 GiB. The index was nearly empty in those runs. With 150 million request IDs, which fill it,
+a voter with 1 GiB peaked at 653 MiB through a pause at 5,000 appends a second. A full index during the stall of three disks was not run; the sum is about 910 MiB.
+
+A follower with a limit of 256 MiB peaked at 134 MiB with one live reader, and at 236 MiB with 200 HTTP replays that never read.
+A gateway with 128 MiB and the remedy below peaked at 113 MiB with those replays. Their socket buffers would come on top of that in a container.
 
 ## A wrong guess: a queue's limit bounds its memory
 
