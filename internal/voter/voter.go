@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
 	"github.com/quorlog/quorlog/internal/vfs"
@@ -78,7 +79,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
-		Reader:   c.log, GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		Reader:   readbudget.NewPacedReader(c.log), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
