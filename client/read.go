@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -114,7 +113,6 @@ func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) e
 }
 
 func decodePage(received service.Page) (page Page, err error) {
-	ballast.ObserveBytes(received.CountBytes())
 	var records []Record
 	if received.Selection == nil {
 		records = make([]Record, 0, min(received.NextOffset-received.From, service.MaxPageEvents))

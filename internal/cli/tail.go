@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/ballast"
 )
 
 func newTailCommand() *cobra.Command {
@@ -60,9 +61,17 @@ func followTail(ctx context.Context, cluster *client.Client, from client.Offset,
 		if err != nil || ctx.Err() != nil {
 			return ignoreAfterSignal(ctx, err)
 		}
+		ballast.ObserveBytes(countDataBytes(page))
 		if isDone, err := printPage(page); err != nil || isDone {
 			return err
 		}
 	}
 	return nil
+}
+
+func countDataBytes(page client.Page) (byteCount int) {
+	for i := range page.Records {
+		byteCount += len(page.Records[i].Data)
+	}
+	return byteCount
 }
