@@ -32,6 +32,7 @@ const (
 type Config struct {
 	// Servers holds native-protocol addresses (host:port) of members of any role, in order of
 	// preference. The client also learns of other members, and uses them when these fail.
+	// It reads from a follower instead of a voter, unless DisableDiscovery is set.
 	Servers []string
 	// Timeout bounds a call whose context has no deadline, retries included. It also bounds how
 	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.

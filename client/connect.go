@@ -18,6 +18,8 @@ const (
 	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
 	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
 	firstHedgeDelay = 150 * time.Millisecond
+	// followerConnectTimeout bounds the attempt to read from a follower instead of a connected voter.
+	followerConnectTimeout = 500 * time.Millisecond
 )
 
 // errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
@@ -97,12 +99,38 @@ func (s *serverSet) connectForRole(ctx context.Context, preferredRole Role) (*se
 	open := func(ctx context.Context, address string) (*session, error) {
 		return s.openDataSession(ctx, address, preferredRole, 0)
 	}
-	opened, err := s.connectToFirst(ctx, s.listCandidates(preferredRole), open)
+	candidates := s.listCandidates(preferredRole)
+	opened, err := s.connectToFirst(ctx, candidates, open)
 	if errors.Is(err, errFollower) {
 		// The follower has named other members.
 		return s.connectToFirst(ctx, s.listCandidates(preferredRole), open)
 	}
+	if err == nil && preferredRole == service.RoleFollower && opened.role == service.RoleVoter && candidates[0].role != service.RoleFollower {
+		return s.replaceWithFollower(ctx, opened, open), nil
+	}
 	return opened, err
+}
+
+// replaceWithFollower returns a session of a follower that voter has named, or else voter.
+func (s *serverSet) replaceWithFollower(ctx context.Context, voter *session, open func(context.Context, string) (*session, error)) *session {
+	first := s.listCandidates(service.RoleFollower)[0]
+	if first.role != service.RoleFollower {
+		return voter
+	}
+	// The follower's address may be unreachable from here, and the read needs the rest of its time.
+	timeout := followerConnectTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	follower, err := s.attemptConnection(ctx, first.address, open)
+	if err != nil {
+		s.recordFailure(first.address)
+		return voter
+	}
+	voter.close()
+	return follower
 }
 
 // connectToFirst is raceConnections for a client that has no measured round trips to go by.

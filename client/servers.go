@@ -124,7 +124,23 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 		return cmp.Or(compareBools(!canSubstitute(a.role, preferredRole), !canSubstitute(b.role, preferredRole)),
 			a.failureTime.Compare(b.failureTime), compareBools(a.isLastChoice, b.isLastChoice), a.getRank(preferredRole)-b.getRank(preferredRole))
 	})
+	if preferredRole == service.RoleFollower && candidates[0].role == service.RoleVoter {
+		promoteFollower(candidates, silentHosts)
+	}
 	return candidates
+}
+
+// promoteFollower moves one healthy follower to the front, so that reads do not compete with a voter's
+// commits. The others stay behind the configured servers, which may be the only reachable ones.
+func promoteFollower(candidates []server, silentHosts []string) {
+	index := slices.IndexFunc(candidates, func(known server) bool {
+		return known.role == service.RoleFollower && known.failureTime.IsZero() && !slices.Contains(silentHosts, getHost(known.address))
+	})
+	if index > 0 {
+		follower := candidates[index]
+		copy(candidates[1:], candidates[:index])
+		candidates[0] = follower
+	}
 }
 
 // compareBools orders false before true.
