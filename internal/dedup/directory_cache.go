@@ -4,25 +4,24 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-const (
-	// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
-	directoryCacheShare = 8
-	// Lookups of the same 256 offsets wait for one another's read, instead of repeating it.
-	readLockOffsetBits = 8
-	readLockCount      = 1024
-)
+// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
+const directoryCacheShare = 8
+
+// admissionInterval is explained at OfferBatch.
+const admissionInterval = 8
 
 // directoryCache holds the directories of the batches that confirmed recent hits. Retries after
 // an outage are neighbours in the log. If each read and scanned its whole batch, they would be
 // answered more slowly than they arrive, time out, and be retried again.
 type directoryCache struct {
-	maxBytes  int
-	readLocks [readLockCount]sync.Mutex
+	maxBytes   int
+	offerCount atomic.Uint64
 
 	mutex sync.RWMutex
 	// directories is ordered by offset.
@@ -48,9 +47,11 @@ type cachedAppend struct {
 func (c *directoryCache) findEntry(offset event.Offset, readBatch BatchReader) (stored event.DirectoryEntry, exists bool, err error) {
 	found := c.findDirectory(offset)
 	if found == nil {
-		if found, err = c.readDirectory(offset, readBatch); err != nil {
+		batch, err := readBatch(offset)
+		if err != nil {
 			return event.DirectoryEntry{}, false, err
 		}
+		found = c.addDirectory(batch)
 	}
 	stored, exists = found.findEntry(offset)
 	return stored, exists, nil
@@ -70,17 +71,32 @@ func (c *directoryCache) findDirectory(offset event.Offset) *batchDirectory {
 	return nil
 }
 
-func (c *directoryCache) readDirectory(offset event.Offset, readBatch BatchReader) (*batchDirectory, error) {
-	readLock := &c.readLocks[offset>>readLockOffsetBits%readLockCount]
-	readLock.Lock()
-	defer readLock.Unlock()
-	if found := c.findDirectory(offset); found != nil {
-		return found, nil
+// FindCached returns the append at offset if it has requestID and its batch's directory is in memory.
+func (x *Index) FindCached(requestID string, offset event.Offset) (original Original, exists bool) {
+	if found := x.batchDirectories.findDirectory(offset); found != nil {
+		if stored, exists := found.findEntry(offset); exists && string(stored.RequestID) == requestID {
+			return NewOriginal(stored), true
+		}
 	}
-	batch, err := readBatch(offset)
-	if err != nil {
-		return nil, err
+	return Original{}, false
+}
+
+// OfferBatch may cache the directory of a committed batch that the caller has read for a lookup.
+// That costs more than the read, and gains nothing for resends in random order that exceed the
+// cache. A cache that is half full therefore takes one batch in admissionInterval; resends of neighbours
+// offer the same batch again and again.
+func (x *Index) OfferBatch(batch event.Batch) {
+	cache := &x.batchDirectories
+	cache.mutex.RLock()
+	_, isCached := cache.searchLocked(batch.FirstOffset())
+	isHalfFull := cache.byteCount > cache.maxBytes/2
+	cache.mutex.RUnlock()
+	if !isCached && (!isHalfFull || cache.offerCount.Add(1)%admissionInterval == 0) {
+		cache.addDirectory(batch)
 	}
+}
+
+func (c *directoryCache) addDirectory(batch event.Batch) *batchDirectory {
 	added := newBatchDirectory(batch)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -90,10 +106,10 @@ func (c *directoryCache) readDirectory(offset event.Offset, readBatch BatchReade
 		c.byteCount -= c.directories[position].countBytes()
 		c.directories = slices.Delete(c.directories, position, position+1)
 	}
-	if position, exists := c.searchLocked(offset); !exists {
+	if position, exists := c.searchLocked(added.firstOffset); !exists {
 		c.directories, c.byteCount = slices.Insert(c.directories, position, added), c.byteCount+added.countBytes()
 	}
-	return added, nil
+	return added
 }
 
 func newBatchDirectory(batch event.Batch) *batchDirectory {

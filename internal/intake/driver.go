@@ -102,6 +102,7 @@ func (d *driver) StartDelivery(replies sequencer.Replies) {
 func (d *driver) StartLookup(lookup node.Lookup) error {
 	return d.lookups.addJob(lookupJob{
 		requestID: lookup.RequestID,
+		chainID:   lookup.ChainID,
 		reportDeferral: func() {
 			deferred := lookup
 			deferred.IsDeferred = true

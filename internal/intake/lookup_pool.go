@@ -23,20 +23,26 @@ var errLookupQueueFull = problem.Errorf(problem.Overloaded, "%d request ID looku
 
 type lookupJob struct {
 	requestID string
-	// reportDeferral precedes complete if the lookup waits for the archive. Neither may block.
+	// chainID names the sender, or is 0.
+	chainID uint64
+	// reportDeferral precedes complete if the lookup needs a batch of the log. Neither may block.
 	reportDeferral func()
 	complete       func(dedup.Result, error)
 }
 
 // lookupPool runs the lookups that may read the disk or the log.
 type lookupPool struct {
-	indexer     *indexer
-	jobs        chan lookupJob
-	archiveJobs archiveQueue
+	indexer *indexer
+	jobs    chan lookupJob
+	// The queues are separate, so that an outage of the archive delays no local read.
+	localJobs, archiveJobs batchQueue
 }
 
 func newLookupPool(indexer *indexer) *lookupPool {
-	return &lookupPool{indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), archiveJobs: archiveQueue{wakeup: notify.NewSignal()}}
+	return &lookupPool{
+		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups),
+		localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
+	}
 }
 
 // addJob never blocks. Unless it fails or the Pipeline stops, a worker calls job.complete.
@@ -53,7 +59,7 @@ func (p *lookupPool) serveJobs(ctx context.Context) {
 	for {
 		select {
 		case job := <-p.jobs:
-			p.runJob(ctx, job)
+			p.runJob(job)
 		case <-ctx.Done():
 			return
 		}

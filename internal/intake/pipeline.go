@@ -119,8 +119,9 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { p.indexer.followLog(ctx) })
 	group.Go(func() { p.indexer.maintainIndex(ctx) })
-	for range archiveWorkerCount {
-		group.Go(func() { p.lookups.serveArchiveJobs(ctx) })
+	for range batchWorkerCount {
+		group.Go(func() { p.lookups.serveBatchJobs(ctx, &p.lookups.localJobs) })
+		group.Go(func() { p.lookups.serveBatchJobs(ctx, &p.lookups.archiveJobs) })
 	}
 	for workerIndex := range lookupWorkerCount {
 		group.Go(func() {

@@ -32,9 +32,11 @@ type SequencingDriver interface {
 // Lookup is a search of the request ID index.
 type Lookup struct {
 	RequestID string
-	Result    dedup.Result
-	Err       error
-	// IsDeferred means that the lookup waits for the archive, and has no result yet.
+	// ChainID is that of the append which first needed the lookup, or 0.
+	ChainID uint64
+	Result  dedup.Result
+	Err     error
+	// IsDeferred means that the lookup waits to read the log, and has no result yet.
 	IsDeferred bool
 	// requester's term may be over when the result arrives.
 	requester *sequencer.Sequencer
@@ -151,8 +153,8 @@ func (s *Sequencing) ProposeBatch(now clock.Instant, indexedOffset event.Offset)
 		s.logTime = draft.Timestamp
 		s.driver.StartProposal(draft)
 	}
-	for requestID, exists := s.current.NextLookup(); exists; requestID, exists = s.current.NextLookup() {
-		if err := s.driver.StartLookup(Lookup{RequestID: requestID, requester: s.current}); err != nil {
+	for requestID, chainID, exists := s.current.NextLookup(); exists; requestID, chainID, exists = s.current.NextLookup() {
+		if err := s.driver.StartLookup(Lookup{RequestID: requestID, ChainID: chainID, requester: s.current}); err != nil {
 			s.current.CompleteLookup(requestID, dedup.Result{}, err)
 		}
 	}

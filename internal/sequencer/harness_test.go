@@ -107,7 +107,7 @@ func (h *harness) drainOutputs() {
 		}
 		h.batches = append(h.batches, batch)
 	}
-	for requestID, exists := h.NextLookup(); exists; requestID, exists = h.NextLookup() {
+	for requestID, _, exists := h.NextLookup(); exists; requestID, _, exists = h.NextLookup() {
 		h.openLookups = append(h.openLookups, requestID)
 	}
 	h.TakeReplies().Deliver()

@@ -6,21 +6,21 @@ import (
 )
 
 // NextLookup returns a request ID for the driver to pass to dedup.Index.Lookup. Lookups may run
-// in parallel and finish in any order, each with one call to CompleteLookup.
-func (s *Sequencer) NextLookup() (requestID string, exists bool) {
+// in parallel and finish in any order, each with one call to CompleteLookup. chainID names the sender.
+func (s *Sequencer) NextLookup() (requestID string, chainID uint64, exists bool) {
 	queue := &s.lookups
 	for queue.queuedCount > 0 && queue.inflightCount < s.limits.MaxInflightLookups && s.ids.isLogCovered() {
-		state := queue.takeNext()
+		state, chainID := queue.takeNext()
 		if hasAttempts := state.referenceCount > 1; hasAttempts {
 			queue.inflightCount++
-			return state.requestID, true
+			return state.requestID, chainID, true
 		}
 		s.ids.release(state)
 	}
-	return "", false
+	return "", 0, false
 }
 
-// DeferLookup reports, at most once before CompleteLookup, that a lookup waits for the archive. It
+// DeferLookup reports, at most once before CompleteLookup, that a lookup waits to read the log. It
 // then shares no limit with other lookups, and its appends are held. The driver bounds such lookups.
 func (s *Sequencer) DeferLookup(requestID string) {
 	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))

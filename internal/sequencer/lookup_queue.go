@@ -35,20 +35,20 @@ func (q *lookupQueue) addIfUnresolved(state *idState, chainID uint64) {
 }
 
 // takeNext requires queuedCount > 0.
-func (q *lookupQueue) takeNext() *idState {
+func (q *lookupQueue) takeNext() (state *idState, chainID uint64) {
 	q.queuedCount--
 	if q.isUnchainedNext = !q.isUnchainedNext; len(q.chainIDs) == 0 || q.isUnchainedNext && len(q.unchained) > 0 {
-		return takeFirst(&q.unchained)
+		return takeFirst(&q.unchained), 0
 	}
-	chainID := takeFirst(&q.chainIDs)
+	chainID = takeFirst(&q.chainIDs)
 	queued := q.byChainID[chainID]
-	state := takeFirst(&queued)
+	state = takeFirst(&queued)
 	if len(queued) == 0 {
 		delete(q.byChainID, chainID)
 	} else {
 		q.byChainID[chainID], q.chainIDs = queued, append(q.chainIDs, chainID)
 	}
-	return state
+	return state, chainID
 }
 
 // getByteCount counts toward Limits.MaxPendingBytes, because queued lookups outlive their

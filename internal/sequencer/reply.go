@@ -14,7 +14,7 @@ var (
 	// ErrQueueFull refuses an append beyond Limits.MaxPendingBytes.
 	ErrQueueFull = problem.Errorf(problem.Overloaded, "the leader's append queue is full; retry later")
 
-	errHeldBytesExceeded = problem.Errorf(problem.Overloaded, "too many appends are waiting for a predecessor or for the archive; retry later")
+	errHeldBytesExceeded = problem.Errorf(problem.Overloaded, "too many appends are waiting for a predecessor or for a read of old events; retry later")
 	errExpiredUnordered  = problem.Errorf(problem.Overloaded, "the leader could not order the append before its deadline; retry later")
 	errStorageFull       = problem.Errorf(problem.StorageFull, "the voters' disks are full; free disk space and retry")
 	errCommitStalled     = problem.Errorf(problem.NoQuorum, "no majority of the voters can store appends; retry later, and run `quorlog status` for the cause")
