@@ -26,6 +26,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [slow-gateways](slow-gateways.md): Who decides that a gateway is slower than its peers
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
 - [overload](overload.md): Reconnect storms, and load above capacity
+- [client-isolation](client-isolation.md): Other producers beside a client that waits, resends or scans
 - [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
 
