@@ -201,7 +201,15 @@ func FuzzDecodeLines(f *testing.F) {
 			}
 			var reference struct {
 				RequestID string `json:"request_id"`
-				Events    []json.RawMessage
+				After     string
+				Events    []struct {
+					Data, Key []byte
+					Headers   []struct {
+						Name  *string
+						Value []byte
+					}
+					ProducerTime *int64 `json:"producer_time_ms"`
+				}
 			}
 			if err != nil || json.Unmarshal(line, &reference) != nil || reference.RequestID != request.RequestID || len(reference.Events) != request.EventCount {
 				t.Fatalf("line %q became %+v, but encoding/json reads %+v; error %v", line, request, reference, err)
