@@ -402,3 +402,41 @@ We read each change from `52a474c` to `feab71f`, and found no schedule that viol
 That harness ran again for 80 s with 635 members on one machine, after the [client's last fix](client-failover.md#handshakes-after-an-outage), through 10 s without a majority and kills.
 No promise was violated in 4.6 million events, and no bulk append failed. The load was back above 69,000 a second within 4 s of the heal. The checker listed 106 late answers, the longest after 6.1 s.
 Another 583,000 appends were not sent because 3 s of load were pending, and tail lag reached 13 s. A further model judged the changed client tests and the test of stalled clients to be as strict.
+
+## Operators' mistakes, up to `f8486a2`
+
+A further model wrote a new recorder and checker. Each cluster had five voters, a follower and two gateways on one overloaded machine, either plain or with TLS and an archive in a directory.
+HTTP, the Go client, a producer and the CLI sent about 2,500 appends a second, and read pages, tails and a cursor. Some appends were resent, or repeated with other bytes.
+After each fault or mistake was undone, every member had to be ready within 45 s with no further disk wiped. A cluster ended with a kill of all members under load, and a restore from two survivors.
+
+- **Faults:** kills, pauses, partitions, reboots, wipes and rollbacks, singly and overlapping; a DNS outage; clock steps on two voters; a revocation beside paused and isolated members.
+- **Mistakes:** copied, swapped, moved, foreign and forked directories; stale markers; duplicate names; three replacements at once; an old host that returns; a running copy, also at
+  the original's addresses, in the clients' server lists, and on the same archive.
+
+Thirty clusters acknowledged 2.5 million appends, and served 53 million events and 144,000 leader reads. The Go clients sent 7,500 hedges. On v0.1.0 the harness reported the wrong timestamps and the outage that a fork causes;
+we doctored no records. The faults alone violated no promise, and neither did the mistakes of the first schedule. All three defects appeared once we varied the order in which a copy's processes start and stop.
+
+| Finding | Cause |
+|---|---|
+| If a copy's last voter starts over 2 s after the others, those forward appends to the **original**, also after the copy has a leader. One run stored 20,000 events there. | Until it fences, a voter's incarnations hold the original's addresses, and it suggests those to its uplink. |
+| A Go client that reaches a copy during that copy's election appends to it from then on. In one run, 2,439 acknowledged appends were missing from the original. | The client skips its history check for a server without a leader, and does not repeat it. |
+| An empty voter that starts beside a fork's directory, before the other three have rebooted, stops the cluster even after the fork is gone. Only a second wipe helped. | Not traced. The state survives restarts, so we suspect that it stores the fork's incarnations. |
+| A voter that resumes from a pause briefly logs that its correct clock is ahead. | Not traced |
+
+In one run three paused members died before they were resumed, with nothing in their logs. We suspect a signal from outside; seven repeats did not show it.
+Not covered: Kafka, S3, relays, uploads of several lines, full or corrupt disks, and power loss.
+
+We read every removed or changed line of the tests and scenarios from `f52c558` to `f8486a2`.
+
+| Changed test | Judgment |
+|---|---|
+| `FuzzDecodeLines` | Weaker: its reference no longer decoded the events' fields. Restored. |
+| The failover monitor's tests cut links for 90 ms instead of 250, and model a delayed acknowledgement by the round trip instead of 200 ms | They tolerate less, as the allowance of 150 ms intends. A new test covers jitter. |
+| `leader-pauses`, `leader-successor-pauses` and `TestToleratedPausesCauseNoElection` | As strict for the new rule: exact counts, and the outcome must be a transfer. `leader-pauses-once` covers a single pause. |
+| The failover and membership scenarios take their load from Go clients | The limits are the same. Native connections, which the rules about refusals need, now send at most 1,000 appends a second there. |
+| The tail's cursor, the cursor's `PUT`, the upload's order, stalled clients, and the follower's foreign cache | As strict or stricter, with exact expectations of the new behaviour |
+| The local appender's refusals | As strict: the cases moved to the forwarder's tests |
+| The feed's parent selection, phi's detector and the queue of archive lookups | Replaced with their mechanisms. The queue's test no longer counts reads. |
+| The S3 test sets its wrong key after the cluster has formed | Necessary, because empty voters now wait for their archive. No assertion changed. |
+| The simulator's `acknowledgeAroundWipe`, `startElection`, truncation and takeover scripts | As strict: they hold back the real monitors or follow the new takeover, and keep their assertions. |
+| The handshake, file version, token lease, DNS sender and catch-up tests, and `servicetest.Log` | As strict: only fixtures changed |
