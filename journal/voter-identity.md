@@ -47,6 +47,9 @@ cluster formed. A peer now counts as having no cluster only if it answers a new 
 On real processes, an attested takeover of a running voter failed 2 of 8 runs: the owner fenced again within 10 ms, before any peer reported the newcomer, and the two
 alternated 17 times. A superseded owner now waits 3 s. An independent review found four more races; see [safety-model](safety-model.md).
 
+The audit then started an empty voter beside a fork and three rebooted voters. The empty one has no incarnation to compare, so it stored the fork's, and the intact voters
+quarantined it until it was wiped again. It now ignores an untrusted sender whose incarnations the other voters' own statements deny.
+
 Rejected by reasoning:
 
 - A history of each voter's own nonces. The forked voter merges the real incarnations before anyone can disown it, so the evidence is gone after one message.

@@ -57,6 +57,30 @@ type provenance struct {
 	isRecognized [MaxVoters]bool
 	// isSettled is true once this process has been trusted, or has taken part in a fence.
 	isSettled bool
+	// selfStated has the highest incarnation that each peer has stated as its own, and isHeard whether it has spoken.
+	selfStated Vector
+	isHeard    [MaxVoters]bool
+}
+
+func (p *provenance) recordSender(message *Message) {
+	p.isHeard[message.From] = true
+	if own := message.Vector[message.From]; message.Flags.Has(FlagEstablished) && p.selfStated[message.From].isBefore(own) {
+		p.selfStated[message.From] = own
+	}
+}
+
+// lacksCorroboration reports whether a voter with an empty disk ignores an untrusted sender. It has no incarnation to
+// compare, so it relies on what the other voters say of themselves. It would otherwise store those of a copy of the
+// cluster, and the intact voters would quarantine it long after the copy's directory was gone.
+func (r *Replica) lacksCorroboration(message *Message) bool {
+	if r.phase != PhaseAsking || !r.wasProvisional() || message.Flags.Has(FlagTrusted) {
+		return false
+	}
+	p := &r.provenance
+	isDenied := func(id VoterID) bool {
+		return id != message.From && p.selfStated[id].Nonce != 0 && p.selfStated[id].isBefore(message.Vector[id])
+	}
+	return r.countPeers(func(id VoterID) bool { return p.isHeard[id] }) < r.majority || r.countPeers(isDenied) >= r.majority-1
 }
 
 // lacksProvenance reports whether a majority has both a log that this one could outrank, and incarnations that this directory

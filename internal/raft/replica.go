@@ -158,7 +158,10 @@ func (r *Replica) SetHealth(health Health) { r.health = health }
 // Step processes a message from another voter.
 func (r *Replica) Step(now clock.Instant, message *Message) {
 	r.advanceTime(now)
-	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) || !r.admitCluster(message) {
+	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) {
+		return
+	}
+	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
 		return
 	}
 	if r.isQuarantined(message) {

@@ -295,3 +295,22 @@ func TestAttestedTakeoverOfARunningVoterNeedsOneFence(t *testing.T) {
 		})
 	})
 }
+
+func TestEmptyVoterKeepsNoIncarnationOfAForkBesideRebootedVoters(t *testing.T) {
+	for _, batchCount := range []int{1, 50} {
+		t.Run(fmt.Sprint(batchCount, " batches"), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				forkE(s, batchCount)
+				applyToEach((*voter).cutPower, s.voters...)
+				s.d.wipeDisk()
+				applyToEach((*voter).start, s.d, s.e)
+				s.runFor(observationPeriod)
+				s.startAll()
+				s.expectNoElection()
+				s.e.restoreOwnDirectory()
+				s.e.start()
+				s.commitAppend("next")
+			})
+		})
+	}
+}
