@@ -60,7 +60,7 @@ func TestFaultOfParentAddsAtMost200MillisecondsOfLag(t *testing.T) {
 		for _, parentName := range []string{"f00", "v01"} {
 			t.Run(faultName+"/"+parentName, func(t *testing.T) {
 				t.Parallel()
-				m := startTree(1)
+				m := startTree()
 				parent := m.byName[parentName]
 				injectFault(m, parent)
 				m.requireFanOut(t, remoteFanOut+1)
@@ -83,7 +83,7 @@ func TestFollowersVanishWithTheLeader(t *testing.T) {
 		"two hosts":   func(index int) bool { return index < 10 },
 		"every third": func(index int) bool { return index%3 == 0 },
 	} {
-		m := startTree(1)
+		m := startTree()
 		for i, follower := range m.topology.Followers {
 			if isLost(i) {
 				m.setPaused(true, follower.Name)
@@ -113,7 +113,7 @@ func TestFaultOfLeaderOrOwnPauseChangesNoParent(t *testing.T) {
 		"idle log":    func(m *treeModel) { m.isIdle = true },
 		"own pause":   func(m *treeModel) { m.pauseFor(3*time.Second, "f29") },
 	} {
-		m := startTree(1)
+		m := startTree()
 		injectFault(m)
 		if m.runFor(10 * time.Second); m.candidateCount > 0 || m.leaderRequestCount > 0 {
 			t.Errorf("%s: candidateCount is %d and leaderRequestCount %d, expected 0", name, m.candidateCount, m.leaderRequestCount)
@@ -124,7 +124,7 @@ func TestFaultOfLeaderOrOwnPauseChangesNoParent(t *testing.T) {
 func TestParentTimeoutFollowsMeasuredJitter(t *testing.T) {
 	for _, jitter := range []time.Duration{0, 40 * time.Millisecond} {
 		t.Run(fmt.Sprint(jitter), func(t *testing.T) {
-			m := startTree(1)
+			m := startTree()
 			parent, child := m.byName["v01"], m.byName["f00"]
 			for range 100 {
 				parent.sendDelay = time.Duration(m.random.Float64() * float64(jitter))
@@ -138,7 +138,7 @@ func TestParentTimeoutFollowsMeasuredJitter(t *testing.T) {
 }
 
 func TestProbationOutlastsDeathInGossip(t *testing.T) {
-	m := startTree(1)
+	m := startTree()
 	followers := m.topology.Followers
 	m.pauseFor(time.Second, "f00")
 	m.topology.Followers = followers[1:]
@@ -151,7 +151,7 @@ func TestProbationOutlastsDeathInGossip(t *testing.T) {
 }
 
 func TestLeaderFeedsOnlyWhileEveryOtherVoterLags(t *testing.T) {
-	m := startTree(1)
+	m := startTree()
 	m.setPaused(true, "v01", "v02", "v03", "v04")
 	m.runFor(StallTimeout)
 	requireEqual(t, m.byName["f00"].selection.Parent.Source.Name, "v00")

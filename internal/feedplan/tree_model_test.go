@@ -60,8 +60,8 @@ type treeFrame struct {
 }
 
 // startTree returns a model whose tree has formed.
-func startTree(seed uint64) *treeModel {
-	m := &treeModel{random: rand.New(rand.NewPCG(seed, 0)), byName: map[string]*treeMember{}, commitTimes: []clock.Instant{0}}
+func startTree() *treeModel {
+	m := &treeModel{random: rand.New(rand.NewPCG(1, 0)), byName: map[string]*treeMember{}, commitTimes: []clock.Instant{0}}
 	m.topology = Topology{Leader: "v00", Voters: buildEndpoints("v", 5), Followers: buildEndpoints("f", 30)}
 	assignHosts(m.topology.Followers, 6)
 	for i := range m.topology.Voters {
