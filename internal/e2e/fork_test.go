@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -126,15 +130,54 @@ func TestRunningForkWithHigherTermCapturesNoMember(t *testing.T) {
 	}
 	pair.requireOwnHistory("gateway-1", "follower-1", "voter-1")
 
-	// Without a leader, members try the addresses of gossip.
+	// Without a leader, members report the addresses that only gossip lists, and do not dial them.
 	voters := pair.own.ListMembers().FilterByRole(service.RoleVoter).ListNames()
 	requireNoError(t, pair.own.Kill(voters...))
-	pair.own.waitForStatus(hasWarning("holds another history"), "gateway-1")
+	for _, name := range voters {
+		warning := fmt.Sprintf("gossip lists %s at %s, which no voter and no address in --join confirms", name, pair.other.GetMember(name).Address)
+		pair.own.waitForStatus(hasWarning(warning), "gateway-1")
+	}
 	requireNoError(t, pair.own.Restart(voters...))
 	pair.appendOwn("after-outage", 1)
 	requireNoError(t, pair.own.Wipe("follower-1", "gateway-1", "voter-3"))
 	pair.appendOwn("after-wipe", 1)
 	pair.requireOwnHistory("gateway-1", "follower-1", "voter-3")
+}
+
+// Until its last voter has started, a copy's incarnations have the original's addresses.
+func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
+	t.Parallel()
+	layout := localcluster.Config{VoterCount: 5, GatewayCount: 1}
+	originalConfig, copyConfig := planCluster(t, layout), planCluster(t, layout)
+	original, copied := startPlannedCluster(t, originalConfig), startPlannedCluster(t, copyConfig)
+	sharedData := original.appendNumbered("shared", sharedEventCount)
+	voters := copied.ListMembers().FilterByRole(service.RoleVoter).ListNames()
+	requireNoError(t, copied.Kill(copied.ListMembers().ListNames()...))
+	requireNoError(t, original.Stop())
+	requireNoError(t, os.RemoveAll(filepath.Join(copyConfig.Directory, "data")))
+	copyDataDirectories(t, originalConfig, copyConfig)
+	original = startPlannedCluster(t, originalConfig)
+	for range 3 {
+		original.runCommand("transfer-leader") // An uplink prefers the leader with the higher term.
+	}
+
+	requireNoError(t, copied.Restart(voters[:4]...))
+	copied.waitForStatus(func(service.Status) bool { return true }, voters[:4]...)
+	// The timeout exceeds the delay after which an uplink without a leader tries other addresses.
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	for notify.Sleep(ctx, 100*time.Millisecond) {
+		if origin := fetchDiscovery(t, copied.GetMember(voters[0])).Origin; origin != nil && origin.Leader.Address != copied.GetMember(origin.Leader.Name).Address {
+			t.Fatalf("%s of the copy follows %+v, expected no leader outside the copy", voters[0], origin.Leader)
+		}
+	}
+	requireNoError(t, copied.Restart(voters[4]))
+	copied.waitForStatus(isReady, voters...)
+	for _, name := range voters {
+		requireStatusCode(t, postEvent(t, copied.GetMember(name), name), http.StatusCreated)
+	}
+	requireLogData(t, original.GetMember("gateway-1"), sharedData...)
+	requireLogData(t, copied.GetMember(voters[0]), slices.Concat(sharedData, voters)...)
 }
 
 func TestClientDoesNotMoveToRunningFork(t *testing.T) {

@@ -35,6 +35,7 @@ type Leader interface {
 	// CallState is logstate.Caller.
 	CallState(ctx context.Context, request []byte) (reply []byte, err error)
 	// ListVoters returns where the processes listen that own the voters' names. It needs no leadership.
+	// An address is empty if it may belong to the cluster from which the data directory was copied.
 	ListVoters() []service.Endpoint
 }
 

@@ -80,7 +80,15 @@ func (l *links) updateLink(id raft.VoterID, lane lane, update func(*link)) {
 func (l *links) getIncarnationAddress(id raft.VoterID) string {
 	l.consensus.mutex.Lock()
 	defer l.consensus.mutex.Unlock()
-	if address := l.consensus.replica.GetAddress(id); address != l.inherited[id].Address {
+	return l.getConfirmedAddressLocked(id)
+}
+
+// getConfirmedAddressLocked returns the address of the voter's incarnation. It returns "" for an
+// inherited address, unless --voters has it too or that voter has stated it on a connection.
+func (l *links) getConfirmedAddressLocked(id raft.VoterID) string {
+	address := l.consensus.replica.GetAddress(id)
+	if address != l.inherited[id].Address || address == l.peers[id][laneControl].statedAddress ||
+		slices.Contains(l.host.Config.Voters, service.Endpoint{Name: l.consensus.names[id], Address: address}) {
 		return address
 	}
 	return ""

@@ -59,7 +59,7 @@ func (l leaderService) ListVoters() []service.Endpoint {
 	defer c.mutex.Unlock()
 	voters := make([]service.Endpoint, len(c.names))
 	for id, name := range c.names {
-		voters[id] = service.Endpoint{Name: name, Address: c.replica.GetAddress(raft.VoterID(id))}
+		voters[id] = service.Endpoint{Name: name, Address: c.links.getConfirmedAddressLocked(raft.VoterID(id))}
 	}
 	return voters
 }
