@@ -35,6 +35,9 @@ type Clock struct {
 	// elapsed is the monotonic time up to lastCall, with each step limited to maxStep.
 	elapsed  time.Duration
 	lastCall clock.Instant
+	// staleUntil is the value of elapsed before which readings may predate a pause of this voter,
+	// including those that arrive after it from a socket's buffer.
+	staleUntil time.Duration
 }
 
 // reading is a voter's wall clock. It was read before it arrived, so estimates are lower bounds.
@@ -52,7 +55,11 @@ func New(self, voterCount int, now clock.Instant) *Clock {
 
 // ObserveReading replaces the reading of voter.
 func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Timestamp) {
-	c.elapsed += min(max(now.Sub(c.lastCall), 0), maxStep)
+	step := now.Sub(c.lastCall)
+	c.elapsed += min(max(step, 0), maxStep)
+	if step > maxStep {
+		c.staleUntil = c.elapsed + maxStep
+	}
 	c.lastCall = max(c.lastCall, now)
 	c.readings[voter] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
 }

@@ -114,6 +114,22 @@ func TestMeasureSkew(t *testing.T) {
 	}
 }
 
+func TestSkewIgnoresReadingsThatPredateAPause(t *testing.T) {
+	for _, pause := range []time.Duration{3 * time.Second, time.Hour} {
+		c := newClock(0, 0, 0)
+		c.ObserveReading(clock.Instant(pause), 1, getWallTime(0)) // This reading was buffered during the pause.
+		if skew := c.MeasureSkew(clock.Instant(pause), getWallTime(pause), getWallTime(0)); !slices.Equal(skew.Voters, make([]time.Duration, 3)) {
+			t.Fatalf("after a pause of %s the skew is %+v, expected none", pause, skew)
+		}
+		elapsed := pause + maxStep
+		c.ObserveReading(clock.Instant(elapsed), 1, getWallTime(elapsed))
+		c.ObserveReading(clock.Instant(elapsed), 2, getWallTime(elapsed+year))
+		if skew := c.MeasureSkew(clock.Instant(elapsed), getWallTime(elapsed), getWallTime(0)); !slices.Equal(skew.Voters, []time.Duration{0, 0, year}) {
+			t.Fatalf("%s after a pause of %s the skew is %+v, expected only voter 2", maxStep, pause, skew)
+		}
+	}
+}
+
 func BenchmarkSelectTimestamp(b *testing.B) {
 	c := newClock(0, 0, 0, 0, 0)
 	b.ReportAllocs()

@@ -16,11 +16,14 @@ type Skew struct {
 	Log time.Duration
 }
 
-// MeasureSkew takes the arguments of SelectTimestamp.
+// MeasureSkew takes the arguments of SelectTimestamp. It reports no skew for maxStep after a pause of this voter.
 func (c *Clock) MeasureSkew(now clock.Instant, wallTime, logTime event.Timestamp) Skew {
 	c.ObserveReading(now, c.self, wallTime)
 	majorityTime := c.estimateMajorityTime(logTime)
 	skew := Skew{Voters: make([]time.Duration, len(c.readings))}
+	if c.elapsed < c.staleUntil {
+		return skew
+	}
 	for voter, current := range c.readings {
 		isRecent := current.exists && c.elapsed-current.arrivalTime < maxStep
 		if difference := subtract(c.estimateWallTime(current), majorityTime); isRecent && difference.Abs() > Tolerance {
