@@ -48,4 +48,11 @@ With either of the first two checks removed, the test of a paused member deliver
 | Members hold the IDs of all listed tokens | Chosen: at most 80 kB, and it fails closed. It also covers a new cluster that reuses credentials. |
 
 A token that a member does not know triggers a renewal, so a new token works at once. The first test without a quorum failed because of this:
-it created a token and killed the voters within 2 s, before they had renewed. Admitting unknown tokens in that state would admit lost ones too, so the limit is documented.
+it created a token and killed the voters within 2 s, before they had renewed. Admitting unknown tokens in that state would admit lost ones too.
+Documenting the limit was not sufficient: the dashboard's test, which creates a token and then loses the quorum, failed on every run.
+
+| Option | Result |
+|---|---|
+| `token create` always waits for one renewal interval | Only the fallback for a member that the CLI cannot reach. It would add 2.5 s to every token. |
+| The count of tokens in gossip | Not built. It shortens the interval, but the command cannot tell when it has ended. |
+| `token create` completes a handshake with each member, using the new token | Chosen. It triggers the existing renewal and needs no wire change. It costs one TLS connection per member and token. |

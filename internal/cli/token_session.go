@@ -21,6 +21,8 @@ type tokenSession struct {
 	tokenstore.Admin
 	ownClaims auth.Claims
 	source    credentials.ClientSource
+	// memberAddresses has the members of all roles that are alive or suspect.
+	memberAddresses []string
 }
 
 // runTokenSession calls run with a context that --timeout bounds.
@@ -41,6 +43,9 @@ func runTokenSession(ctx context.Context, connection *connectionFlags, run func(
 		return err
 	}
 	for _, listed := range members {
+		if listed.State == service.Alive || listed.State == service.Suspect {
+			session.memberAddresses = append(session.memberAddresses, listed.Address)
+		}
 		if listed.Role == service.RoleVoter && listed.State != service.Dead {
 			session.VoterAddresses = append(session.VoterAddresses, listed.Address)
 		}
@@ -67,7 +72,8 @@ func loadTokenSession(connection *connectionFlags) (session tokenSession, err er
 	return session, err
 }
 
-// createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked.
+// createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked,
+// and once the members know it, so that it works without a quorum.
 func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPath string) (string, error) {
 	key, err := credentials.ReadTokenKey(cmp.Or(keyPath, filepath.Join(filepath.Dir(s.source.CAFile), credentials.TokenKeyFileName)))
 	if err != nil {
@@ -78,7 +84,15 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 	if claims, err = auth.ReadClaims(token); err != nil {
 		return "", err
 	}
-	return token, s.PutRecord(ctx, tokenstore.Record{Claims: claims})
+	identity := &transport.Identity{}
+	if identity.Client, err = credentials.LoadClient(credentials.ClientSource{CAFile: s.source.CAFile, CAPEM: s.source.CAPEM, Token: token}); err != nil {
+		return "", err
+	}
+	if err := s.PutRecord(ctx, tokenstore.Record{Claims: claims}); err != nil {
+		return "", err
+	}
+	tokenstore.WaitUntilPropagated(ctx, transport.Dialer{Identity: identity}, s.memberAddresses)
+	return token, nil
 }
 
 // findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
