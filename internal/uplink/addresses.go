@@ -17,7 +17,8 @@ import (
 // Gossip gives a name to the first process that claims it, which may be a duplicate or a member of
 // a copy of the cluster. No message tells an idle cluster's copy from its successor, so a member dials
 // the addresses that the voters themselves state, and those of SuggestVoters if it reaches no leader.
-// Gossip's addresses apply only while none is stated.
+// Gossip's addresses apply only while none is stated. Once a voter's own replica has had a leader,
+// that replica states the addresses, and no announcement does.
 
 // leaderLossDelay is how long no leader must be known before the suggested address of an
 // unreachable voter is tried too. It outlasts a failover. All voters may have moved.
@@ -35,6 +36,8 @@ type statedAddresses struct {
 	encoded string
 	term    event.Term
 	byName  map[string]string
+	// isFromReplica is true after adoptReplicaAddresses.
+	isFromReplica bool
 	// suggested holds the addresses from SuggestVoters.
 	suggested map[string]string
 }
@@ -64,9 +67,19 @@ func (s *statedAddresses) replaceAddresses(encoded string) {
 func (c *Client) SetOrigin(voters []service.Endpoint, commit event.Tip) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stated.term == 0 {
+	if c.stated.term == 0 && !c.stated.isFromReplica {
 		c.stated.replaceAddresses(encodeVoterAddresses(voters))
 		c.seedCommit = commit
+		c.RefreshVoters()
+	}
+}
+
+// adoptReplicaAddresses takes encoded, a result of encodeVoterAddresses, from this voter's own replica.
+func (c *Client) adoptReplicaAddresses(encoded string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stated.isFromReplica = true; encoded != c.stated.encoded {
+		c.stated.replaceAddresses(encoded)
 		c.RefreshVoters()
 	}
 }
@@ -138,7 +151,7 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 	if term == 0 || term < c.stated.term || term == c.stated.term && voter != received.Leader {
 		return
 	}
-	hasChanged := received.voterAddresses != c.stated.encoded
+	hasChanged := !c.stated.isFromReplica && received.voterAddresses != c.stated.encoded
 	if c.stated.term = term; hasChanged {
 		c.stated.replaceAddresses(received.voterAddresses)
 	}

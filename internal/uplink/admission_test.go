@@ -85,9 +85,7 @@ func TestMemberWithoutLeaderIgnoresCopyThatGossipLists(t *testing.T) {
 	gateway := cluster.startGateway(t.Context())
 	duplicate.setCommit(cluster.voters["a"].getLeadership().Commit)
 	duplicate.electLeader("b")
-	for _, voter := range cluster.voters {
-		voter.stop()
-	}
+	cluster.stopVoters()
 	cluster.mutex.Lock()
 	cluster.endpoints = duplicate.listVoters()
 	cluster.mutex.Unlock()
@@ -99,6 +97,29 @@ func TestMemberWithoutLeaderIgnoresCopyThatGossipLists(t *testing.T) {
 	}
 	if warnings := gateway.ListWarnings(); len(warnings) != 3 || !strings.Contains(warnings[0], duplicate.listVoters()[0].Address) {
 		t.Errorf("the warnings are %q, expected the address of each of the copy's voters", warnings)
+	}
+}
+
+func TestVoterReturnsToAddressesOfItsOwnReplica(t *testing.T) {
+	t.Parallel()
+	cluster, original := newTestCluster(t), newTestCluster(t)
+	original.statedVoters.Store(new(original.listVoters()))
+	client := cluster.voters["b"].server.config.Client
+	cluster.statedVoters.Store(new(original.listVoters()))
+	waitUntil(t, "b dials the other cluster", func() bool { return slices.Equal(client.ListVoters(), original.listVoters()) })
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	waitUntil(t, "b has replaced each connection with one to its own cluster", func() bool {
+		voters := cluster.listVoters()
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		return !slices.ContainsFunc(voters, func(voter service.Endpoint) bool {
+			link := client.links[voter.Name]
+			return link.conn == nil || link.admission.latest.voterAddresses != encodeVoterAddresses(voters)
+		})
+	})
+	requireOffset(t, startAppend(client, "first"), 0)
+	if copyCount := original.voters["a"].copyCount.Load(); copyCount > 0 {
+		t.Errorf("the other cluster has received %d appends, expected none", copyCount)
 	}
 }
 

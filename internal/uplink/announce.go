@@ -36,6 +36,8 @@ func (s *Server) Announce() { s.leadershipChanged.Notify() }
 // Run sends announcements until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var broadcastTimer, groupTimer <-chan time.Time
+	// Announce does not report that a voter has moved.
+	addressTimer := time.Tick(forward.AnnouncementInterval)
 	isLeading, group := false, 0
 	s.Announce()
 	for {
@@ -61,6 +63,10 @@ func (s *Server) Run(ctx context.Context) {
 		case <-broadcastTimer:
 			broadcastTimer = nil
 			s.broadcastChange()
+		case <-addressTimer:
+			s.mutex.Lock()
+			s.refreshLatest()
+			s.mutex.Unlock()
 		case <-s.loadSurged:
 			s.measureLoad()
 			s.broadcastChange()
@@ -161,6 +167,10 @@ func (s *Server) refreshLatest() {
 	voters := s.config.Leader.ListVoters()
 	if s.latest.voterAddresses = encodeVoterAddresses(voters); s.latest.voterAddresses != previous.voterAddresses {
 		s.config.Client.SuggestVoters(voters)
+	}
+	hasChanged := s.latest.voterAddresses != previous.voterAddresses || s.latest.getLeaderTerm() != previous.getLeaderTerm()
+	if hasChanged && s.latest.getLeaderTerm() > 0 && s.latest.voterAddresses != "" {
+		s.config.Client.adoptReplicaAddresses(s.latest.voterAddresses)
 	}
 	s.latest.IsBusy = s.load.IsBusy() && s.latest.Leader == s.config.Identity.Name
 	s.latest.IsLeaderSilent = s.config.GetLeaderSilence() > leaderSilenceThreshold

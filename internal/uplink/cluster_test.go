@@ -47,6 +47,8 @@ type testVoter struct {
 	identity *transport.Identity
 	server   *Server
 	stop     func()
+	// stopped is closed once the voter has closed its listener and its connections.
+	stopped chan struct{}
 	// pause blocks every call into the voter while it is locked.
 	pause                        sync.RWMutex
 	copyCount, confirmationCount atomic.Int64
@@ -83,7 +85,7 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	c.endpoints[name[0]-'a'] = service.Endpoint{Name: name, Address: listener.Addr().String()}
 	c.mutex.Unlock()
 	ctx, cancel := context.WithCancel(c.t.Context())
-	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel}
+	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel, stopped: make(chan struct{})}
 	client := c.newClient(name)
 	_ = voter.identity.AdoptClusterID(clusterID)
 	client.SetLog(voter)
@@ -95,8 +97,28 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	c.voters[name] = voter
 	c.goroutines.Go(func() { voter.server.Run(ctx) })
 	c.goroutines.Go(func() {
+		defer close(voter.stopped)
 		transport.Serve(ctx, listener, voter.identity, transport.Handlers{transport.ChannelUplink: voter.serveConn})
 	})
+}
+
+// stopVoters returns when no voter serves. Their ports stay bound and reject every connection, so
+// that a voter of a concurrent test cannot answer there.
+func (c *testCluster) stopVoters() {
+	for _, endpoint := range c.listVoters() {
+		c.voters[endpoint.Name].stop()
+		<-c.voters[endpoint.Name].stopped
+		listener, err := net.Listen("tcp", endpoint.Address)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.t.Cleanup(func() { listener.Close() })
+		c.goroutines.Go(func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				socket.Close()
+			}
+		})
+	}
 }
 
 func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
