@@ -115,7 +115,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, er
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
 	var receipt Receipt
-	err := c.runQuery(ctx, func(current *session) error {
+	err := c.runLeaderQuery(ctx, func(current *session) error {
 		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: requestID})
 		receipt = reply.Receipt
 		return err

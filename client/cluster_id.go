@@ -16,7 +16,8 @@ import (
 func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	if err := c.runQuery(ctx, func(*session) error { return nil }); err != nil {
+	connect := func() error { return c.attemptQuery(ctx, c.view.verifyHistory, func(*session) error { return nil }) }
+	if err := c.runAttempts(ctx, c.queryRetries, connect); err != nil {
 		return "", err
 	}
 	return c.servers.identity.ClusterID().String(), nil

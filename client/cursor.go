@@ -94,7 +94,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 		}
 	}
 	if err = service.ValidateCursorName(write.Name); err == nil {
-		err = c.runQuery(ctx, attempt)
+		err = c.runLeaderQuery(ctx, attempt)
 	}
 	switch {
 	case err == nil:
@@ -108,5 +108,5 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 func (c *Client) queryDocument(ctx context.Context, request native.Request, document any) error {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	return c.runQuery(ctx, func(current *session) error { return current.requestDocument(ctx, request, document) })
+	return c.runLeaderQuery(ctx, func(current *session) error { return current.requestDocument(ctx, request, document) })
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,26 +16,45 @@ type acknowledgedAppend struct {
 	offset    Offset
 }
 
-// verifyLeader checks a server that follows another leader than the previous one did. That is
-// usually a successor, but may be the leader of a copy of the cluster, which has the same ID.
-// A move between servers with one leader costs no request, so a storm of reconnects adds no load.
+// verifier fails if the server behind current must not get the caller's request.
+type verifier func(ctx context.Context, current *session) error
+
+// verifyLeader checks, once for each session, that the server's leader has this client's history.
+// It precedes the first request that the leader answers. The leader's name and address are no
+// evidence, because a copy of the cluster may have the same, and a server may name no leader.
 func (v *view) verifyLeader(ctx context.Context, current *session) error {
-	v.mutex.Lock()
-	previous, lastAppend := v.leader, v.lastAppend
-	v.mutex.Unlock()
-	if current.leader == (service.Endpoint{}) || current.leader == previous {
+	if current.isLeaderVerified.Load() {
 		return nil
+	}
+	v.mutex.Lock()
+	lastAppend := v.lastAppend
+	v.mutex.Unlock()
+	// The lookup is first, because it waits for an election and fails without a quorum as an append does.
+	if err := lastAppend.verifyOffset(ctx, current); err != nil {
+		return err
 	}
 	if err := v.verifyHistory(ctx, current); err != nil {
 		return err
 	}
-	if err := lastAppend.verifyOffset(ctx, current); err != nil {
+	current.isLeaderVerified.Store(true)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.leader = cmp.Or(current.leader, v.leader)
+	return nil
+}
+
+// verifyReadSession involves the leader only if it has changed, so that follower reads need no quorum.
+func (v *view) verifyReadSession(ctx context.Context, current *session) error {
+	if err := v.verifyHistory(ctx, current); err != nil {
 		return err
 	}
 	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.leader = current.leader
-	return nil
+	previous := v.leader
+	v.mutex.Unlock()
+	if current.leader == (service.Endpoint{}) || current.leader == previous {
+		return nil
+	}
+	return v.verifyLeader(ctx, current)
 }
 
 func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) error {
@@ -50,7 +70,7 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 }
 
 // connectVerified opens a session that passes verify. It tries the other servers before it returns ErrHistoryMismatch.
-func (s *serverSet) connectVerified(ctx context.Context, preferredRole Role, verify func(context.Context, *session) error) (*session, error) {
+func (s *serverSet) connectVerified(ctx context.Context, preferredRole Role, verify verifier) (*session, error) {
 	mismatchedAddresses := map[string]bool{}
 	for {
 		opened, err := s.connectForRole(ctx, preferredRole)

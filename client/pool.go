@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,7 @@ func newSessionPool(servers *serverSet, view *view) *sessionPool {
 }
 
 func (p *sessionPool) loadAppendSession() *session {
-	if current := p.appendSession.Load(); current != nil && current.isUsable() {
+	if current := p.appendSession.Load(); current != nil && current.isLeaderVerified.Load() && current.isUsable() {
 		return current
 	}
 	return nil
@@ -50,22 +51,47 @@ func (p *sessionPool) getAppendSession(ctx context.Context) (*session, error) {
 		return current, nil
 	}
 	// The attempt outlives ctx, because other callers share it.
-	results := p.connecting.DoChan("", func() (any, error) {
-		if current := p.loadAppendSession(); current != nil {
-			return current, nil
-		}
-		opened, err := p.connectWatched(p.servers.ctx, service.RoleGateway)
-		if err != nil {
-			return opened, err
-		}
-		return p.adoptAppendSession(opened, nil), nil
-	})
+	results := p.connecting.DoChan("", func() (any, error) { return p.openAppendSession() })
 	select {
 	case result := <-results:
 		return result.Val.(*session), result.Err
 	case <-ctx.Done():
 		return nil, newConnectTimeoutError(ctx)
 	}
+}
+
+// openAppendSession returns a verified session. If the server refuses the verification as it would
+// an append, its session stays in the pool unverified, so that a retry costs no handshake.
+func (p *sessionPool) openAppendSession() (*session, error) {
+	var refusal error
+	verify := func(ctx context.Context, opened *session) error {
+		err := p.verifySession(ctx, opened, service.RoleGateway)
+		if errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrOverloaded) {
+			refusal = err
+			return nil
+		}
+		return err
+	}
+	current := p.appendSession.Load()
+	if current != nil && current.isUsable() && verify(p.servers.ctx, current) != nil {
+		p.servers.recordFailure(current.address)
+		current.close()
+	}
+	if current == nil || refusal == nil && !current.isUsable() {
+		if replacement := p.loadAppendSession(); replacement != nil {
+			return replacement, nil
+		}
+		opened, err := p.connectWatched(p.servers.ctx, service.RoleGateway, verify)
+		if err != nil {
+			return nil, err
+		}
+		current = p.adoptAppendSession(opened, nil)
+	}
+	if !current.isLeaderVerified.Load() {
+		p.reportError(current, refusal)
+		return nil, refusal
+	}
+	return current, nil
 }
 
 // adoptAppendSession returns the session for appends, which is opened unless a usable one differs from replaced.
@@ -81,46 +107,61 @@ func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
 		p.moveDelay = 0
 	}
 	opened.moveDelay, p.lastAppendOpenTime = p.moveDelay, opened.openTime
-	p.appendSession.Store(opened)
+	if previous := p.appendSession.Swap(opened); previous != nil && previous != replaced {
+		previous.retire() // An unverified session may still be usable.
+	}
 	return opened
 }
 
-// acquireReadSession returns a session for the caller alone, until releaseReadSession.
-func (p *sessionPool) acquireReadSession(ctx context.Context) (*session, error) {
+// acquireReadSession returns a session that passes verify, for the caller alone, until releaseReadSession.
+func (p *sessionPool) acquireReadSession(ctx context.Context, verify verifier) (*session, error) {
 	for {
 		select {
 		case idle := <-p.idleReadSessions:
 			// Without the second test, each idle connection to a hung server would cost a silence timeout.
-			if idle.isUsable() && !p.servers.hasFailedSince(idle.address, idle.openTime) {
+			if !idle.isUsable() || p.servers.hasFailedSince(idle.address, idle.openTime) {
+				idle.close()
+				continue
+			}
+			err := verify(ctx, idle)
+			if err == nil {
 				return idle, nil
 			}
-			idle.close()
+			if p.releaseReadSession(idle, err); !errors.Is(err, ErrHistoryMismatch) {
+				return nil, err
+			}
+			p.servers.recordFailure(idle.address)
 		default:
-			return p.connectWatched(ctx, service.RoleFollower)
+			return p.connectWatched(ctx, service.RoleFollower, func(ctx context.Context, opened *session) error {
+				if err := p.view.verifyReadSession(ctx, opened); err != nil {
+					return err
+				}
+				return verify(ctx, opened)
+			})
 		}
 	}
 }
 
 // connectWatched watches the session from before its verification, during which the server may also stall.
-func (p *sessionPool) connectWatched(ctx context.Context, preferredRole Role) (*session, error) {
+func (p *sessionPool) connectWatched(ctx context.Context, preferredRole Role, verify verifier) (*session, error) {
 	return p.servers.connectVerified(ctx, preferredRole, func(ctx context.Context, opened *session) error {
 		p.watchSession(opened, preferredRole)
-		return p.verifySession(ctx, opened, preferredRole)
+		return verify(ctx, opened)
 	})
 }
 
 func (p *sessionPool) verifySession(ctx context.Context, opened *session, preferredRole Role) error {
 	if preferredRole != service.RoleGateway {
-		if err := p.view.verifyHistory(ctx, opened); err != nil {
-			return err
-		}
-		return p.view.verifyLeader(ctx, opened)
+		return p.view.verifyReadSession(ctx, opened)
 	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	err := p.view.verifyLeader(ctx, opened)
-	if err != nil && ctx.Err() != nil {
+	switch {
+	case err != nil && ctx.Err() != nil:
 		return newConnectTimeoutError(ctx)
+	case errors.Is(err, ErrLagging) && opened.leader == (service.Endpoint{}):
+		return fmt.Errorf("%w: %s follows no leader: %w", ErrNoQuorum, opened.address, err)
 	}
 	return err
 }

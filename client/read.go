@@ -87,7 +87,13 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 		received = reply.Page
 		return c.view.observePage(received)
 	}
-	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, read) }); err != nil {
+	verify := func(ctx context.Context, current *session) error {
+		if request.Consistency == ConsistencyFollower || request.Consistency == ConsistencyDefault && current.role == service.RoleFollower {
+			return c.view.verifyHistory(ctx, current)
+		}
+		return c.view.verifyLeader(ctx, current)
+	}
+	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, verify, read) }); err != nil {
 		return Page{}, err
 	}
 	page, err := decodePage(received)
@@ -95,19 +101,17 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 	return page, err
 }
 
-// runQuery retries query on sessions whose history is verified.
-func (c *Client) runQuery(ctx context.Context, query func(*session) error) error {
-	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, query) })
+// runLeaderQuery retries query on sessions whose leader is verified.
+func (c *Client) runLeaderQuery(ctx context.Context, query func(*session) error) error {
+	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, c.view.verifyLeader, query) })
 }
 
-func (c *Client) attemptQuery(ctx context.Context, query func(*session) error) error {
-	current, err := c.sessions.acquireReadSession(ctx)
+func (c *Client) attemptQuery(ctx context.Context, verify verifier, query func(*session) error) error {
+	current, err := c.sessions.acquireReadSession(ctx, verify)
 	if err != nil {
 		return err
 	}
-	if err = c.view.verifyHistory(ctx, current); err == nil {
-		err = query(current)
-	}
+	err = query(current)
 	c.sessions.releaseReadSession(current, err)
 	return err
 }

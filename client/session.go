@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -45,6 +46,8 @@ type session struct {
 	moveDelay time.Duration
 	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
 	isHistoryVerified bool
+	// isLeaderVerified is set by verifyLeader. Until then the session carries no append or lookup.
+	isLeaderVerified atomic.Bool
 
 	mutex         sync.Mutex
 	lastID        native.CorrelationID

@@ -83,7 +83,7 @@ func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, delive
 	t := tail{client: c, filter: filter, deliver: deliver, nextOffset: from, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
-		err := c.attemptQuery(connectCtx, func(current *session) error {
+		err := c.attemptQuery(connectCtx, c.view.verifyHistory, func(current *session) error {
 			if err := c.checkPosition(connectCtx, current, t.nextOffset); err != nil {
 				return err
 			}
