@@ -7,6 +7,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [raft-core](raft-core.md): Raft with incarnations, so that a voter can recover from a lost disk
 - [freshness-marker](freshness-marker.md): How a restarted voter proves that its disk was not rolled back
+- [waits-at-peak-load](waits-at-peak-load.md): What Go clients wait under faults at peak load
 - [voter-identity](voter-identity.md): Two processes with one name, and directories from another history
 - [replicated-state](replicated-state.md): Cursors, tokens and archive records in the log, without offsets
 - [commit-stalls](commit-stalls.md): A majority that answers but cannot commit
