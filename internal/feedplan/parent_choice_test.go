@@ -159,3 +159,28 @@ func TestLeaderFeedsOnlyWhileEveryOtherVoterLags(t *testing.T) {
 	m.runFor(5 * time.Second)
 	requireEqual(t, m.listDisplaced(), nil)
 }
+
+func TestParentThatBecomesLeaderFeedsUntilReplaced(t *testing.T) {
+	m := startTree()
+	child := m.byName["f00"]
+	formerParent := child.selection.Parent
+	m.setLeader(formerParent.Source.Name)
+	m.applySelection(child, child.selector.SelectSubscriptions(m.now, m.getTopology(child), child.Progress))
+	requireEqual(t, child.selection.Parent, formerParent)
+	m.runFor(time.Second)
+	requireEqual(t, m.listDisplaced(), nil)
+
+	// The end of the replaced subscription does not affect its successor.
+	newParent := child.selection.Parent
+	child.selector.ObserveFailure(m.now, formerParent.ID)
+	requireEqual(t, child.selector.SelectSubscriptions(m.now, m.getTopology(child), child.Progress).Parent, newParent)
+}
+
+func TestClosedParentIsReplacedWithoutTimeout(t *testing.T) {
+	m := startTree()
+	child := m.byName["f00"]
+	child.selector.ObserveFailure(m.now, child.selection.Parent.ID)
+	selection := child.selector.SelectSubscriptions(m.now, m.getTopology(child), child.Progress)
+	requireEqual(t, selection.Parent, Subscription{})
+	requireEqual(t, selection.Candidate.Source, m.getTopology(child).RankParents()[1])
+}
