@@ -440,3 +440,28 @@ We read every removed or changed line of the tests and scenarios from `f52c558` 
 | The S3 test sets its wrong key after the cluster has formed | Necessary, because empty voters now wait for their archive. No assertion changed. |
 | The simulator's `acknowledgeAroundWipe`, `startElection`, truncation and takeover scripts | As strict: they hold back the real monitors or follow the new takeover, and keep their assertions. |
 | The handshake, file version, token lease, DNS sender and catch-up tests, and `servicetest.Log` | As strict: only fixtures changed |
+
+### After the fixes, at `9d6f5c7`
+
+| Finding | Fix |
+|---|---|
+| A copy with a late voter forwards appends to the original | `02d69b6`: a voter never states or suggests an inherited address. `f390323`: its uplink takes the addresses from its own replica. |
+| A Go client appends to a copy that it reached during an election | `9d6f5c7`: each session verifies the leader's history before its first append or lookup. |
+| An empty voter beside a fork stops the cluster | `6e862c5`: it had stored the fork's incarnations, and now ignores them ([voter-identity](voter-identity.md)). |
+| A resumed voter logs clock skew | `a2a7ae4`. It has a unit test, and the harness does not check it. |
+
+A model that wrote none of this code ran the whole harness once more, with one seed on a busy machine. All eight clusters passed, with 1.2 million acknowledged appends and 27 million served events.
+The schedules of the three defects each ran both plain and with TLS and an archive. The Go clients did reach the leaderless copy, and returned `ErrHistoryMismatch` there. The harness's gaps are as above.
+
+It also reviewed the replaced tests. It read the three scenarios without running them.
+
+| Changed test | Judgment |
+|---|---|
+| The feed's parent tests | Weaker: the tests of `feedplan` and `feed` passed when a member at once dropped a parent that became the leader, and when it ignored its parent's closed connection. Two added tests catch these mutations. |
+| `TestSuggestionLeadsToVotersThatHaveAllMoved` | As strict for the uplink: it fails if suggestions are ignored. It now supplies the suggestion itself, and **we found no test of `searchLostLeader`**, which supplies it from `--join`. Only that function's choice of a seed has one. |
+| `TestRunningForkWithHigherTermCapturesNoMember` | As strict: it expects a warning for each ignored address, and keeps its checks of the history. `TestLeaderOfForkWithHigherTermIsNotUsed` covers the former warning. |
+| `TestMemberWithoutLeaderIgnoresCopyThatGossipLists` | As strict: only its fixture changed, and it fails if the member dials gossip's addresses. |
+| The overload window's tests | As strict: the same loads and limits, and two more tests |
+| `TestSilentMemberIsDeclaredDead` | As strict: the member is now silent on TCP too, because one that answers there is alive. `TestBlockedUDPIsDiagnosed` covers that. |
+| `archive-small-disk-interrupted` | As strict: a larger gap forces the copy, and no expectation changed. |
+| `leader-pauses` and `leader-successor-pauses` | As strict for the new rule: exactly one more election, which must be a transfer, and the same limits |
