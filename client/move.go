@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
 	handshakeRoundTripCount = 4
 )
+
+var errComparisonObsolete = errors.New("the session recovered or ended before its comparison started")
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower.
 func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
@@ -87,6 +90,11 @@ func isSilent(suspect *session) bool {
 	return state.getPingSilence(clock.Now()) >= state.getPingTimeout()
 }
 
+// canBeSlower reports whether suspect is in use, and some other server could satisfy isSlower.
+func canBeSlower(suspect *session) bool {
+	return suspect.isUsable() && (isSilent(suspect) || suspect.getLiveness().lastRoundTrip > minRoundTripGain)
+}
+
 // isSlower reports whether suspect is still silent after a whole handshake with other, or answers
 // measurably later. One late ping proves nothing, because a lost segment also causes that.
 func isSlower(ctx context.Context, suspect, other *session) bool {
@@ -110,6 +118,15 @@ func isSlower(ctx context.Context, suspect, other *session) bool {
 // connectToAlternative expects the round trips that suspect had. It gives up a host whose kernel
 // does not answer in that time, which costs no handshake, so it gets past many dead hosts quickly.
 func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, preferredRole Role) (*session, error) {
+	select {
+	case s.comparisonSlots <- struct{}{}:
+		defer func() { <-s.comparisonSlots }()
+	case <-ctx.Done():
+		return nil, newConnectTimeoutError(ctx)
+	}
+	if !canBeSlower(suspect) {
+		return nil, errComparisonObsolete
+	}
 	candidates := slices.DeleteFunc(s.listCandidatesAwayFrom(preferredRole, suspect.address), func(known server) bool {
 		return known.address == suspect.address || !canSubstitute(known.role, preferredRole)
 	})

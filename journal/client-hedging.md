@@ -57,6 +57,22 @@ clients appended every 3 s on average. Each cell is the worst wait in ms of one 
 The machine was busier during the first and the last column. On links with 1% loss each way, round trips of 80 to 120 ms gave 83 dials and 1 hedge in 99,393 appends.
 Round trips of 160 to 240 ms gave 233 dials and 1 hedge in 99,948. Those dials include the one comparison of each client whose round trips exceed 150 ms.
 
+## Thousands of clients in one process
+
+At peak load, 9,000 clients share one process with 12 threads. When it fell behind, every ping was late, so every client started a comparison. Their short connect timeouts
+expired too, and each tried one candidate after another: over 20,000 dials a second, which kept the process saturated. With comparisons disabled, `leader-pauses-once` passed.
+
+Now at most 256 comparisons of a process dial at once, and one whose session has recovered meanwhile does not dial. Each cell is one run with `--peak --secure` on 32 cores.
+
+| Limit | `leader-pauses-once`: dials after connecting, added wait | `gateway-host-paused`: added wait | `zone-vanishes`: added wait |
+|---|---|---|---|
+| None | 430,000, no recovery in 28 s | No recovery, in an earlier run | No recovery, in an earlier run |
+| 64 | 2,700, 1.3 s | 0.79 s | 6.7 s |
+| 256 | 5,400, 1.5 s | 0.77 s | Not run |
+
+We chose 256, because a limit also queues the moves that are needed. It does not remove every overload. With a limit of 64, one run of `leader-killed` on a contended host
+fell behind before its fault and did not recover: it had 300,000 goroutines, and made 50,000 retries and 2,000 dials a second. The generator does not bound its calls in flight.
+
 ## The duplicate flag
 
 `Duplicate` is false if any answered copy says so. A duplicate receipt from the abandoned server waits for the hedge, which may be what stored the append. The opposite case
