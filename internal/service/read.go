@@ -50,7 +50,7 @@ func (r ReadRequest) Normalize() (ReadRequest, error) {
 	}
 	r.Limit = min(r.Limit, MaxPageEvents)
 	// Outside this range UnixNano overflows, and a time in the year 9999 would select old events.
-	earliest, latest := time.Unix(0, 0), time.Unix(0, math.MaxInt64)
+	earliest, latest := time.Unix(0, 0).UTC(), time.Unix(0, math.MaxInt64).UTC()
 	if r.Since.After(latest) {
 		r.Since = latest
 	} else if !r.Since.IsZero() && r.Since.Before(earliest) {

@@ -16,7 +16,11 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const markerVersion = 1
+const (
+	markerVersion = 1
+	// releasedFieldCount is the number of fields in a marker of release v0.1.0, which has no directory hash.
+	releasedFieldCount = 7
+)
 
 // marker is a lower bound on what a verified voter's disk holds.
 type marker struct {
@@ -43,10 +47,12 @@ type marker struct {
 func (m *marker) encode() []byte {
 	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
 	encoder.PutUint8(markerVersion)
-	for _, value := range [...]uint64{
-		m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum),
-		m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash,
-	} {
+	values := []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum),
+		m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash}
+	if m.directoryHash == 0 {
+		values = values[:releasedFieldCount]
+	}
+	for _, value := range values {
 		encoder.PutUint64(value)
 	}
 	return encoder.Buffer
@@ -67,6 +73,9 @@ func decodeMarker(payload []byte) (marker, error) {
 	if decoder.Len() > 0 {
 		decoded.directoryHash, decoded.clusterHash, decoded.incarnationNumber = decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64()
 		decoded.stateHash, decoded.nextStateHash = decoder.ReadUint64(), decoder.ReadUint64()
+		if decoded.directoryHash == 0 {
+			decoder.Failf("the marker has a directory hash of 0")
+		}
 	}
 	return decoded, decoder.Finish()
 }
