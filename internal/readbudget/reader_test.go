@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, codec event.Codec, batchCount, eventsPerBatch int) *fixture {
+	// Pooled zstd codecs hold channels, which another bubble may not use. Two collections empty a sync.Pool.
+	t.Cleanup(func() {
+		runtime.GC()
+		runtime.GC()
+	})
 	f := &fixture{t: t, log: servicetest.NewLog(), memory: &budget.Budget{Limit: limitBytes, Granularity: budget.UnreservedBytes, EvictionAge: time.Second}}
 	f.log.Codec, f.endOffset = codec, event.Offset(batchCount*eventsPerBatch)
 	events := slices.Repeat([]event.Event{{Key: []byte("k"), Data: make([]byte, eventBytes)}}, eventsPerBatch)
