@@ -90,6 +90,9 @@ func (r *run) planCluster() localcluster.Config {
 			r.abort(err)
 			return member.Command
 		}
+		if !r.scenario.interceptsFsync() {
+			return member.Command
+		}
 		return r.disks[member.Name].injector.WrapCommand(member.Command)
 	}
 	return config

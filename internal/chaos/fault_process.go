@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
@@ -77,6 +78,9 @@ var permitExits = applyToEach(func(r *run, member localcluster.Member) error {
 
 func setFsyncMode(mode fsyncfault.Mode) memberAction {
 	return applyToEach(func(r *run, member localcluster.Member) error {
+		if !r.scenario.interceptsFsync() {
+			return fmt.Errorf("the scenario %s injects an fsync fault, and lacks hasFsyncFaults", r.scenario.Name)
+		}
 		r.disks[member.Name].injector.SetMode(mode)
 		return nil
 	})

@@ -52,6 +52,8 @@ type Scenario struct {
 	hasSharedHosts bool
 	// usesClients sends the load through Go clients with default settings, unless Config.Protocol is set.
 	usesClients bool
+	// hasFsyncFaults must be set beside usesClients if a step stalls or fails fsync.
+	hasFsyncFaults bool
 	// minFollowerCount and minGatewayCount raise the counts of Config.
 	minFollowerCount, minGatewayCount int
 	// hasMemoryDisks puts each data directory on its own tmpfs, which fillDisk needs.
@@ -68,6 +70,15 @@ func (s Scenario) addTarget(target Target) Scenario {
 	s.Targets = append(slices.Clip(s.Targets), target)
 	return s
 }
+
+func (s Scenario) allowFsyncFaults() Scenario {
+	s.hasFsyncFaults = true
+	return s
+}
+
+// interceptsFsync is false for most loads of Go clients. An intercepted call waits for a goroutine of this
+// process, so the clients' runnable goroutines would delay every commit, and each delay would add more of them.
+func (s Scenario) interceptsFsync() bool { return !s.usesClients || s.hasFsyncFaults }
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {

@@ -27,7 +27,7 @@ var failoverScenarios = []Scenario{
 		},
 	},
 	newLeaderChangeScenario("leader-disk-hangs", "The leader's fsync never returns, and it transfers leadership.", 100,
-		injectFault(stallFsync, firstLeader), expectOutcome(service.OutcomeTransferred), expectFsyncFaults(firstLeader)),
+		injectFault(stallFsync, firstLeader), expectOutcome(service.OutcomeTransferred), expectFsyncFaults(firstLeader)).allowFsyncFaults(),
 	{
 		Name:        "leader-pauses",
 		Description: "The current leader is paused for 900 ms, three times. The second pause causes a transfer.",
