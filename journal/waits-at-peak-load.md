@@ -31,3 +31,11 @@ A pause still adds 1,047 ms and delays 83,000 appends, because the leader drains
 |---|---|---|
 | v0.1.0 | 33.8, 120.3, 31.5, 19.4 | 22, 66, 29, 6 |
 | 5a0d088, with source proofs, token leases and the shared node | 148.0, 23.6, 24.2, 18.6 | 169, 9, 20, 9 |
+
+Three more pairs, on a machine that other work had just used, gave 9, 31 and 16 ms for v0.1.0 against 48, 109 and 13 ms for c225701. With 85 to 155 withheld CPU-seconds the medians were
+137 against 89 ms. Five pairs on a quiet host then showed no difference beyond the noise, and 1% more CPU:
+
+| Commit | p99 of each run, ms | Withheld CPU-seconds |
+|---|---|---|
+| v0.1.0 | 14.8, 13.6, 11.1, 11.2, 10.7 | 1.3, 2.9, 0.7, 0.2, 0.3 |
+| 7d2cad9 | 15.7, 13.7, 11.6, 10.5, 11.3 | 5.9, 2.3, 0.4, 0.2, 0.2 |
