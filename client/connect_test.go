@@ -70,34 +70,3 @@ func TestSilentServerRanksLastWithoutAHedgeSlot(t *testing.T) {
 		}
 	})
 }
-
-func TestComparisonWithoutASlotDoesNotDial(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		servers := newServerSet(t.Context(), Config{Servers: []string{"127.0.0.1:0"}})
-		if servers.comparisonSlots != comparisonSlots {
-			t.Error("newServerSet does not use the process's comparisonSlots")
-		}
-		servers.comparisonSlots = make(chan struct{})
-		suspect := new(session)
-		suspect.watchdog.liveness = newLiveness(time.Hour)
-		suspect.watchdog.recordRoundTrip(time.Second)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := servers.connectToAlternative(ctx, suspect, "")
-		if dialCount := servers.counters.dials.Load(); !errors.Is(err, context.DeadlineExceeded) || dialCount != 0 {
-			t.Errorf("connectToAlternative returned %v after %d dials, expected a deadline error and 0", err, dialCount)
-		}
-	})
-}
-
-func TestComparisonOfARecoveredSessionReleasesItsSlot(t *testing.T) {
-	servers := newServerSet(t.Context(), Config{Servers: []string{"127.0.0.1:0"}})
-	servers.comparisonSlots = make(chan struct{}, 1)
-	suspect := new(session)
-	suspect.watchdog.liveness = newLiveness(time.Hour)
-	suspect.watchdog.recordRoundTrip(time.Millisecond)
-	_, err := servers.connectToAlternative(t.Context(), suspect, "")
-	if heldCount := len(servers.comparisonSlots); !errors.Is(err, errComparisonObsolete) || heldCount != 0 {
-		t.Errorf("connectToAlternative returned %v and holds %d slots, expected errComparisonObsolete and 0", err, heldCount)
-	}
-}

@@ -23,8 +23,8 @@ const (
 var (
 	roundTripBounds = phi.Bounds{MinTimeout: 60 * time.Millisecond, MaxTimeout: time.Second, Threshold: 5}
 	// These bound the silence that starts a ping. It grows while pings are answered and calls are
-	// not, as with a slow leader or an idle tail.
-	appendPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 100 * time.Millisecond}
+	// not, as with a slow leader or an idle tail. A ping costs a gateway nearly as much as an append.
+	appendPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 400 * time.Millisecond}
 	readPingDelays   = backoff.Policy{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
 )
 
@@ -74,6 +74,9 @@ func newLiveness(silenceTimeout time.Duration) liveness {
 // startWaiting records a call on an idle session. It reports whether to send a ping with the call,
 // without which a timeout that noise has raised would never fall.
 func (l *liveness) startWaiting(now clock.Instant) (needsSample bool) {
+	if now.Sub(l.silentSince) >= sampleInterval {
+		l.pingDelay = l.pingDelays.Min
+	}
 	l.silentSince, l.periodicPingAt = now, now.Add(l.silenceTimeout/pingsPerSilenceTimeout)
 	return !l.isPingOutstanding && l.lastRoundTrip > 0 && l.roundTrips.GetTimeout() > roundTripBounds.MinTimeout && now.Sub(l.pingedAt) >= sampleInterval
 }

@@ -118,8 +118,21 @@ func TestSlowLeaderCausesFewPingsAndNoComparison(t *testing.T) {
 	for _, leaderDelay := range []time.Duration{70 * time.Millisecond, 900 * time.Millisecond, 5 * time.Second} {
 		s := newSimulatedSession(newRoundTrips(2*time.Millisecond, time.Millisecond))
 		s.runCalls(100, 0, leaderDelay)
-		if maxPingCount := int(100*leaderDelay/appendPingDelays.Max) + 1; s.comparisonCount != 0 || s.pingCount > maxPingCount {
+		if maxPingCount := min(int(100*leaderDelay/(100*time.Millisecond))+1, int(100*leaderDelay/appendPingDelays.Max)+50); s.comparisonCount != 0 || s.pingCount > maxPingCount {
 			t.Errorf("a leader delay of %s caused %d comparisons and %d pings, expected 0 and at most %d", leaderDelay, s.comparisonCount, s.pingCount, maxPingCount)
+		}
+	}
+}
+
+func TestDetectionIsEarlyAgainAfterASlowLeader(t *testing.T) {
+	for name, idleTime := range map[string]time.Duration{"busy": 0, "idle": sampleInterval} {
+		s := newSimulatedSession(newRoundTrips(2*time.Millisecond, time.Millisecond))
+		if s.runCall(0, 5*time.Second); idleTime == 0 {
+			s.runCalls(3, 0, 15*time.Millisecond)
+		}
+		s.getRoundTrip = newRoundTrips(time.Hour, 0)
+		if delay := s.runCall(idleTime, 0); delay == 0 || delay > 120*time.Millisecond {
+			t.Errorf("the %s session's detection took %s, expected at most 120ms", name, delay)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
 	handshakeRoundTripCount = 4
 )
-
-var errComparisonObsolete = errors.New("the session recovered or ended before its comparison started")
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower.
 func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
@@ -118,15 +115,6 @@ func isSlower(ctx context.Context, suspect, other *session) bool {
 // connectToAlternative expects the round trips that suspect had. It gives up a host whose kernel
 // does not answer in that time, which costs no handshake, so it gets past many dead hosts quickly.
 func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, preferredRole Role) (*session, error) {
-	select {
-	case s.comparisonSlots <- struct{}{}:
-		defer func() { <-s.comparisonSlots }()
-	case <-ctx.Done():
-		return nil, newConnectTimeoutError(ctx)
-	}
-	if !canBeSlower(suspect) {
-		return nil, errComparisonObsolete
-	}
 	candidates := slices.DeleteFunc(s.listCandidatesAwayFrom(preferredRole, suspect.address), func(known server) bool {
 		return known.address == suspect.address || !canSubstitute(known.role, preferredRole)
 	})
@@ -140,10 +128,16 @@ func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, 
 	}
 	roundTrips := suspect.getLiveness().roundTrips
 	timeout, mean := roundTrips.GetTimeout(), roundTrips.GetMean()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return s.raceConnections(ctx, connectionRace{
 		candidates: candidates,
 		hedgeDelay: timeout + handshakeRoundTripCount*mean,
 		open: func(ctx context.Context, address string) (*session, error) {
+			if !canBeSlower(suspect) {
+				cancel()
+				return nil, ctx.Err()
+			}
 			return s.openDataSession(ctx, address, preferredRole, timeout/2+mean)
 		},
 		recordFailure: func(string) {},

@@ -64,7 +64,6 @@ type serverSet struct {
 	silenceTimeout   time.Duration
 	disableDiscovery bool
 	hedgeSlots       chan struct{}
-	comparisonSlots  chan struct{}
 	// identity pins the ID of the first cluster that the client exchanges data with.
 	identity transport.Identity
 	resolver transport.Resolver
@@ -83,10 +82,7 @@ type serverSet struct {
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
-	set := &serverSet{
-		ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery,
-		hedgeSlots: hedgeSlots, comparisonSlots: comparisonSlots,
-	}
+	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, hedgeSlots: hedgeSlots}
 	for _, address := range config.Servers {
 		if set.findLocked(address) == nil {
 			set.servers = append(set.servers, server{address: address, isConfigured: true})

@@ -40,7 +40,7 @@ type watchdog struct {
 	// pingStartBytes is the sum of the stream's acknowledged and received bytes when that ping was queued.
 	pingStartBytes                   uint64
 	acknowledgedBytes, receivedBytes uint64
-	isPingBehindConsumer             bool
+	isPingDelayedLocally             bool
 }
 
 // setComparison sets what the session does when its server is suspected.
@@ -121,7 +121,7 @@ func (s *session) queuePingLocked(now clock.Instant) {
 	w := &s.watchdog
 	progress := s.conn.GetStreamProgress()
 	w.recordPing(now)
-	w.acknowledgedBytes, w.receivedBytes, w.isPingBehindConsumer = progress.AcknowledgedBytes, progress.ReceivedBytes, false
+	w.acknowledgedBytes, w.receivedBytes, w.isPingDelayedLocally = progress.AcknowledgedBytes, progress.ReceivedBytes, false
 	w.pingStartBytes = progress.AcknowledgedBytes + progress.ReceivedBytes
 	s.enqueuePingLocked(progress.WrittenBytes)
 }
@@ -146,11 +146,13 @@ func (s *session) observeProgressLocked(now clock.Instant) {
 	}
 	isUploading := progress.AcknowledgedBytes != w.acknowledgedBytes &&
 		(progress.AcknowledgedBytes < w.pingEndPosition || w.acknowledgedBytes+maxSampleBytes < w.pingEndPosition)
-	if isUploading || progress.ReceivedBytes != w.receivedBytes || isInHandler {
+	// The server cannot be late with a ping that this process has yet to write, or with a reply that it has yet to read.
+	isUnwritten := progress.WrittenBytes == progress.AcknowledgedBytes && progress.WrittenBytes < w.pingEndPosition && s.conn.QueuedBytes() > 0
+	if isUploading || progress.ReceivedBytes != w.receivedBytes || isInHandler || isUnwritten || progress.UnreadBytes > 0 {
 		w.silentSince = now
 	}
 	w.acknowledgedBytes, w.receivedBytes = progress.AcknowledgedBytes, progress.ReceivedBytes
-	w.isPingBehindConsumer = w.isPingBehindConsumer || isInHandler
+	w.isPingDelayedLocally = w.isPingDelayedLocally || isInHandler || isUnwritten
 }
 
 // finishPingLocked detects a server that answers pings but not requests. The ping's reply proves
@@ -167,8 +169,11 @@ func (s *session) finishPingLocked() error {
 			return fmt.Errorf("the server did not answer a request within its timeout of %s", call.timeout)
 		}
 	}
-	isBehindTraffic := w.pingEndPosition+s.conn.GetStreamProgress().ReceivedBytes > w.pingStartBytes+maxSampleBytes
-	w.recordPingReply(clock.FromTime(now), isBehindTraffic || w.isPingBehindConsumer)
+	progress := s.conn.GetStreamProgress()
+	isBehindTraffic := w.pingEndPosition+progress.ReceivedBytes > w.pingStartBytes+maxSampleBytes
+	// The reply has waited for this process at least since the last data arrived.
+	w.excludePause(clock.FromTime(now), progress.ReceiveIdleTime)
+	w.recordPingReply(clock.FromTime(now), isBehindTraffic || w.isPingDelayedLocally)
 	if w.canCompare() && w.takeSlowComparison(clock.FromTime(now)) {
 		s.startComparisonLocked()
 	}

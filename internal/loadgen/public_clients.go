@@ -18,6 +18,8 @@ const (
 	configuredServerCount = 3
 	// maxIdleCallerCount exceeds the calls that a shard has in flight without a fault.
 	maxIdleCallerCount = 512
+	// maxInFlightLoad bounds a shard's calls in flight, as a duration of its load. It exceeds the longest tolerated pause of a leader.
+	maxInFlightLoad = 1500 * time.Millisecond
 )
 
 // callerPool runs the blocking calls of a shard's public clients. It reuses goroutines, because a
@@ -25,6 +27,7 @@ const (
 type callerPool struct {
 	operations chan operation
 	idleCount  atomic.Int32
+	callCount  atomic.Int64
 }
 
 // createClients gives each producer of s a Go client with default settings. Its servers are the
@@ -58,16 +61,18 @@ func (p *producer) connectClient() {
 }
 
 // runClients is run for a shard of public clients. It starts each call at its arrival, whether
-// or not earlier ones have returned.
+// or not earlier ones have returned. Beyond maxInFlightLoad, arrivals wait in the backlog, which counts as latency.
 func (s *shard) runClients() {
 	pool := &callerPool{operations: make(chan operation)}
 	defer close(pool.operations)
 	var due []operation
+	maxCallCount := maxIdleCallerCount + int(s.getRate()*maxInFlightLoad.Seconds())
 	for isDone := false; !isDone; {
 		s.mutex.Lock()
 		now, endTime := clock.Now(), s.generator.getEndTime()
 		s.admitDueOperations(now, endTime)
-		due, s.backlog = s.backlog, due[:0]
+		due = s.takeBacklog(due[:0], maxCallCount-int(pool.callCount.Load()), now)
+		pool.callCount.Add(int64(len(due)))
 		isDone = now >= endTime && s.openCount == 0
 		s.mutex.Unlock()
 		for _, current := range due {
@@ -85,10 +90,27 @@ func (s *shard) runClients() {
 	}
 }
 
+// takeBacklog moves up to maxCount operations to due, and fails those that have waited for Config.Timeout.
+func (s *shard) takeBacklog(due []operation, maxCount int, now clock.Instant) []operation {
+	emptyBacklog := s.backlog[:0]
+	for ; len(s.backlog) > 0; s.backlog = s.backlog[1:] {
+		if current := s.backlog[0]; now.Sub(current.intendedTime) > s.generator.config.Timeout {
+			s.completeOperation(current, infiniteLatency)
+		} else if len(due) < maxCount {
+			due = append(due, current)
+		} else {
+			return due
+		}
+	}
+	s.backlog = emptyBacklog
+	return due
+}
+
 func (s *shard) runCaller(pool *callerPool, current operation) {
 	var buffer eventBuffer
 	for isOpen := true; isOpen; pool.idleCount.Add(-1) {
 		s.finishCall(current, s.callClient(current, &buffer))
+		pool.callCount.Add(-1)
 		if isOpen = pool.idleCount.Add(1) <= maxIdleCallerCount; isOpen {
 			current, isOpen = <-pool.operations
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -72,4 +73,8 @@ func (c *Conn) Abort() {
 // StreamProgress holds the byte counters of a connection.
 type StreamProgress struct {
 	WrittenBytes, AcknowledgedBytes, ReceivedBytes uint64
+	// UnreadBytes is the part of ReceivedBytes that this process has yet to read.
+	UnreadBytes int
+	// ReceiveIdleTime is the time since the kernel last received data, to within its tick, or 0 if that is unknown.
+	ReceiveIdleTime time.Duration
 }

@@ -3,10 +3,13 @@ package transport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -14,12 +17,30 @@ import (
 const fallbackDelay = 300 * time.Millisecond
 
 func (d Dialer) connectAddress(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: d.ConnectTimeout}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialer := net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+		// net.Dialer.Timeout would also fail a connect that has completed while this process waited for CPU.
+		if d.ConnectTimeout > 0 {
+			time.AfterFunc(d.ConnectTimeout, func() {
+				if !isConnected(raw) {
+					cancel(os.ErrDeadlineExceeded)
+				}
+			})
+		}
+		if d.SourceIP == nil {
+			return nil
+		}
+		return deferPortSelection(network, address, raw)
+	}}
 	if d.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
-		dialer.Control = deferPortSelection
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, os.ErrDeadlineExceeded) {
+		return nil, fmt.Errorf("connect to %s within %s: %w", address, d.ConnectTimeout, cause)
+	}
+	return socket, err
 }
 
 // connectHost connects to the known addresses of a host name at once. If the lookup that runs

@@ -90,16 +90,28 @@ func (c *Conn) writeDescriptor(descriptor uintptr) (isDone bool) {
 func (c *Conn) GetStreamProgress() (progress StreamProgress) {
 	_ = c.raw.Control(func(descriptor uintptr) {
 		unacknowledgedBytes, queueError := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		unreadBytes, unreadError := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
 		info, infoError := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if queueError == nil && infoError == nil {
+		if queueError == nil && unreadError == nil && infoError == nil {
 			progress = StreamProgress{
 				WrittenBytes:      info.Bytes_acked + uint64(unacknowledgedBytes),
 				AcknowledgedBytes: info.Bytes_acked,
 				ReceivedBytes:     info.Bytes_received,
+				UnreadBytes:       unreadBytes,
+				ReceiveIdleTime:   time.Duration(info.Last_data_recv) * time.Millisecond,
 			}
 		}
 	})
 	return progress
+}
+
+// isConnected reports whether the kernel has completed the connect of raw.
+func isConnected(raw syscall.RawConn) (hasPeer bool) {
+	_ = raw.Control(func(descriptor uintptr) { // Fails only on a closed socket.
+		_, err := unix.Getpeername(int(descriptor))
+		hasPeer = err == nil
+	})
+	return hasPeer
 }
 
 // deferPortSelection lets connect choose the local port. A plain bind reserves a port for all

@@ -48,5 +48,8 @@ func (c *Conn) GetStreamProgress() StreamProgress {
 	return StreamProgress{WrittenBytes: writtenBytes, AcknowledgedBytes: writtenBytes, ReceivedBytes: c.platform.receivedBytes.Load()}
 }
 
+// isConnected cannot ask the kernel, so a connect times out by this process's clock alone.
+func isConnected(syscall.RawConn) bool { return false }
+
 // deferPortSelection needs a socket option that only Linux has.
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
