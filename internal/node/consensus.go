@@ -83,7 +83,7 @@ func (c *Consensus) IsFromLeader(message *raft.Message) bool {
 func (c *Consensus) Step(now clock.Instant, message *raft.Message) {
 	// A batch that an exited leader left in a socket would lengthen this log after a pre-vote was
 	// granted, and that campaign would then time out. A live leader resends it after its next heartbeat.
-	if message.Kind == raft.KindAppend && c.Monitor.HasLeaderExited(message.Term) {
+	if (message.Kind == raft.KindAppend || message.Kind.IsForwarding()) && c.Monitor.HasLeaderExited(message.Term) {
 		return
 	}
 	c.Replica.Step(now, message)

@@ -17,6 +17,9 @@ func (c *Consensus) applyMeasurements(now clock.Instant) {
 	if !c.Summary.IsServing || c.Summary.IsTransferring {
 		return
 	}
+	if c.Policy.IsQueueing() {
+		c.Replica.ReportQueueing(now)
+	}
 	var isSlow [raft.MaxVoters]bool
 	for _, comparison := range c.Policy.ListSlowVoters() {
 		isSlow[comparison.Slow] = true
@@ -37,7 +40,7 @@ func (c *Consensus) updatePolicy(effects *Effects) {
 	if current.IsServing != effects.Previous.IsServing {
 		c.Policy.SetLeading(current.IsServing)
 	}
-	c.Policy.ObserveCommit(effects.Committed)
+	c.Policy.ObserveCommit(effects.Committed, c.Replica.CountDirectRoutes())
 	effects.Probes = c.Policy.TakeProbes()
 }
 

@@ -31,10 +31,12 @@ type Limits struct {
 	ResendBytes int64
 	// BacklogBytes bounds the batches that wait for the local disk.
 	BacklogBytes int64
+	// CongestionBytes is the least that a leader has in flight, to all voters, when it starts to use forwarders.
+	CongestionBytes int64
 }
 
 // DefaultLimits suit a link of 1 Gbit/s or more.
-var DefaultLimits = Limits{MessageBytes: 1 << 20, WindowBytes: 16 << 20, ResendBytes: 16 << 20, BacklogBytes: 384 << 20}
+var DefaultLimits = Limits{MessageBytes: 1 << 20, WindowBytes: 16 << 20, ResendBytes: 16 << 20, BacklogBytes: 384 << 20, CongestionBytes: 1 << 20}
 
 // Config is fixed for the life of a Replica.
 type Config struct {

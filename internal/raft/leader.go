@@ -26,6 +26,10 @@ type leading struct {
 	transfer    transfer
 	// isSlow marks the voters that succeed only if no other can.
 	isSlow [MaxVoters]bool
+	// samples is indexed by age in periodic heartbeats.
+	samples    [sampleCount]replicationSample
+	congestion congestion
+	fanOut     fanOut
 }
 
 func (r *Replica) becomeLeader() {
@@ -33,6 +37,10 @@ func (r *Replica) becomeLeader() {
 	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1, unblockedAt: r.now, transfer: transfer{fitAt: r.now}}
 	for _, id := range r.peerIDs {
 		r.resetProgress(id)
+		r.leading.fanOut.routes[id].forwarder = NoVoter
+	}
+	for age := range r.leading.samples {
+		r.leading.samples[age] = r.takeSample()
 	}
 	r.addNotice(NoticeElected, NoVoter)
 	// The nonce's low bits in place of a time make the checksum chains of different clusters differ.
@@ -122,6 +130,9 @@ func (r *Replica) tickLeader() {
 	r.tickCommitStall()
 	if r.now >= r.leading.heartbeatAt {
 		r.leading.heartbeatAt = r.now.Add(HeartbeatInterval - TickInterval/2)
+		r.updateCongestion()
+		r.detectStalledRoutes()
+		r.updateRoutes()
 		for _, id := range r.peerIDs {
 			r.probeForLoss(id)
 		}

@@ -34,7 +34,14 @@ const (
 	KindHeartbeatReply
 	// KindResign ends the sender's leadership, and may name a Successor.
 	KindResign
+	// KindForwardRequest is a KindAppend for Peer without its batches, which end at End.
+	KindForwardRequest
+	// KindForwardedAppend is that request with the batches. Peer sends it, and the sender's fields still describe the leader.
+	KindForwardedAppend
 )
+
+// IsForwarding reports whether messages of this kind have Peer and End, and so need wire.Version2.
+func (k MessageKind) IsForwarding() bool { return k == KindForwardRequest || k == KindForwardedAppend }
 
 // isFromFencedSender reports whether only fenced voters send this kind. Any voter may send a KindCopyReply.
 func (k MessageKind) isFromFencedSender() bool { return k > KindCopyReply }
@@ -71,6 +78,8 @@ const (
 	FlagOwner
 	// FlagNameInUse, on KindAskReply, means that the sender hears another process that owns the receiver's name.
 	FlagNameInUse
+	// FlagForwarding, on every message, means that the sender knows the forwarding kinds. Release v0.1.0 does not.
+	FlagForwarding
 )
 
 // Has reports whether flag is set.
@@ -112,6 +121,17 @@ type Message struct {
 	// Batches extend the log that ends at Previous.
 	Previous event.Tip
 	Batches  []event.Batch
+	// Peer and End are encoded only if Kind.IsForwarding.
+	Peer VoterID
+	End  event.Tip
+}
+
+// GetLastHop returns the voter on whose connection the message arrives.
+func (m *Message) GetLastHop() VoterID {
+	if m.Kind == KindForwardedAppend {
+		return m.Peer
+	}
+	return m.From
 }
 
 // Encode writes the fields in declaration order, except Batches: the frame holds their
@@ -134,6 +154,10 @@ func (m *Message) Encode(encoder *wire.Encoder) {
 	encoder.PutUint8(m.Rank)
 	encoder.PutUint8(uint8(m.Successor))
 	m.Previous.Encode(encoder)
+	if m.Kind.IsForwarding() {
+		encoder.PutUint8(uint8(m.Peer))
+		m.End.Encode(encoder)
+	}
 }
 
 // DecodeMessage reads an encoded message and verifies the batches that follow it, which alias payload.
@@ -157,6 +181,9 @@ func DecodeMessage(payload []byte) (Message, error) {
 		Rank:           decoder.ReadUint8(),
 		Successor:      VoterID(decoder.ReadUint8()),
 		Previous:       event.DecodeTip(decoder),
+	}
+	if message.Kind.IsForwarding() {
+		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeTip(decoder)
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
 	if err != nil {

@@ -48,21 +48,25 @@ func (r *Replica) canServe(index event.Index) bool {
 	return index >= r.log.base.Index && r.log.countBytes(index, r.log.commitIndex) <= r.config.Limits.ResendBytes
 }
 
-// sendNewBatches sends new batches as far as the window allows.
+// sendNewBatches sends new batches as far as the window allows, also to the voters for which id forwards.
 func (r *Replica) sendNewBatches(id VoterID) {
 	p, limits := &r.leading.progress[id], &r.config.Limits
 	p.isLagging = p.isLagging || !r.canServe(p.sentIndex)
-	for !p.isLagging && p.sentIndex < r.log.getLastIndex() && r.log.countBytes(p.windowStart, p.sentIndex) < limits.WindowBytes {
-		batches := r.log.listBatches(p.sentIndex, r.log.getLastIndex(), limits.MessageBytes)
-		r.sendMessage(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex), Batches: batches})
-		p.sentIndex += event.Index(len(batches))
+	lastIndex := r.getSendLimit(id)
+	for !p.isLagging && p.sentIndex < lastIndex && r.log.countBytes(p.windowStart, p.sentIndex) < limits.WindowBytes {
+		r.sendAppend(id, r.log.listBatches(p.sentIndex, lastIndex, limits.MessageBytes))
+	}
+	for _, receiver := range r.peerIDs {
+		if r.GetForwarder(receiver) == id {
+			r.sendNewBatches(receiver)
+		}
 	}
 }
 
 func (r *Replica) sendEmptyAppend(id VoterID) {
 	p := &r.leading.progress[id]
 	if p.isLagging = p.isLagging || !r.canServe(p.sentIndex); !p.isLagging {
-		r.sendMessage(id, Message{Kind: KindAppend, Round: p.epoch, Previous: r.log.getTip(p.sentIndex)})
+		r.sendAppend(id, nil)
 	}
 }
 

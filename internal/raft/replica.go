@@ -161,6 +161,9 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	if r.phase == PhaseRetired || message.To != r.config.Self || !r.isPeer(message.From) {
 		return
 	}
+	if message.Kind == KindForwardedAppend && !r.isFromCurrentLeader(message) {
+		return
+	}
 	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
 		return
 	}
@@ -230,8 +233,10 @@ func (r *Replica) stepFenced(message *Message) {
 		r.handleVote(message)
 	case KindVoteReply:
 		r.handleVoteReply(message)
-	case KindAppend:
+	case KindAppend, KindForwardedAppend:
 		r.handleAppend(message)
+	case KindForwardRequest:
+		r.handleForwardRequest(message)
 	case KindHeartbeat:
 		r.handleHeartbeat(message)
 	case KindResign:

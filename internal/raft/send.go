@@ -8,7 +8,7 @@ func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 	message.ClusterID, message.Term, message.Vector = r.state.ClusterID, r.state.Term, r.state.Vector
 	message.Vector[r.config.Self] = r.announced
 	message.Last, message.Commit = r.log.getLast(), r.log.getCommit()
-	message.Flags |= flagIf(r.state.IsEstablished, FlagEstablished) |
+	message.Flags |= FlagForwarding | flagIf(r.state.IsEstablished, FlagEstablished) |
 		flagIf(r.isTrusted(), FlagTrusted) |
 		flagIf(r.isOwner(), FlagOwner) |
 		flagIf(r.countsAsLost(), FlagLostData) |

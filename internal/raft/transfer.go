@@ -102,8 +102,10 @@ func (r *Replica) rankSuccessors() []VoterID {
 			return math.MaxUint64
 		case r.leading.isSlow[id]:
 			return 1
+		case r.GetForwarder(id) != NoVoter:
+			return 2 // Its forwarder receives each batch first.
 		}
-		return 2 + r.leading.progress[id].durableIndex
+		return 3 + r.leading.progress[id].durableIndex
 	}
 	return slices.SortedStableFunc(slices.Values(r.peerIDs), func(a, b VoterID) int { return cmp.Compare(getScore(b), getScore(a)) })
 }

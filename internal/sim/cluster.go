@@ -35,6 +35,8 @@ type settings struct {
 	hasLocalClients bool
 	// replacesPausedLeader is the switch of node.Consensus.
 	replacesPausedLeader bool
+	// isAlwaysQueueing makes every leader use forwarders once it has raftLimits.CongestionBytes in flight.
+	isAlwaysQueueing bool
 }
 
 type cluster struct {
@@ -51,6 +53,8 @@ type cluster struct {
 	hostsByAddress map[string]*host
 	// falseDeathCount counts the times that a member has listed a running member as dead.
 	falseDeathCount int
+	// forwardedBatchCount counts the batches that forwarders have sent.
+	forwardedBatchCount int
 	// voters has the latest machine of each name, and machines also those that were replaced.
 	voters, machines []*voter
 	followers        []*follower

@@ -29,11 +29,27 @@ const (
 type Experiment struct {
 	FaultName        string
 	AppendsPerSecond int
+	// EventBytes is the size of each event, or 0 for 200.
+	EventBytes int
+	// LinkCopies, unless 0, limits each voter's link to that many copies of the load, from the start of WarmUp.
+	LinkCopies float64
+	// FanOut is FanOutAdaptive, as in the server, unless the experiment compares an alternative.
+	FanOut FanOut
 	// The fault begins after WarmUp, and the load ends Duration later.
 	WarmUp, Duration time.Duration
 	// ReplacesPausedLeader is the switch of node.Consensus, on all voters.
 	ReplacesPausedLeader bool
 }
+
+// FanOut says when the leaders of an Experiment use forwarders.
+type FanOut string
+
+// The values of FanOut.
+const (
+	FanOutAdaptive  FanOut = ""
+	FanOutDirect    FanOut = "direct"
+	FanOutForwarded FanOut = "forwarded"
+)
 
 // Measurement is what the producers of one run saw. A wait lasts from an append's first attempt
 // to its acknowledgement. All but BaselineP99 describe the time from the fault's onset.
@@ -44,18 +60,20 @@ type Measurement struct {
 	LeaderChangeCount                  int
 	// FalseDeathCount counts the times that a member listed a running member as dead.
 	FalseDeathCount int
+	// ForwardedBatchCount includes the warm-up.
+	ForwardedBatchCount int
 }
 
 // producers is an open-loop load with Poisson arrivals, spread over the gateways.
 type producers struct {
 	*cluster
 	// random is separate, so that a seed offers the same load whatever the cluster does.
-	random                   *rand.Rand
-	appendsPerSecond         int
-	endAt                    clock.Instant
-	startTimes               []clock.Instant
-	waits                    []time.Duration
-	pendingCount, retryCount int
+	random                       *rand.Rand
+	appendsPerSecond, eventBytes int
+	endAt                        clock.Instant
+	startTimes                   []clock.Instant
+	waits                        []time.Duration
+	pendingCount, retryCount     int
 }
 
 // Run measures one seed. It fails if a check is violated, or if an append is never acknowledged. trace may be nil.
@@ -64,7 +82,17 @@ func (e Experiment) Run(seed uint64, trace io.Writer) (measured Measurement, err
 	if !exists || e.AppendsPerSecond <= 0 {
 		return measured, fmt.Errorf("the fault is %q at %d appends a second, expected a positive rate and one of %v", e.FaultName, e.AppendsPerSecond, ListFaultNames())
 	}
-	c := newCluster(rand.New(rand.NewPCG(seed, 0)), getExperimentSettings(), trace)
+	chosen := getExperimentSettings()
+	switch e.FanOut {
+	case FanOutAdaptive:
+	case FanOutDirect:
+		chosen.raftLimits.CongestionBytes = math.MaxInt64
+	case FanOutForwarded:
+		chosen.raftLimits.CongestionBytes, chosen.isAlwaysQueueing = 0, true
+	default:
+		return measured, fmt.Errorf("the fan-out is %q, expected none, %q or %q", e.FanOut, FanOutDirect, FanOutForwarded)
+	}
+	c := newCluster(rand.New(rand.NewPCG(seed, 0)), chosen, trace)
 	c.replacesPausedLeader = e.ReplacesPausedLeader
 	err = c.runChecked(func() {
 		c.network.networkConditions = networkConditions{maxDelay: 500 * time.Microsecond, isOrdered: true}
@@ -72,6 +100,8 @@ func (e Experiment) Run(seed uint64, trace io.Writer) (measured Measurement, err
 		c.runFor(time.Second + c.drawDuration(0, time.Second))
 		onset := c.now.Add(e.WarmUp)
 		load := &producers{cluster: c, random: rand.New(rand.NewPCG(seed, 1)), appendsPerSecond: e.AppendsPerSecond, endAt: onset.Add(e.Duration)}
+		load.eventBytes = cmp.Or(e.EventBytes, producerEventSize)
+		c.setVoterLinks(linkConditions{bytesPerSecond: int64(e.LinkCopies * float64(e.AppendsPerSecond*load.eventBytes))})
 		load.startAppend()
 		c.runFor(e.WarmUp)
 		leader, leaderCount := c.findLeader(), len(c.checker.leaders)
@@ -85,6 +115,7 @@ func (e Experiment) Run(seed uint64, trace io.Writer) (measured Measurement, err
 			c.checker.failf("%d appends are unacknowledged %s after the load has ended", load.pendingCount, healingTimeout)
 		}
 		measured = load.summarizeWaits(onset)
+		measured.ForwardedBatchCount = c.forwardedBatchCount
 		measured.LeaderChangeCount, measured.FalseDeathCount = len(c.checker.leaders)-leaderCount, c.falseDeathCount
 	})
 	return measured, err
@@ -115,7 +146,7 @@ func (p *producers) startAppend() {
 		return
 	}
 	index := len(p.waits)
-	request, err := event.NewAppend(fmt.Sprint("request-", index), "", event.Event{Data: make([]byte, producerEventSize)})
+	request, err := event.NewAppend(fmt.Sprint("request-", index), "", event.Event{Data: make([]byte, p.eventBytes)})
 	p.checker.requireSuccess(err)
 	p.startTimes, p.waits, p.pendingCount = append(p.startTimes, p.now), append(p.waits, 0), p.pendingCount+1
 	p.submitAppend(drawElement(p.random, p.gateways...), index, request)

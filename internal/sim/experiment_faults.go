@@ -34,14 +34,10 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 		load.network.isolateHosts(leader.host)
 		leader.cutPower()
 	},
-	"leader-paused": func(load *producers, leader *voter) {
-		leader.pause()
-		load.schedule(toleratedPause, leader.resume)
-	},
+	"leader-paused": func(_ *producers, leader *voter) { leader.pauseFor(toleratedPause) },
 	"leader-paused-under-loss": func(load *producers, leader *voter) {
 		load.setVoterLinks(linkConditions{packetLossRatio: 0.05})
-		leader.pause()
-		load.schedule(toleratedPause, leader.resume)
+		leader.pauseFor(toleratedPause)
 	},
 	"leader-keeps-pausing": func(_ *producers, leader *voter) {
 		leader.setCPU(cpuConditions{runDuration: 2*time.Second - toleratedPause, pauseDuration: toleratedPause})
@@ -75,6 +71,22 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 	"one-link-late": func(load *producers, leader *voter) {
 		load.network.links[leader.index][load.getNextVoter(leader).index].linkConditions = lateLink
 	},
+	"forwarder-paused":         func(load *producers, leader *voter) { load.listByRoute(leader)[0].pauseFor(toleratedPause) },
+	"forwarder-paused-briefly": func(load *producers, leader *voter) { load.listByRoute(leader)[0].pauseFor(toleratedPause / 4) },
+	"forwarder-killed":         func(load *producers, leader *voter) { load.listByRoute(leader)[0].kill() },
+	"forwarder-late":           func(load *producers, leader *voter) { load.listByRoute(leader)[0].egress.delay = lateLink.delay },
+	"forwarders-paused": func(load *producers, leader *voter) {
+		for _, v := range load.listByRoute(leader)[:2] {
+			v.pauseFor(toleratedPause)
+		}
+	},
+	"receiver-paused": func(load *producers, leader *voter) { load.listByRoute(leader)[3].pauseFor(toleratedPause) },
+	"receivers-cut-from-forwarder": func(load *producers, leader *voter) {
+		others := load.listByRoute(leader)
+		for _, v := range others[2:] {
+			load.network.cutBothWays(others[0].host, v.host)
+		}
+	},
 	"gateway-late": func(load *producers, _ *voter) { load.gateways[0].egress.delay = 300 * time.Millisecond },
 	"noisy-network": func(load *producers, _ *voter) {
 		for _, current := range load.hosts {
@@ -94,10 +106,24 @@ func (c *cluster) setVoterLinks(conditions linkConditions) {
 
 func (c *cluster) getNextVoter(v *voter) *voter { return c.voters[(int(v.id)+1)%c.voterCount] }
 
+// listByRoute returns the voters other than leader, first those to which it sends batches directly.
+func (c *cluster) listByRoute(leader *voter) []*voter {
+	others := slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == leader })
+	slices.SortStableFunc(others, func(a, b *voter) int {
+		return int(leader.replica.GetForwarder(a.id) - leader.replica.GetForwarder(b.id))
+	})
+	return others
+}
+
+func (v *voter) pauseFor(duration time.Duration) {
+	v.pause()
+	v.cluster.schedule(duration, v.resume)
+}
+
 // getLeaderByteRate is what the leader sends with the largest batches: each append to each other voter, and its reply.
 func (p *producers) getLeaderByteRate() int64 {
 	const entryOverheadBytes = 30
-	return int64(p.appendsPerSecond * ((p.voterCount-1)*(producerEventSize+entryOverheadBytes) + headerBytes))
+	return int64(p.appendsPerSecond * ((p.voterCount-1)*(p.eventBytes+entryOverheadBytes) + headerBytes))
 }
 
 // getSaturatingInputCost keeps the leader busy all the time. Larger batches still let it take the load.
@@ -109,8 +135,7 @@ func (p *producers) getSaturatingInputCost() time.Duration {
 // pauseCurrentLeader pauses whichever voter leads, every 2 s.
 func (c *cluster) pauseCurrentLeader() {
 	if leader := c.findLeader(); leader != nil {
-		leader.pause()
-		c.schedule(toleratedPause, leader.resume)
+		leader.pauseFor(toleratedPause)
 	}
 	c.schedule(2*time.Second, c.pauseCurrentLeader)
 }

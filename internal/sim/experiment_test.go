@@ -22,6 +22,9 @@ var (
 	appendsPerSecond     = flag.Int("rate", 500, "the appends a second of TestExperiments")
 	warmUpDuration       = flag.Duration("warm-up", 3*time.Second, "how long TestExperiments applies the load before the fault")
 	replacesPausedLeader = flag.Bool("replace-paused-leader", false, "TestExperiments sets this switch on all voters")
+	eventBytes           = flag.Int("event-bytes", producerEventSize, "the size of each event of TestExperiments")
+	linkCopies           = flag.Float64("link-copies", 0, "TestExperiments limits each voter's link to this many copies of the load; 0 for no limit")
+	fanOut               = flag.String("fan-out", "", "the leaders of TestExperiments use forwarders never (direct) or always (forwarded), instead of during a congestion")
 	loadDuration         = flag.Duration("duration", 7*time.Second, "how long TestExperiments applies the load from the fault's onset")
 )
 
@@ -98,6 +101,7 @@ func TestExperiments(t *testing.T) {
 	fmt.Fprintln(table, "median / maximum\tworst wait ms\tp99 before\tp99\tp99 from 3 s\tappends\tover 100 ms\tretries\tleader changes\tfalse deaths\tworst seed")
 	for _, name := range names {
 		experiment := Experiment{FaultName: name, AppendsPerSecond: *appendsPerSecond, WarmUp: *warmUpDuration, Duration: *loadDuration, ReplacesPausedLeader: *replacesPausedLeader}
+		experiment.EventBytes, experiment.LinkCopies, experiment.FanOut = *eventBytes, *linkCopies, FanOut(*fanOut)
 		if *seedCount == 1 {
 			_, _ = experiment.Run(*firstSeed, os.Stdout) // runExperiment reports the error.
 		}

@@ -9,7 +9,11 @@ import (
 func (v *voter) tickNode() {
 	usage := slowleader.CPUUsage{Duration: v.unreportedCPUTime, CoreCount: 1}
 	v.unreportedCPUTime = 0
-	v.applyReplicaInput(func(now clock.Instant) { v.node.Tick(now, usage) })
+	v.applyReplicaInput(func(now clock.Instant) {
+		if v.node.Tick(now, usage); v.cluster.isAlwaysQueueing {
+			v.replica.ReportQueueing(now)
+		}
+	})
 }
 
 func (v *voter) sendProbe(probe slowleader.Probe) {

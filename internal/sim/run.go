@@ -22,9 +22,10 @@ const (
 
 // Result describes a run. Equal seeds give equal results.
 type Result struct {
-	Commit        event.Tip
-	ElectionCount int
-	StepCount     uint64
+	Commit              event.Tip
+	ElectionCount       int
+	StepCount           uint64
+	ForwardedBatchCount int
 }
 
 // RunSeed simulates one cluster under faults, heals it, and requires progress. It returns the
@@ -45,7 +46,7 @@ func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 		c.healFaults()
 		c.requireProgress()
 	})
-	return Result{Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount}, err
+	return Result{Commit: c.checker.getCommit(), ElectionCount: len(c.checker.leaders), StepCount: c.stepCount, ForwardedBatchCount: c.forwardedBatchCount}, err
 }
 
 // runChecked converts a violated check, or a panic of the production code, to an error.
@@ -75,12 +76,12 @@ func drawSettings(random *rand.Rand) settings {
 	sequencerLimits.MaxUnindexedIDs = drawElement(random, 16, 256)
 	return settings{
 		voterCount: drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5), gatewayCount: 2, followerCount: 2,
-		raftLimits:      raft.Limits{MessageBytes: drawBytes(), WindowBytes: drawBytes(), ResendBytes: drawBytes(), BacklogBytes: 4 * drawBytes()},
+		raftLimits:      raft.Limits{MessageBytes: drawBytes(), WindowBytes: drawBytes(), ResendBytes: drawBytes(), BacklogBytes: 4 * drawBytes(), CongestionBytes: 600},
 		sequencerLimits: sequencerLimits, gatewayPendingBytes: 16 << 10, indexMemoryBytes: 64 << 10,
 		segmentBytes: drawElement[int64](random, 4<<10, 32<<10), tailBytes: drawBytes(),
 		indexTableEntries: drawElement(random, 16, 128), indexHashMask: drawElement[uint64](random, math.MaxUint64, 0xFF<<56),
 		maxDiskDelay:   drawElement(random, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 		maxWakeupDelay: drawElement(random, 0, time.Millisecond, 5*time.Millisecond), hasLocalClients: random.IntN(5) == 0,
-		replacesPausedLeader: random.IntN(5) == 0,
+		replacesPausedLeader: random.IntN(5) == 0, isAlwaysQueueing: random.IntN(3) == 0,
 	}
 }

@@ -40,7 +40,7 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	if *isSafetyOnly {
 		maxFailureCount = 1
 	}
-	var startedCount, failureCount, eventCount, electionCount, stepCount atomic.Uint64
+	var startedCount, failureCount, eventCount, electionCount, stepCount, forwardedBatchCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -54,13 +54,14 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 				eventCount.Add(uint64(result.Commit.EndOffset))
 				electionCount.Add(uint64(result.ElectionCount))
 				stepCount.Add(result.StepCount)
+				forwardedBatchCount.Add(uint64(result.ForwardedBatchCount))
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds: %d steps, %d elections, %d committed events", *seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load())
-	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount) {
-		t.Error("the runs commit too few events or hold too few elections to test anything")
+	t.Logf("%d seeds: %d steps, %d elections, %d committed events, %d forwarded batches", *seedCount, stepCount.Load(), electionCount.Load(), eventCount.Load(), forwardedBatchCount.Load())
+	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount || *seedCount >= 100 && forwardedBatchCount.Load() < *seedCount) {
+		t.Error("the runs commit too few events, hold too few elections or forward too few batches to test anything")
 	}
 }
 

@@ -138,7 +138,11 @@ const codecRatio = 0.05
 
 func (v *voter) sendMessage(to *voter, message *raft.Message) {
 	c := v.cluster
-	v.nonce = message.Nonce
+	if message.From == v.id {
+		v.nonce = message.Nonce
+	} else {
+		c.forwardedBatchCount += len(message.Batches)
+	}
 	c.checker.observeMessage(v, message)
 	if c.interceptMessage != nil && c.interceptMessage(envelope{Message: message, sender: v, receiver: to}) {
 		return

@@ -27,7 +27,7 @@ func (r *rate) decayOver(elapsed time.Duration) {
 
 // load is the work of a leader, which would move to its successor.
 type load struct {
-	// committedBytes is a total.
+	// committedBytes is the total that a leader has sent of the committed batches, as a mean over the other voters.
 	committedBytes uint64
 	// utilization is the used share of the process's cores.
 	utilization rate

@@ -132,10 +132,10 @@ func (p *Policy) ObservePackets(id raft.VoterID, counts PacketCounts) {
 	packets[0] = counts
 }
 
-// ObserveCommit reports newly committed batches.
-func (p *Policy) ObserveCommit(batches []event.Batch) {
+// ObserveCommit reports newly committed batches, of which a leader has sent copyCount copies.
+func (p *Policy) ObserveCommit(batches []event.Batch, copyCount int) {
 	for _, batch := range batches {
-		p.load.committedBytes += uint64(len(batch))
+		p.load.committedBytes += uint64(len(batch) * copyCount / max(1, len(p.peerIDs)))
 	}
 }
 

@@ -120,7 +120,7 @@ func (l *links) queueMessages(conns []*transport.Conn, effects *raft.Effects) []
 }
 
 func (l *links) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
-	if conn == nil {
+	if conn == nil || message.Kind.IsForwarding() && conn.Version() < wire.Version2 {
 		return conns
 	}
 	l.encoder.Buffer = l.encoder.Buffer[:0]
@@ -190,10 +190,12 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if err != nil {
 			return err
 		}
-		if frame.Kind != frameMessage || message.From != id {
+		if frame.Kind != frameMessage || message.GetLastHop() != id {
 			return fmt.Errorf("unexpected frame of kind %d from voter %d", frame.Kind, message.From)
 		}
-		nonce = message.Nonce
+		if message.From == id {
+			nonce = message.Nonce
+		}
 		if l.consensus.handleMessage(conn, &message); message.Kind == raft.KindPresence && l.isRetired() {
 			return errors.New("this voter has retired")
 		}

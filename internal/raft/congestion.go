@@ -1,0 +1,81 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+const (
+	// A congestion ends after a loadPeriod with less than lowLoadRatio of the rate that filled the link.
+	loadPeriod   = 5 * time.Second
+	lowLoadRatio = 0.6
+	// maxCongestionDuration ends a congestion whose cause was not the load. A true one is reported again.
+	maxCongestionDuration = 5 * time.Minute
+	// sampleCount samples span 100 ms.
+	sampleCount = 5
+)
+
+// replicationSample is the state of the leader's replication at one heartbeat.
+type replicationSample struct {
+	takenAt clock.Instant
+	// commitPosition is the tail's position of the commit index.
+	commitPosition int64
+	// acceptedIndex is the highest of any other voter.
+	acceptedIndex event.Index
+}
+
+// getCommitRate returns the bytes a second that were committed since earlier.
+func (s replicationSample) getCommitRate(earlier replicationSample) float64 {
+	return float64(s.commitPosition-earlier.commitPosition) / max(s.takenAt.Sub(earlier.takenAt), TickInterval).Seconds()
+}
+
+// congestion is a period in which the leader's link is too small for a copy to each voter.
+type congestion struct {
+	isActive  bool
+	startedAt clock.Instant
+	// commitRate is the bytes a second that were committed over the full link.
+	commitRate  float64
+	periodStart replicationSample
+}
+
+// ReportQueueing reports that messages to most voters wait in a queue. If this voter leads, and has
+// enough batches in flight to be the cause, it starts to use forwarders.
+func (r *Replica) ReportQueueing(now clock.Instant) {
+	r.advanceTime(now)
+	l := r.leading
+	if l == nil || l.congestion.isActive {
+		return
+	}
+	var inFlightBytes int64
+	for _, id := range r.peerIDs {
+		if r.isReplicating(id) {
+			inFlightBytes += r.log.countBytes(l.progress[id].windowStart, l.progress[id].sentIndex)
+		}
+	}
+	if inFlightBytes >= r.config.Limits.CongestionBytes {
+		current := r.takeSample()
+		l.congestion = congestion{isActive: true, startedAt: now, commitRate: current.getCommitRate(l.samples[sampleCount-1]), periodStart: current}
+		r.updateRoutes()
+	}
+}
+
+func (r *Replica) takeSample() replicationSample {
+	sample := replicationSample{takenAt: r.now, commitPosition: r.log.getPosition(r.log.commitIndex)}
+	for _, id := range r.peerIDs {
+		sample.acceptedIndex = max(sample.acceptedIndex, r.leading.progress[id].acceptedIndex)
+	}
+	return sample
+}
+
+// updateCongestion runs at each periodic heartbeat.
+func (r *Replica) updateCongestion() {
+	l, current := r.leading, r.takeSample()
+	copy(l.samples[1:], l.samples[:])
+	l.samples[0] = current
+	if c := &l.congestion; c.isActive && r.now.Sub(c.periodStart.takenAt) >= loadPeriod {
+		c.isActive = current.getCommitRate(c.periodStart) > lowLoadRatio*c.commitRate && r.now.Sub(c.startedAt) < maxCongestionDuration
+		c.periodStart = current
+	}
+}

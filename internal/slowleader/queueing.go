@@ -1,0 +1,28 @@
+package slowleader
+
+import (
+	"slices"
+	"time"
+)
+
+// A path has a standing queue if its last queueingSampleCount round trips exceed its shortest by minQueueingDelay.
+const (
+	queueingSampleCount = 2
+	minQueueingDelay    = 15 * time.Millisecond
+)
+
+func (p *peer) isQueueing() bool {
+	firstIndex := len(p.roundTrips) - queueingSampleCount
+	return firstIndex >= 0 && !slices.ContainsFunc(p.roundTrips[firstIndex:], func(recent sample) bool { return recent.duration < p.minRoundTrip+minQueueingDelay })
+}
+
+// IsQueueing reports whether the paths to most other voters have a standing queue, which is then probably on this voter's own link.
+func (p *Policy) IsQueueing() bool {
+	queueingCount := 0
+	for _, id := range p.peerIDs {
+		if p.peers[id].isQueueing() {
+			queueingCount++
+		}
+	}
+	return 2*queueingCount > len(p.peerIDs)
+}
