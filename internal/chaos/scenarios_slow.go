@@ -111,6 +111,7 @@ var slowLeaderScenarios = []Scenario{
 		usesClients: true,
 		steps:       []step{injectFault(voterDelay, allVoters), sleepFor(15 * time.Second)},
 	},
+	smallLinksScenario,
 }
 
 var zoneScenarios = []Scenario{

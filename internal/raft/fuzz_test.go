@@ -68,4 +68,10 @@ func FuzzDecodeMessage(f *testing.F) {
 	fuzzCodec(f, buildSampleMessage(), encodeMessage, DecodeMessage)
 }
 
+func FuzzDecodeForwardedAppend(f *testing.F) {
+	sample := buildSampleMessage()
+	sample.Kind, sample.Peer, sample.End = KindForwardedAppend, 2, sample.Last
+	fuzzCodec(f, sample, encodeMessage, DecodeMessage)
+}
+
 func FuzzDecodeHardState(f *testing.F) { fuzzCodec(f, sampleState, encodeState, decodeState) }

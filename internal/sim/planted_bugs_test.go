@@ -19,6 +19,8 @@ var plantedBugs = []plantedBug{
 		" || index < r.leading.firstIndex", ""},
 	{"follower-commits-unmatched-batches", "raft/follower.go",
 		"min(message.Commit.Index, f.acceptedIndex)", "min(message.Commit.Index, r.log.getLastIndex())"},
+	{"forwarder-compares-only-indexes", "raft/forwarding.go",
+		"r.log.contains(request.End)", "request.End.Index <= r.log.getLastIndex()"},
 	{"vote-leaves-before-it-is-durable", "raft/election.go",
 		"= false, clock.Never", "= false, clock.Never; r.election.voteWritten = barrier(max(1, r.writes.synced)); r.releaseVote()"},
 	{"vote-is-forgotten-at-restart", "raft/replica.go",

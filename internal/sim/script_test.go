@@ -79,7 +79,7 @@ func getScriptSettings() settings {
 	limits.BatchBytes, limits.CachedIDs = 1, 0
 	return settings{
 		voterCount: 5, gatewayCount: 2, followerCount: 2, sequencerLimits: limits,
-		raftLimits:   raft.Limits{MessageBytes: 1, WindowBytes: 1 << 10, ResendBytes: 8 << 10, BacklogBytes: 1 << 20, CongestionBytes: 1},
+		raftLimits:   raft.Limits{MessageBytes: 1, WindowBytes: 1 << 10, ResendBytes: 8 << 10, BacklogBytes: 1 << 20},
 		segmentBytes: 4 << 10, tailBytes: 4 << 10, indexTableEntries: 16, indexHashMask: math.MaxUint64, maxDiskDelay: time.Millisecond,
 		maxWakeupDelay: 500 * time.Microsecond, gatewayPendingBytes: 16 << 10, indexMemoryBytes: 64 << 10,
 	}
