@@ -107,6 +107,7 @@ type run struct {
 // files. What went wrong in the cluster is in the Result. An error means that the scenario was
 // interrupted, or that its output could not be written.
 func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) {
+	config.Rate = max(config.Rate, scenario.minRate)
 	if scenario.maxRate > 0 {
 		config.Rate = min(config.Rate, scenario.maxRate)
 	}

@@ -30,6 +30,8 @@ type Scenario struct {
 	memberFlags map[service.Role][]string
 	// maxRate, unless 0, lowers Config.Rate so that a long run fits the disk.
 	maxRate int
+	// minRate raises Config.Rate.
+	minRate int
 	// overloadsCluster means that the steps raise the load until the cluster falls behind.
 	overloadsCluster bool
 	// logsViews has every member log each change of its member list, and not only its own accusations.

@@ -10,6 +10,7 @@ var smallLinksScenario = Scenario{
 	Description: "Every voter's link carries three copies of the log, and each voter but the leader is paused for 900 ms in turn.",
 	Targets:     []Target{noFailedAppend, noElection, noFalseDeath},
 	usesClients: true,
+	minRate:     30_000, // At low rates, the headers of messages outweigh their batches.
 	memberFlags: map[service.Role][]string{service.RoleVoter: {"--compression", "none"}},
 	setupSteps:  []step{injectFault(keepMembersAlive(capBandwidth(threeCopiesMultiple)), allVoters), sleepFor(adaptationDuration)},
 	steps:       []step{pauseVoter("B"), pauseVoter("C"), pauseVoter("D"), pauseVoter("E")},

@@ -20,9 +20,11 @@ const pollInterval = 100 * time.Millisecond
 // subscriber drives a feedplan.ParentSelector, with one goroutine for each subscription.
 type subscriber struct {
 	log *Log
-	// mutex guards selector.
+	// mutex guards the fields below.
 	mutex    sync.Mutex
 	selector *feedplan.ParentSelector
+	// isLinkCongested is from the latest leader, so the tree keeps its shape during an election.
+	isLinkCongested bool
 }
 
 // followParents appends the batches of the best available parent until ctx ends.
@@ -67,12 +69,16 @@ func (l *Log) followParents(ctx context.Context) {
 
 func (s *subscriber) selectParents() feedplan.Selection {
 	l := s.log
-	topology, hint := l.getTopology(), l.config.GetLeadership().Commit
+	topology, leadership := l.getTopology(), l.config.GetLeadership()
 	l.mutex.Lock()
-	progress := feedplan.Progress{TipIndex: l.view.Tip().Index, CommitIndex: max(l.view.GetConfirmedTip().Index, hint.Index), ConfirmTime: l.confirmTime}
+	progress := feedplan.Progress{TipIndex: l.view.Tip().Index, CommitIndex: max(l.view.GetConfirmedTip().Index, leadership.Commit.Index), ConfirmTime: l.confirmTime}
 	l.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if leadership.HasQuorum {
+		s.isLinkCongested = leadership.IsLinkCongested
+	}
+	topology.IsLinkCongested = s.isLinkCongested
 	return s.selector.SelectSubscriptions(clock.Now(), topology, progress)
 }
 

@@ -17,6 +17,8 @@ type Topology struct {
 	Role service.Role
 	// Leader is empty while no leader is known.
 	Leader string
+	// IsLinkCongested is that of service.Leadership.
+	IsLinkCongested bool
 	// Voters and Followers are sorted by name. They may include the member itself.
 	Voters, Followers []service.Endpoint
 }
@@ -30,11 +32,19 @@ func (t Topology) RankParents() []service.Endpoint {
 		voters, leader := t.splitVoters(t.hashName())
 		return slices.Concat(takeFirst(rotateLeft(t.Followers, t.hashName()), maxFollowerParents), voters, leader)
 	}
-	tree := buildTree(t.Name, t.Followers, len(t.Voters))
+	rootCount := max(1, remoteFanOut*(len(t.Voters)-1))
+	if t.IsLinkCongested {
+		rootCount = congestedRootCount
+	}
+	tree := buildTree(t.Name, t.Followers, rootCount)
 	voters, leader := t.splitVoters(t.selectVoterIndex(tree.rank))
 	if tree.parentIndex == noParent {
-		// The two heads of one voter take different alternatives, so that its failure adds one copy to each.
-		if len(voters) > 1 && tree.rank >= tree.rootCount/remoteFanOut {
+		if t.IsLinkCongested {
+			// Each head has its own half of the voters, so none sends two feeds after one failure.
+			voters, _ = t.splitVoters(0)
+			voters = rotateLeft(voters, tree.rank*len(voters)/congestedRootCount)
+		} else if len(voters) > 1 && tree.rank >= tree.rootCount/remoteFanOut {
+			// The two heads of one voter take different alternatives, so that its failure adds one copy to each.
 			slices.Reverse(voters[1:])
 		}
 		return slices.Concat(voters, takeFirst(tree.heads, maxFollowerParents), leader)

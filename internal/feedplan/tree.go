@@ -12,6 +12,8 @@ const (
 	// remoteFanOut is the number of heads that a voter or a head feeds. Each is one more copy of the
 	// log on the sender's link. Five voters reach 24 hosts in two hops.
 	remoteFanOut = 2
+	// congestedRootCount heads subscribe to voters while those also forward the leader's batches.
+	congestedRootCount = 2
 	// noParent is the parentIndex of a head that subscribes to a voter.
 	noParent = -1
 )
@@ -30,8 +32,8 @@ type tree struct {
 }
 
 // buildTree finds the position of the follower called name. It is a head if followers lacks it.
-func buildTree(name string, followers []service.Endpoint, voterCount int) tree {
-	t := tree{rootCount: max(1, remoteFanOut*(voterCount-1)), parentIndex: noParent}
+func buildTree(name string, followers []service.Endpoint, rootCount int) tree {
+	t := tree{rootCount: rootCount, parentIndex: noParent}
 	followerCounts, visitedCounts, headIndexes := map[string]int{}, map[string]int{}, map[string][]int{}
 	for _, follower := range followers {
 		followerCounts[follower.GetHost()]++

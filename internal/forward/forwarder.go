@@ -202,6 +202,9 @@ func (f *Forwarder[Token]) GetLeadership() service.Leadership {
 	if f.route.exists() {
 		leadership.Leader, leadership.HasQuorum = f.router.leader, true
 	}
+	if l := f.router.findLink(f.route.voter); l != nil {
+		leadership.IsLinkCongested = l.view.IsLinkCongested
+	}
 	return leadership
 }
 

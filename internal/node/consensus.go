@@ -105,7 +105,8 @@ func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 	previous, current := &effects.Previous, &c.Summary
 	effects.Controls = appendControls(effects.Controls[:0], previous, current)
 	effects.IsAnnouncementDue = current.Term != previous.Term || current.Leader != previous.Leader ||
-		current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled
+		current.IsServing != previous.IsServing || current.IsCommitStalled != previous.IsCommitStalled ||
+		current.IsServing && current.IsLinkCongested != previous.IsLinkCongested
 	c.updateMonitor(now, previous)
 	c.updatePolicy(effects)
 	effects.HasNewWitnessTarget, effects.WitnessTarget, c.hasNewWitnessTarget = c.hasNewWitnessTarget, c.witnessTarget, false
@@ -116,6 +117,7 @@ func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 func (c *Consensus) GetLeadership() service.Leadership {
 	summary := &c.Summary
 	leadership := service.Leadership{Term: summary.Term, Commit: summary.Commit, IsCommitStalled: summary.IsCommitStalled}
+	leadership.IsLinkCongested = summary.IsServing && summary.IsLinkCongested
 	if summary.IsServing || c.isFollowing() {
 		leadership.Leader, leadership.HasQuorum = c.names[summary.Leader], true
 	}

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -13,6 +14,8 @@ const (
 	lowLoadRatio = 0.6
 	// maxCongestionDuration ends a congestion whose cause was not the load. A true one is reported again.
 	maxCongestionDuration = 5 * time.Minute
+	// congestionRetention outlasts a failover, so that a new leader continues the congestion of the previous one.
+	congestionRetention = 2 * time.Second
 	// sampleCount samples span 100 ms.
 	sampleCount = 5
 )
@@ -35,7 +38,7 @@ func (s replicationSample) getCommitRate(earlier replicationSample) float64 {
 type congestion struct {
 	isActive  bool
 	startedAt clock.Instant
-	// commitRate is the bytes a second that were committed over the full link.
+	// commitRate is the bytes a second that were committed over the full link, or else in the first loadPeriod.
 	commitRate  float64
 	periodStart replicationSample
 }
@@ -45,7 +48,7 @@ type congestion struct {
 func (r *Replica) ReportQueueing(now clock.Instant) {
 	r.advanceTime(now)
 	l := r.leading
-	if l == nil || l.congestion.isActive {
+	if l == nil || l.congestion.isActive || len(r.peerIDs) <= forwarderCount {
 		return
 	}
 	var inFlightBytes int64
@@ -55,10 +58,17 @@ func (r *Replica) ReportQueueing(now clock.Instant) {
 		}
 	}
 	if inFlightBytes >= r.config.Limits.CongestionBytes {
-		current := r.takeSample()
-		l.congestion = congestion{isActive: true, startedAt: now, commitRate: current.getCommitRate(l.samples[sampleCount-1]), periodStart: current}
+		r.startCongestion(r.takeSample().getCommitRate(l.samples[sampleCount-1]))
 		r.updateRoutes()
 	}
+}
+
+func (r *Replica) startCongestion(commitRate float64) {
+	r.leading.congestion = congestion{isActive: true, startedAt: r.now, commitRate: commitRate, periodStart: r.takeSample()}
+}
+
+func (r *Replica) isLinkCongested() bool {
+	return r.leading != nil && r.leading.congestion.isActive || r.now < r.congestionExpiresAt
 }
 
 func (r *Replica) takeSample() replicationSample {
@@ -74,8 +84,12 @@ func (r *Replica) updateCongestion() {
 	l, current := r.leading, r.takeSample()
 	copy(l.samples[1:], l.samples[:])
 	l.samples[0] = current
-	if c := &l.congestion; c.isActive && r.now.Sub(c.periodStart.takenAt) >= loadPeriod {
-		c.isActive = current.getCommitRate(c.periodStart) > lowLoadRatio*c.commitRate && r.now.Sub(c.startedAt) < maxCongestionDuration
-		c.periodStart = current
+	switch c := &l.congestion; {
+	case !c.isActive && r.isLinkCongested() && r.log.commitIndex >= l.firstIndex:
+		r.startCongestion(0) // The first commit has shown which voters are running.
+	case c.isActive && r.now.Sub(c.periodStart.takenAt) >= loadPeriod:
+		commitRate := current.getCommitRate(c.periodStart)
+		c.isActive = commitRate > lowLoadRatio*c.commitRate && r.now.Sub(c.startedAt) < maxCongestionDuration
+		c.commitRate, c.periodStart = cmp.Or(c.commitRate, commitRate), current
 	}
 }

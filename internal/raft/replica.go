@@ -79,6 +79,8 @@ type Replica struct {
 	resignedTerm event.Term
 	// heartbeatRound rises across terms, so that a ReadRound is never reused.
 	heartbeatRound ReadRound
+	// congestionExpiresAt is congestionRetention after the last message of a forwarding kind.
+	congestionExpiresAt clock.Instant
 
 	initialFeatureLevel wire.FeatureLevel
 }
@@ -223,6 +225,9 @@ func (r *Replica) stepFenced(message *Message) {
 			r.sendMessage(message.From, Message{Kind: KindVoteReply}) // A refusal, which carries the newer term.
 		}
 		return
+	}
+	if message.Kind.IsForwarding() {
+		r.congestionExpiresAt = r.now.Add(congestionRetention)
 	}
 	switch message.Kind {
 	case KindPreVote:

@@ -30,6 +30,8 @@ type Summary struct {
 	CatchUp      CatchUp
 	// IsCommitStalled is true while Leader hears a majority, but none has been able to commit for CommitStallTimeout.
 	IsCommitStalled bool
+	// IsLinkCongested is true while the leader uses forwarders.
+	IsLinkCongested bool
 
 	// IsServing is true once this voter leads and has committed its term's first batch. The
 	// fields below are zero otherwise.
@@ -47,7 +49,7 @@ func (r *Replica) GetSummary() Summary {
 		Phase: r.phase, Term: r.state.Term, Leader: r.following.leader, IsDisplaced: r.isDisplaced(),
 		IsCandidate: r.election.isCandidate || r.election.isPreVoting,
 		Commit:      r.log.getCommit(), StoredIndex: min(r.log.commitIndex, r.log.durableIndex),
-		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(), IsCommitStalled: r.isCommitStalled(),
+		BacklogBytes: r.getBacklogBytes(), CatchUp: r.getCatchUp(), IsCommitStalled: r.isCommitStalled(), IsLinkCongested: r.isLinkCongested(),
 	}
 	if l := r.leading; l != nil {
 		summary.Leader = r.config.Self

@@ -46,6 +46,8 @@ type Status struct {
 	HasQuorum bool `json:"has_quorum"`
 	// IsCommitStalled is as in Leadership.
 	IsCommitStalled bool `json:"commit_stalled,omitempty"`
+	// IsLinkCongested is as in Leadership.
+	IsLinkCongested bool `json:"link_congested,omitempty"`
 	// CommitBlockers is set on the leader while IsCommitStalled is.
 	CommitBlockers []CommitBlocker `json:"commit_blockers,omitempty"`
 	// SlowVoters is set on voters. It lists those that a majority now measures as slower than another voter.
@@ -80,13 +82,14 @@ type Status struct {
 	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }
 
-// SetLeadership sets Leader, Term, HasQuorum and IsCommitStalled.
+// SetLeadership sets Leader, Term, HasQuorum, IsCommitStalled and IsLinkCongested.
 func (s *Status) SetLeadership(leadership Leadership) {
 	s.Leader, s.Term = nil, leadership.Term
 	if leadership.HasQuorum {
 		s.Leader = &leadership.Leader
 	}
 	s.HasQuorum, s.IsCommitStalled = leadership.HasQuorum && !leadership.IsCommitStalled, leadership.IsCommitStalled
+	s.IsLinkCongested = leadership.IsLinkCongested
 }
 
 // CommitBlocker is a voter that a stalled commit waits for.
@@ -116,6 +119,8 @@ type Leadership struct {
 	// IsCommitStalled is true while no majority stores that leader's batches. The leader then refuses
 	// new appends, and still answers queries.
 	IsCommitStalled bool
+	// IsLinkCongested is true while that leader's link is too small for a copy of the log to each voter.
+	IsLinkCongested bool
 	// Commit is a recent committed tip. It is a hint that may be stale.
 	Commit event.Tip
 }

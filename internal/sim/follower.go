@@ -47,6 +47,7 @@ func (f *follower) pollParents() {
 	for _, source := range c.voters {
 		topology.Voters = append(topology.Voters, service.Endpoint{Name: source.name})
 	}
+	topology.IsLinkCongested = f.forwarder.GetLeadership().IsLinkCongested
 	topology.Followers = f.gossip.ListEndpoints(service.RoleFollower)
 	progress := feedplan.Progress{TipIndex: f.view.Tip().Index, CommitIndex: f.view.GetConfirmedTip().Index, ConfirmTime: f.confirmTime}
 	selection := f.selector.SelectSubscriptions(f.getTime(), topology, progress)

@@ -56,6 +56,18 @@ func TestForwardingHalvesTheCopiesUntilTheLoadFalls(t *testing.T) {
 	})
 }
 
+func TestNewLeaderContinuesForwarding(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.startForwarding()
+		s.commitAppend("first-leader")
+		s.a.kill()
+		leader := s.waitForLeader()
+		s.runFor(2 * raft.HeartbeatInterval)
+		s.expectTrue(leader.replica.CountDirectRoutes() == 2, "the new leader sends two copies")
+		s.expectTrue(s.followers[0].forwarder.GetLeadership().IsLinkCongested, "a follower knows of the congestion")
+	})
+}
+
 func TestPausedForwarderIsReplacedWithoutAThirdCopy(t *testing.T) {
 	runScript(t, func(s *script) {
 		receiver := s.startForwarding()[0]

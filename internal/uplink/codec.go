@@ -26,7 +26,7 @@ import (
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool | commit stalled bool |
-//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,...
+//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                tip reply     the voter's tip at the requested index
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
@@ -68,7 +68,7 @@ type announcement struct {
 	clusterID event.ClusterID
 	// featureLevel is 0, and not encoded, on a connection of wire version 1.
 	featureLevel wire.FeatureLevel
-	// voterAddresses is from encodeVoterAddresses. It is encoded only with featureLevel.
+	// voterAddresses is from encodeVoterAddresses. It and IsLinkCongested are encoded only with featureLevel.
 	voterAddresses string
 	forward.Announcement
 }
@@ -85,6 +85,7 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 	if a.featureLevel != 0 {
 		encoder.PutUint8(uint8(a.featureLevel))
 		encoder.PutString(a.voterAddresses)
+		encoder.PutBool(a.IsLinkCongested)
 	}
 }
 
@@ -102,7 +103,7 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 		if decoded.featureLevel = wire.FeatureLevel(decoder.ReadUint8()); !decoded.featureLevel.IsSupported() {
 			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
 		}
-		decoded.voterAddresses = decoder.ReadString()
+		decoded.voterAddresses, decoded.IsLinkCongested = decoder.ReadString(), decoder.ReadBool()
 	}
 	return decoded, decoder.Finish()
 }
