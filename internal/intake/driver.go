@@ -57,6 +57,9 @@ func (d *driver) run() {
 }
 
 func (d *driver) applyInputs(includesRequests bool) {
+	if includesRequests {
+		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, d.isStopped)
+	}
 	d.isStopped = d.inbox.swapInputs(&d.arrived, includesRequests)
 	d.sequencing.ApplyInputs(clock.Now(), &d.arrived)
 	if includesRequests && d.inbox.isTrimDue.Load() {

@@ -1,9 +1,11 @@
 package intake
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/node"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/sequencer"
@@ -12,46 +14,46 @@ import (
 // maxRefusedLinks bounds node.Inputs.RefusedLinks. Beyond it, successors are refused at their deadlines.
 const maxRefusedLinks = 16 << 10
 
-// inbox passes inputs to the driver. Its mutex is held only to append to a slice or to swap
-// slices, so that neither connection goroutines nor the Raft mutex wait for sequencing.
+// inbox passes inputs to the driver. Its mutex is held only to append to a slice or to take the
+// inputs, so that the Raft mutex never waits for sequencing. An accepted request takes no mutex.
 type inbox struct {
-	wakeup          notify.Signal
-	maxRequestBytes int
-	isTrimDue       atomic.Bool
+	wakeup    notify.Signal
+	isTrimDue atomic.Bool
+	// isLeading is written under mutex, so a request that saw it never precedes the ControlLead.
+	isLeading atomic.Bool
+	requests  requestQueue
 
-	mutex        sync.Mutex
-	queued       node.Inputs
-	requestBytes int
-	isLeading    bool
-	isStopped    bool
+	mutex sync.Mutex
+	// queued has no Requests.
+	queued    node.Inputs
+	isStopped bool
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: notify.NewSignal(), maxRequestBytes: maxRequestBytes}
+	return &inbox{wakeup: notify.NewSignal(), requests: requestQueue{maxBytes: int64(maxRequestBytes)}}
 }
 
-func (b *inbox) addRequest(request *sequencer.Request) (err error) {
-	isFirst := false
-	b.mutex.Lock()
-	switch {
-	case b.isStopped || !b.isLeading && request.Link.IsZero():
+func (b *inbox) addRequest(request *sequencer.Request) error {
+	if !b.isLeader() && request.Link.IsZero() {
 		// The driver answers an append of a chain, after the acknowledgements of the ended term.
-		err = sequencer.ErrNotLeader
-	case b.requestBytes >= b.maxRequestBytes:
-		err = sequencer.ErrQueueFull
-		if !request.Link.IsZero() && len(b.queued.RefusedLinks) < maxRefusedLinks {
-			b.queued.RefusedLinks = append(b.queued.RefusedLinks, request.Link)
-		}
-	default:
-		isFirst = len(b.queued.Requests) == 0
-		b.queued.Requests = append(b.queued.Requests, *request)
-		b.requestBytes += sequencer.GetQueuedBytes(&request.Append)
+		return sequencer.ErrNotLeader
 	}
-	b.mutex.Unlock()
-	if isFirst {
+	wasEmpty, err := b.requests.addRequest(request)
+	if wasEmpty {
 		b.wakeup.Notify()
+	} else if errors.Is(err, sequencer.ErrQueueFull) && !request.Link.IsZero() {
+		b.addRefusedLink(request.Link)
 	}
 	return err
+}
+
+func (b *inbox) addRefusedLink(link chain.Link) {
+	b.mutex.Lock()
+	if len(b.queued.RefusedLinks) < maxRefusedLinks {
+		b.queued.RefusedLinks = append(b.queued.RefusedLinks, link)
+	}
+	b.mutex.Unlock()
+	b.wakeup.Notify()
 }
 
 // addControl lets a control supersede a directly preceding one of the same kind. No control follows one that isFinal.
@@ -63,7 +65,8 @@ func (b *inbox) addControl(added node.Control, isFinal bool) {
 		return
 	}
 	if added.Kind == node.ControlLead || added.Kind == node.ControlStepDown {
-		b.isLeading, b.isStopped = added.Kind == node.ControlLead, isFinal
+		b.isLeading.Store(added.Kind == node.ControlLead)
+		b.isStopped = isFinal
 	}
 	if last := len(b.queued.Controls) - 1; last >= 0 && b.queued.Controls[last].Kind == added.Kind {
 		b.queued.Controls = b.queued.Controls[:last]
@@ -78,21 +81,17 @@ func (b *inbox) addLookup(added node.Lookup) {
 	b.wakeup.Notify()
 }
 
-// swapInputs exchanges the queued inputs with the empty ones in target.
-func (b *inbox) swapInputs(target *node.Inputs, includesRequests bool) (isStopped bool) {
+// swapInputs exchanges the queued inputs, except requests, with the empty ones in target. The driver takes
+// the requests first, so that it has every control that preceded them.
+func (b *inbox) swapInputs(target *node.Inputs, includesRefusals bool) (isStopped bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	target.Controls, b.queued.Controls = b.queued.Controls, target.Controls
 	target.Lookups, b.queued.Lookups = b.queued.Lookups, target.Lookups
-	if includesRequests {
-		target.Requests, b.queued.Requests, b.requestBytes = b.queued.Requests, target.Requests, 0
+	if includesRefusals {
 		target.RefusedLinks, b.queued.RefusedLinks = b.queued.RefusedLinks, nil
 	}
 	return b.isStopped
 }
 
-func (b *inbox) isLeader() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.isLeading
-}
+func (b *inbox) isLeader() bool { return b.isLeading.Load() }

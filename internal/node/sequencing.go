@@ -46,7 +46,7 @@ type Lookup struct {
 type Inputs struct {
 	Controls []Control
 	Lookups  []Lookup
-	Requests []sequencer.Request
+	Requests []*sequencer.Request
 	// RefusedLinks belong to the appends for which the driver had no capacity.
 	RefusedLinks []chain.Link
 }

@@ -17,7 +17,7 @@ func GetQueuedBytes(request *event.Append) int { return request.Size() + attempt
 
 // attempt is an admitted Request that has no reply yet.
 type attempt struct {
-	Request
+	*Request
 	state *idState
 	// predecessor is the state of Append.After, or nil.
 	predecessor *idState
@@ -94,7 +94,7 @@ type attemptSet struct {
 }
 
 func (s *attemptSet) add(request *Request) *attempt {
-	added := &attempt{Request: *request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
+	added := &attempt{Request: request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
 	s.attempts = append(s.attempts, added)
 	s.byteCount += added.byteCount
 	s.arrivalCount++

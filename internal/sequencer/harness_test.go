@@ -88,7 +88,7 @@ func (h *harness) prepareCall(request event.Append, timeout time.Duration) *call
 
 func (h *harness) submitCall(prepared *call) *call {
 	prepared.request.ContentHash = prepared.request.Append.HashContent()
-	h.Submit(h.now, prepared.request)
+	h.Submit(h.now, new(prepared.request))
 	h.drainOutputs()
 	return prepared
 }

@@ -83,7 +83,7 @@ func simulateLoad(scenario loadScenario) (result loadResult) {
 					result.failedCount++
 				}
 			}
-			s.Submit(now, request)
+			s.Submit(now, new(request))
 		}
 		for batch := s.NextBatch(now, 0); batch != nil; batch = s.NextBatch(now, 0) {
 			busyUntil = max(busyUntil, now).Add(time.Duration(len(batch.Appends)) * scenario.appendCost)

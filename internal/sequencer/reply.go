@@ -71,7 +71,7 @@ func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 	if current.isOriginal {
 		s.addReceipt(current.Callback, current.state.original, false)
 	} else {
-		s.addDuplicateReply(&current.Request, current.state.original)
+		s.addDuplicateReply(current.Request, current.state.original)
 	}
 	s.removeAttempt(current)
 }
@@ -84,7 +84,7 @@ func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
 		return
 	}
 	s.removeAttempt(current)
-	s.refuseRequest(&current.Request, current.state, refusal)
+	s.refuseRequest(current.Request, current.state, refusal)
 }
 
 // refuseRequest replaces refusal by an unknown outcome while another copy with the same request

@@ -74,8 +74,8 @@ func New(limits Limits, tip event.Tip) *Sequencer {
 	}
 }
 
-// Submit takes copies of appends.
-func (s *Sequencer) Submit(now clock.Instant, requests ...Request) {
+// Submit takes copies of appends. It retains and modifies the requests.
+func (s *Sequencer) Submit(now clock.Instant, requests ...*Request) {
 	var hashes [32]uint64
 	for chunk := range slices.Chunk(requests, len(hashes)) {
 		for i := range chunk {
@@ -85,7 +85,7 @@ func (s *Sequencer) Submit(now clock.Instant, requests ...Request) {
 			s.ids.prefetchBuckets(hashes[i])
 		}
 		for i := range chunk {
-			s.submitRequest(now, &chunk[i], hashes[i])
+			s.submitRequest(now, chunk[i], hashes[i])
 		}
 	}
 }

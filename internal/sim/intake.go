@@ -189,7 +189,7 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 	case forward.KindState:
 		v.serveStateWrite(request, reply)
 	default:
-		in.queued.Requests = append(in.queued.Requests, sequencer.Request{
+		in.queued.Requests = append(in.queued.Requests, &sequencer.Request{
 			Append: request.Append, ContentHash: request.Append.HashContent(),
 			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: in.index.Probe(request.Append.RequestID),
 			Callback: func(receipt event.Receipt, err error) {
