@@ -12,8 +12,13 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-// maxDeliveryCount bounds the goroutines that call callbacks.
-const maxDeliveryCount = 64
+const (
+	// maxDeliveryCount bounds the goroutines that call callbacks.
+	maxDeliveryCount = 64
+	// maxStepRequests is about one full batch. If a step took a whole backlog, nothing would be proposed
+	// or acknowledged meanwhile, and each append would leave the CPU's cache before it is ordered.
+	maxStepRequests = 1024
+)
 
 // driver is the state of the sequencing goroutine, the only one that calls node.Sequencing.
 // It implements node.SequencingDriver.
@@ -38,31 +43,28 @@ func (d *driver) run() {
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
-	for {
-		// Requests that were accepted before the stop still get their replies.
-		wasStopped := d.isStopped
-		d.applyInputs(true)
-		if wasStopped {
-			return
-		}
+	for !d.isStopped {
+		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, maxStepRequests)
+		hasBacklog := len(d.arrived.Requests) == maxStepRequests
+		d.applyInputs()
 		// Admitted appends go before new requests. When this goroutine is the bottleneck, the
 		// inbox therefore fills, and the cost of refusals falls on the callers of Append.
 		for d.proposer != nil && d.proposeBatch() {
-			d.applyInputs(false)
+			d.applyInputs()
 		}
-		if !d.isStopped {
+		if !d.isStopped && !hasBacklog {
 			d.waitForInput()
 		}
 	}
+	// Requests that were accepted before the stop still get their replies.
+	d.arrived.Requests = d.inbox.requests.takeLastRequests(d.arrived.Requests)
+	d.applyInputs()
 }
 
-func (d *driver) applyInputs(includesRequests bool) {
-	if includesRequests {
-		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, d.isStopped)
-	}
-	d.isStopped = d.inbox.swapInputs(&d.arrived, includesRequests)
+func (d *driver) applyInputs() {
+	d.isStopped = d.inbox.swapInputs(&d.arrived)
 	d.sequencing.ApplyInputs(clock.Now(), &d.arrived)
-	if includesRequests && d.inbox.isTrimDue.Load() {
+	if d.inbox.isTrimDue.Load() {
 		d.trimQueues()
 	}
 	d.arrived.Reset()

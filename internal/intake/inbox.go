@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +20,7 @@ type inbox struct {
 	isTrimDue atomic.Bool
 	// isLeading is written under mutex, so a request that saw it never precedes the ControlLead.
 	isLeading atomic.Bool
-	requests  requestQueue
+	requests  *requestQueue
 
 	mutex sync.Mutex
 	// queued has no Requests.
@@ -30,21 +29,30 @@ type inbox struct {
 }
 
 func newInbox(maxRequestBytes int) *inbox {
-	return &inbox{wakeup: notify.NewSignal(), requests: requestQueue{maxBytes: int64(maxRequestBytes)}}
+	return &inbox{wakeup: notify.NewSignal(), requests: newRequestQueue(maxRequestBytes)}
+}
+
+// checkAdmission returns the refusal of an append with link, or nil. It precedes the probe of the
+// index, so that a refusal is cheap.
+func (b *inbox) checkAdmission(link chain.Link) error {
+	switch {
+	case !b.isLeader() && link.IsZero():
+		// The driver answers an append of a chain, after the acknowledgements of the ended term.
+		return sequencer.ErrNotLeader
+	case !b.requests.isFull():
+		return nil
+	case !link.IsZero():
+		b.addRefusedLink(link)
+	}
+	return sequencer.ErrQueueFull
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) error {
-	if !b.isLeader() && request.Link.IsZero() {
-		// The driver answers an append of a chain, after the acknowledgements of the ended term.
+	if !b.requests.addRequest(&queuedRequest{request: *request}) {
 		return sequencer.ErrNotLeader
 	}
-	wasEmpty, err := b.requests.addRequest(request)
-	if wasEmpty {
-		b.wakeup.Notify()
-	} else if errors.Is(err, sequencer.ErrQueueFull) && !request.Link.IsZero() {
-		b.addRefusedLink(request.Link)
-	}
-	return err
+	b.wakeup.Notify()
+	return nil
 }
 
 func (b *inbox) addRefusedLink(link chain.Link) {
@@ -83,14 +91,12 @@ func (b *inbox) addLookup(added node.Lookup) {
 
 // swapInputs exchanges the queued inputs, except requests, with the empty ones in target. The driver takes
 // the requests first, so that it has every control that preceded them.
-func (b *inbox) swapInputs(target *node.Inputs, includesRefusals bool) (isStopped bool) {
+func (b *inbox) swapInputs(target *node.Inputs) (isStopped bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	target.Controls, b.queued.Controls = b.queued.Controls, target.Controls
 	target.Lookups, b.queued.Lookups = b.queued.Lookups, target.Lookups
-	if includesRefusals {
-		target.RefusedLinks, b.queued.RefusedLinks = b.queued.RefusedLinks, nil
-	}
+	target.RefusedLinks, b.queued.RefusedLinks = b.queued.RefusedLinks, nil
 	return b.isStopped
 }
 

@@ -146,6 +146,10 @@ func (p *Pipeline) Append(request event.Append, deadline time.Time, callback ser
 
 // AppendLinked implements chain.Appender.
 func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+	if err := p.inbox.checkAdmission(link); err != nil {
+		callback(event.Receipt{}, err)
+		return
+	}
 	err := p.inbox.addRequest(&sequencer.Request{
 		Append:       request,
 		ContentHash:  request.HashContent(),

@@ -1,7 +1,9 @@
 package intake
 
 import (
-	"slices"
+	"math"
+	"os"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
@@ -11,60 +13,71 @@ import (
 
 // queuedRequest is an element of a requestQueue.
 type queuedRequest struct {
-	older *queuedRequest
-	// byteCount is sequencer.GetQueuedBytes of request.
-	byteCount int64
-	request   sequencer.Request
+	newer   atomic.Pointer[queuedRequest]
+	request sequencer.Request
 }
 
-// requestQueue is a lock-free FIFO queue for many producers and one consumer.
+// requestQueue is a FIFO queue without a mutex, for many producers and one consumer.
 //
 // A mutex would form a convoy. Once one goroutine has waited 1 ms, sync.Mutex passes ownership
 // in order, so each append of a backlog costs a goroutine wake-up. See journal/leader-throughput.md.
 type requestQueue struct {
 	// maxBytes may be exceeded by one request for each concurrent producer.
 	maxBytes int64
-	// closedMarker is the value of newest after the last takeRequests.
-	closedMarker queuedRequest
+	// lastTaken precedes the oldest request. Only the consumer uses it.
+	lastTaken *queuedRequest
 
-	_         cpu.CacheLinePad
+	_ cpu.CacheLinePad
+	// newest is nil once the queue is closed.
 	newest    atomic.Pointer[queuedRequest]
 	byteCount atomic.Int64
 	_         cpu.CacheLinePad
 }
 
-// addRequest fails with sequencer.ErrQueueFull, or with sequencer.ErrNotLeader if the queue is closed.
-func (q *requestQueue) addRequest(request *sequencer.Request) (wasEmpty bool, err error) {
-	added := &queuedRequest{request: *request, byteCount: int64(sequencer.GetQueuedBytes(&request.Append))}
-	if q.byteCount.Load() >= q.maxBytes {
-		return false, sequencer.ErrQueueFull
-	}
-	q.byteCount.Add(added.byteCount)
-	for {
-		older := q.newest.Load()
-		if older == &q.closedMarker {
-			q.byteCount.Add(-added.byteCount)
-			return false, sequencer.ErrNotLeader
-		}
-		if added.older = older; q.newest.CompareAndSwap(older, added) {
-			return older == nil, nil
-		}
-	}
+func newRequestQueue(maxBytes int) *requestQueue {
+	q := &requestQueue{maxBytes: int64(maxBytes), lastTaken: new(queuedRequest)}
+	q.newest.Store(q.lastTaken)
+	return q
 }
 
-// takeRequests appends all queued requests to target, oldest first. No call may follow one that isLast.
-func (q *requestQueue) takeRequests(target []*sequencer.Request, isLast bool) []*sequencer.Request {
-	var replacement *queuedRequest
-	if isLast {
-		replacement = &q.closedMarker
+func (q *requestQueue) isFull() bool { return q.byteCount.Load() >= q.maxBytes }
+
+// addRequest returns false if the queue is closed. The caller checks isFull first, and wakes the consumer afterwards.
+func (q *requestQueue) addRequest(added *queuedRequest) (isAdded bool) {
+	byteCount := int64(sequencer.GetQueuedBytes(&added.request.Append))
+	total := q.byteCount.Add(byteCount)
+	for older := q.newest.Load(); older != nil; older = q.newest.Load() {
+		if q.newest.CompareAndSwap(older, added) {
+			older.newer.Store(added)
+			if xYield && total > 1<<20 && total>>16 != (total-byteCount)>>16 {
+				defer runtime.Gosched()
+			}
+			return true
+		}
 	}
-	startIndex, takenBytes := len(target), int64(0)
-	for current := q.newest.Swap(replacement); current != nil; {
-		target, takenBytes = append(target, &current.request), takenBytes+current.byteCount
-		// A request that waits in the sequencer must not keep the older ones in memory.
-		current.older, current = nil, current.older
+	q.byteCount.Add(-byteCount)
+	return false
+}
+
+var xYield = os.Getenv("XY") != ""
+
+// takeRequests appends the oldest requests to target, until that has maxCount.
+func (q *requestQueue) takeRequests(target []*sequencer.Request, maxCount int) []*sequencer.Request {
+	takenBytes := 0
+	for next := q.lastTaken.newer.Load(); next != nil && len(target) < maxCount; next = next.newer.Load() {
+		// A request that waits in the sequencer must not keep the newer ones in memory.
+		q.lastTaken.newer, q.lastTaken = atomic.Pointer[queuedRequest]{}, next
+		target, takenBytes = append(target, &next.request), takenBytes+sequencer.GetQueuedBytes(&next.request.Append)
 	}
-	q.byteCount.Add(-takenBytes)
-	slices.Reverse(target[startIndex:])
+	q.byteCount.Add(-int64(takenBytes))
+	return target
+}
+
+// takeLastRequests closes the queue, and appends all its requests to target.
+func (q *requestQueue) takeLastRequests(target []*sequencer.Request) []*sequencer.Request {
+	// A producer may have yet to link its request to the previous one.
+	for last := q.newest.Swap(nil); q.lastTaken != last; runtime.Gosched() {
+		target = q.takeRequests(target, math.MaxInt)
+	}
 	return target
 }

@@ -11,7 +11,7 @@ import (
 
 func getUncachedLimits() Limits {
 	limits := GetDefaultLimits()
-	limits.CachedIDs = 0
+	limits.CachedIDs, limits.MaxBacklogIDs = 0, 0
 	return limits
 }
 

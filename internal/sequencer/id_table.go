@@ -91,9 +91,10 @@ func (t *idTable) markCommitted(state *idState) {
 	t.committed.add(state)
 }
 
-// evictIndexed releases the committed IDs that the index has, except the last retainedCount.
-func (t *idTable) evictIndexed(retainedCount int) {
-	for t.committed.getCount() > retainedCount && t.committed.getOldest().original.Offset < t.indexedOffset {
+// evictBefore releases the committed IDs before endOffset, except the last retainedCount. endOffset
+// must not exceed indexedOffset.
+func (t *idTable) evictBefore(endOffset event.Offset, retainedCount int) {
+	for t.committed.getCount() > retainedCount && t.committed.getOldest().original.Offset < endOffset {
 		oldest := t.committed.removeOldest()
 		t.firstOffset = oldest.Offset + event.Offset(oldest.EventCount)
 	}

@@ -1,7 +1,7 @@
 package sequencer
 
-// Limits bounds a Sequencer's memory and its use of the log. All fields but CachedIDs must be
-// positive. A byte limit can be exceeded by one append or batch, so that any append fits.
+// Limits bounds a Sequencer's memory and its use of the log. All fields but CachedIDs and MaxBacklogIDs
+// must be positive. A byte limit can be exceeded by one append or batch, so that any append fits.
 type Limits struct {
 	// MaxPendingBytes bounds the unanswered appends that are not held. Beyond it, appends are refused at once.
 	MaxPendingBytes int
@@ -19,6 +19,9 @@ type Limits struct {
 	// CachedIDs is the number of committed request IDs that are kept although the index has
 	// them, so that a recent `after` or resend needs no lookup.
 	CachedIDs int
+	// MaxBacklogIDs bounds the request IDs that are kept beyond CachedIDs, so that the probes of requests
+	// which wait for Submit stay valid. It is less than MaxUnindexedIDs.
+	MaxBacklogIDs int
 	// MaxUnindexedIDs bounds the committed request IDs beyond CachedIDs that wait for the
 	// index. At the bound, no batch is built.
 	MaxUnindexedIDs int
@@ -36,6 +39,7 @@ func GetDefaultLimits() Limits {
 		MaxInflightBytes:   16 << 20,
 		MaxInflightLookups: 1024,
 		CachedIDs:          32 << 10,
+		MaxBacklogIDs:      224 << 10,
 		MaxUnindexedIDs:    256 << 10,
 	}
 }

@@ -38,6 +38,9 @@ type Sequencer struct {
 	lastIndex   event.Index
 	endOffset   event.Offset
 	commitIndex event.Index
+	// probeOffset is the lowest positive AbsentBefore of the last Submit that had one. Later requests have
+	// newer probes, as a rule. Evicting IDs beyond it would make each append of a backlog need a lookup.
+	probeOffset event.Offset
 
 	ids     idTable
 	chains  chain.Table[*chainState]
@@ -77,9 +80,13 @@ func New(limits Limits, tip event.Tip) *Sequencer {
 // Submit takes copies of appends. It retains and modifies the requests.
 func (s *Sequencer) Submit(now clock.Instant, requests ...*Request) {
 	var hashes [32]uint64
+	hasProbe := false
 	for chunk := range slices.Chunk(requests, len(hashes)) {
 		for i := range chunk {
 			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
+			if offset := chunk[i].AbsentBefore; offset > 0 && (!hasProbe || offset < s.probeOffset) {
+				s.probeOffset, hasProbe = offset, true
+			}
 		}
 		for i := range chunk {
 			s.ids.prefetchBuckets(hashes[i])
@@ -163,7 +170,8 @@ func (s *Sequencer) SetAdmission(admission Admission) {
 // SetIndexedOffset takes dedup.Index.GetIndexedOffset, which decreases when the index rebuilds.
 func (s *Sequencer) SetIndexedOffset(indexedOffset event.Offset) {
 	s.ids.indexedOffset = indexedOffset
-	s.ids.evictIndexed(s.limits.CachedIDs)
+	s.ids.evictBefore(min(indexedOffset, s.probeOffset), s.limits.CachedIDs)
+	s.ids.evictBefore(indexedOffset, s.limits.CachedIDs+s.limits.MaxBacklogIDs)
 }
 
 // IsWaitingForIndex reports whether no batch is built until SetIndexedOffset gets a higher offset.

@@ -73,6 +73,7 @@ func drawSettings(random *rand.Rand) settings {
 	sequencerLimits := sequencer.GetDefaultLimits()
 	sequencerLimits.MaxPendingBytes, sequencerLimits.MaxHeldBytes = 4*int(drawBytes()), int(drawBytes())
 	sequencerLimits.BatchBytes, sequencerLimits.CachedIDs = int(drawBytes()), drawElement(random, 0, 8)
+	sequencerLimits.MaxBacklogIDs = sequencerLimits.CachedIDs
 	sequencerLimits.MaxUnindexedIDs = drawElement(random, 16, 256)
 	return settings{
 		voterCount: drawElement(random, 1, 3, 3, 3, 5, 5, 5, 5, 5, 5, 5, 5), gatewayCount: 2, followerCount: 2,

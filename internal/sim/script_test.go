@@ -76,7 +76,7 @@ func runScriptFromEmptyDisks(t *testing.T, schedule func(*script)) {
 // getScriptSettings puts each append in its own batch, and each batch in its own message.
 func getScriptSettings() settings {
 	limits := sequencer.GetDefaultLimits()
-	limits.BatchBytes, limits.CachedIDs = 1, 0
+	limits.BatchBytes, limits.CachedIDs, limits.MaxBacklogIDs = 1, 0, 0
 	return settings{
 		voterCount: 5, gatewayCount: 2, followerCount: 2, sequencerLimits: limits,
 		raftLimits:   raft.Limits{MessageBytes: 1, WindowBytes: 1 << 10, ResendBytes: 8 << 10, BacklogBytes: 1 << 20},
