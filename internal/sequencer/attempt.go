@@ -91,10 +91,12 @@ type attemptSet struct {
 	attempts     []*attempt
 	byteCount    int
 	arrivalCount uint64
+	free         freeList[attempt]
 }
 
 func (s *attemptSet) add(request *Request) *attempt {
-	added := &attempt{Request: request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
+	added := s.free.takeObject()
+	*added = attempt{Request: request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
 	s.attempts = append(s.attempts, added)
 	s.byteCount += added.byteCount
 	s.arrivalCount++

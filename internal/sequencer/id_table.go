@@ -54,6 +54,7 @@ type idTable struct {
 	// committed holds the committed request IDs from firstOffset, in log order.
 	committed     committedIDs
 	indexedOffset event.Offset
+	free          freeList[idState]
 }
 
 // prefetchBuckets loads the first memory that any operation on hash needs. In a loop of nothing
@@ -68,7 +69,8 @@ func (t *idTable) prefetchBuckets(hash uint64) {
 func (t *idTable) acquire(requestID string, hash uint64, absentBefore event.Offset) *idState {
 	state := t.states.find(requestID, hash)
 	if state == nil {
-		state = &idState{requestID: requestID, hash: hash, requiredOffset: t.firstOffset}
+		state = t.free.takeObject()
+		*state = idState{requestID: requestID, hash: hash, requiredOffset: t.firstOffset}
 		if original, exists := t.committed.find(requestID, hash); exists {
 			state.status, state.original = statusCommitted, original
 		} else if absentBefore >= state.requiredOffset {
@@ -83,6 +85,7 @@ func (t *idTable) acquire(requestID string, hash uint64, absentBefore event.Offs
 func (t *idTable) release(state *idState) {
 	if state.referenceCount--; state.referenceCount == 0 {
 		t.states.remove(state)
+		t.free.addObject(state)
 	}
 }
 

@@ -74,6 +74,8 @@ func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 		s.addDuplicateReply(current.Request, current.state.original)
 	}
 	s.removeAttempt(current)
+	current.Request = nil
+	s.pending.free.addObject(current)
 }
 
 // refuseAttempt answers with refusal, unless another copy has committed or still can. A duplicate

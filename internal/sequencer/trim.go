@@ -9,6 +9,7 @@ import (
 // TrimQueues releases the capacity of a past backlog. It changes no decision.
 func (s *Sequencer) TrimQueues() {
 	s.pending.attempts = capacity.Trim(s.pending.attempts)
+	s.pending.free, s.ids.free = nil, nil
 	s.ids.states.trimCapacity()
 	s.ids.committed.trimCapacity()
 	s.lookups.trimCapacity()
