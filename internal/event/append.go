@@ -77,12 +77,23 @@ func ValidateRequestID(field, id string) error {
 	switch {
 	case len(id) == 0 || len(id) > MaxRequestIDBytes:
 		return problem.Errorf(problem.InvalidRequest, "%s has %d bytes; use 1 to %d", field, len(id), MaxRequestIDBytes)
+	case isPrintableASCII(id):
 	case !utf8.ValidString(id):
 		return problem.Errorf(problem.InvalidRequest, "%s %q is not valid UTF-8", field, id)
 	case strings.ContainsFunc(id, unicode.IsControl):
 		return problem.Errorf(problem.InvalidRequest, "%s %q contains a control character; remove it", field, id)
 	}
 	return nil
+}
+
+// isPrintableASCII is several times faster than the checks of all of Unicode.
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // validate calls inspectEvent once for each index in order, and returns the events' total size.
