@@ -68,6 +68,10 @@ func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int
 	switch role {
 	case service.RoleVoter:
 		threadCount, roleCPUs = clamp(len(cpus)/2, 2, 16), cpus[:voterEnd]
+		if config.GatewayCount == 0 {
+			// Only the leader and its clients are busy.
+			threadCount = clamp(len(cpus)*3/4, 2, 24)
+		}
 		flags = []string{"--index-memory", formatMiB(256)}
 		if limits.MemoryBytes > 0 {
 			flags = []string{"--memory-limit", strconv.FormatInt(limits.MemoryBytes, 10)}
