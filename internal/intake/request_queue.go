@@ -2,7 +2,6 @@ package intake
 
 import (
 	"math"
-	"os"
 	"runtime"
 	"sync/atomic"
 
@@ -45,21 +44,16 @@ func (q *requestQueue) isFull() bool { return q.byteCount.Load() >= q.maxBytes }
 // addRequest returns false if the queue is closed. The caller checks isFull first, and wakes the consumer afterwards.
 func (q *requestQueue) addRequest(added *queuedRequest) (isAdded bool) {
 	byteCount := int64(sequencer.GetQueuedBytes(&added.request.Append))
-	total := q.byteCount.Add(byteCount)
+	q.byteCount.Add(byteCount)
 	for older := q.newest.Load(); older != nil; older = q.newest.Load() {
 		if q.newest.CompareAndSwap(older, added) {
 			older.newer.Store(added)
-			if xYield && total > 1<<20 && total>>16 != (total-byteCount)>>16 {
-				defer runtime.Gosched()
-			}
 			return true
 		}
 	}
 	q.byteCount.Add(-byteCount)
 	return false
 }
-
-var xYield = os.Getenv("XY") != ""
 
 // takeRequests appends the oldest requests to target, until that has maxCount.
 func (q *requestQueue) takeRequests(target []*sequencer.Request, maxCount int) []*sequencer.Request {
