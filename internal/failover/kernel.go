@@ -1,6 +1,9 @@
 package failover
 
 import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/raft"
 )
@@ -17,6 +20,10 @@ const (
 	// a duration, so that time in which the observer did not run is no evidence.
 	minSilentProbes = 4
 )
+
+// RedialBackoff of a witness connection starts low, because a dying process closes its sockets one at a time: its
+// listener can accept a redial and reset it, and only the next one is refused.
+var RedialBackoff = backoff.Policy{Min: time.Millisecond, Max: 250 * time.Millisecond}
 
 // kernelView is what the witness connections to one leader have shown.
 type kernelView struct {

@@ -6,15 +6,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-const (
-	minBackoff = 10 * time.Millisecond
-	maxBackoff = time.Second
+var retryBackoff = backoff.Policy{Min: 10 * time.Millisecond, Max: time.Second}
 
+const (
 	// In a mixed workload, conflictShare of the acknowledged appends are repeated with different
 	// content, and abandonShare of the appends whose first attempt is refused are not retried.
 	// A retry would hide that the refused attempt was stored.
@@ -59,8 +59,7 @@ func (h *operationHeap) Pop() any {
 }
 
 func drawBackoff(failureCount int) time.Duration {
-	limit := min(minBackoff<<min(failureCount, 16), maxBackoff)
-	return limit/2 + rand.N(limit/2)
+	return backoff.AddJitter(retryBackoff.GetNthDelay(failureCount), rand.Float64())
 }
 
 func classifyOutcome(err error) history.Outcome {

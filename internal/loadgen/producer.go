@@ -92,7 +92,7 @@ func (p *producer) reconnect(cause error) {
 	}
 	p.conn, p.withheldSlots = nil, g.protocol.maxInFlight-1
 	serverIndex, failureCount := p.serverIndex, p.failureCount+1
-	if now.Sub(p.connectTime) > maxBackoff {
+	if now.Sub(p.connectTime) > retryBackoff.Max {
 		failureCount = 1
 	}
 	g.clients.Go(func() { p.connect(serverIndex, failureCount) })

@@ -12,7 +12,6 @@ import (
 const (
 	witnessDialTimeout    = 1500 * time.Millisecond
 	unacknowledgedTimeout = failover.PauseAllowance + 100*time.Millisecond
-	maxWitnessRedialDelay = 250 * time.Millisecond
 )
 
 // witnessTarget is one period of watching one leader. It models that leader's kernel, which refuses
@@ -157,12 +156,12 @@ func (w *witnessConn) closeAndRedial(now clock.Instant) {
 	if t.conns[w.index] = nil; w.processID != 0 {
 		t.observer.node.Monitor.ObserveDisconnection()
 	}
-	if now.Sub(w.dialedAt) > maxWitnessRedialDelay {
+	if now.Sub(w.dialedAt) > failover.RedialBackoff.Max {
 		delay = 0
 	}
 	t.observer.schedule(delay, func() {
 		if t.observer.witness == t {
-			t.dialLeader(w.index, min(max(2*delay, time.Millisecond), maxWitnessRedialDelay))
+			t.dialLeader(w.index, failover.RedialBackoff.GetDelay(delay))
 		}
 	})
 }

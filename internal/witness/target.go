@@ -8,15 +8,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/notify"
 )
-
-// redialBackoff starts low, because a dying process closes its sockets one at a time: its
-// listener can accept a redial and reset it, and only the next one is refused.
-var redialBackoff = backoff.Policy{Min: time.Millisecond, Max: 250 * time.Millisecond}
 
 // target is one period of watching one leader.
 type target struct {
@@ -38,13 +33,13 @@ func (w *Watcher) maintainConnection(ctx context.Context, leader *target) {
 	for {
 		start := time.Now()
 		w.runConnection(ctx, leader)
-		if time.Since(start) > redialBackoff.Max {
+		if time.Since(start) > failover.RedialBackoff.Max {
 			delay = 0
 		}
 		if !notify.Sleep(ctx, delay) {
 			return
 		}
-		delay = redialBackoff.GetDelay(delay)
+		delay = failover.RedialBackoff.GetDelay(delay)
 	}
 }
 
