@@ -203,6 +203,10 @@ func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 	requireNoError(t, pair.own.Terminate("gateway-1"))
 	requireNoError(t, appendAndRead("second"))
 	requireNoError(t, pair.own.Terminate("voter-1"))
+	// An append that is written before the client sees its connection close has an unknown outcome.
+	if _, err := producer.FindRequest(t.Context(), "second"); !errors.Is(err, client.ErrHistoryMismatch) {
+		t.Fatalf("a lookup with only the fork reachable returned %v, expected ErrHistoryMismatch", err)
+	}
 	if err := appendAndRead("third"); !errors.Is(err, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("an append with only the fork reachable returned %v, expected a refusal with ErrHistoryMismatch", err)
 	}
