@@ -40,7 +40,7 @@ func (c *Consensus) updatePolicy(effects *Effects) {
 	if current.IsServing != effects.Previous.IsServing {
 		c.Policy.SetLeading(current.IsServing)
 	}
-	c.Policy.ObserveCommit(effects.Committed, c.Replica.CountDirectRoutes())
+	c.Policy.ObserveCommit(effects.Committed, c.Replica.CountCommittedCopies())
 	effects.Probes = c.Policy.TakeProbes()
 }
 

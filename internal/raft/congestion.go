@@ -41,6 +41,8 @@ type congestion struct {
 	// commitRate is the bytes a second that were committed over the full link, or else in the first loadPeriod.
 	commitRate  float64
 	periodStart replicationSample
+	// directIndex is the last batch that was proposed before the congestion.
+	directIndex event.Index
 }
 
 // ReportQueueing reports that messages to most voters wait in a queue. If this voter leads, and has
@@ -64,7 +66,7 @@ func (r *Replica) ReportQueueing(now clock.Instant) {
 }
 
 func (r *Replica) startCongestion(commitRate float64) {
-	r.leading.congestion = congestion{isActive: true, startedAt: r.now, commitRate: commitRate, periodStart: r.takeSample()}
+	r.leading.congestion = congestion{isActive: true, startedAt: r.now, commitRate: commitRate, periodStart: r.takeSample(), directIndex: r.log.getLastIndex()}
 }
 
 func (r *Replica) isLinkCongested() bool {

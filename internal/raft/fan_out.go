@@ -59,6 +59,15 @@ func (r *Replica) CountDirectRoutes() int {
 	return r.countPeers(func(id VoterID) bool { return r.GetForwarder(id) == NoVoter })
 }
 
+// CountCommittedCopies returns how many copies this voter has sent, as the leader, of the batches that now commit.
+// A backlog from before a congestion can take seconds to commit.
+func (r *Replica) CountCommittedCopies() int {
+	if r.leading == nil || r.log.commitIndex <= r.leading.congestion.directIndex {
+		return len(r.peerIDs)
+	}
+	return r.CountDirectRoutes()
+}
+
 // detectStalledRoutes runs at each periodic heartbeat. Whatever the cause, a voter that answers the
 // leader but receives nothing gets the other forwarder, and then a direct route.
 func (r *Replica) detectStalledRoutes() {

@@ -35,6 +35,16 @@ func TestLinksOfThreeCopiesHoldTheLoadThroughFaultsOfOtherVoters(t *testing.T) {
 	}
 }
 
+func TestEqualLinksOfUnderTwoCopiesCauseNoTransfer(t *testing.T) {
+	t.Parallel()
+	experiment := Experiment{FaultName: "none", AppendsPerSecond: 500, EventBytes: 16_000, LinkCopies: 1.5, WarmUp: 500 * time.Millisecond, Duration: 2500 * time.Millisecond}
+	for _, measured := range runExperiment(t, experiment, 4, 2) {
+		if measured.LeaderChangeCount > 0 || measured.ForwardedBatchCount == 0 {
+			t.Errorf("measured %+v, expected forwarded batches and no leader change", measured)
+		}
+	}
+}
+
 func TestLeaderSendsEveryCopyWhileItsLinkSuffices(t *testing.T) {
 	t.Parallel()
 	experiment := Experiment{FaultName: "replica-late", AppendsPerSecond: 400, EventBytes: 8000, LinkCopies: 8, WarmUp: time.Second, Duration: 2 * time.Second}
