@@ -159,7 +159,7 @@ func TestEveryChangedByteIsDetected(t *testing.T) {
 	for position := range stored.([]byte) {
 		stored.([]byte)[position]++
 		reader := NewReader(store, time.Minute)
-		if !errors.Is(readIndex(t, reader, catalog, 3), ErrDamaged) || !errors.Is(reader.verifyObject(t.Context(), objects[1]), ErrDamaged) {
+		if !errors.Is(readIndex(t, reader, catalog, 3), ErrDamaged) || !errors.Is(reader.scanObject(t.Context(), objects[1], pacing{}, func([]event.Batch) {}), ErrDamaged) {
 			t.Fatalf("a change of byte %d was not detected", position)
 		}
 		stored.([]byte)[position]--

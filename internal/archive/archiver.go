@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -53,7 +54,9 @@ type Config struct {
 	VoterNames []string
 	// VoterAddresses has the address in --voters of each name.
 	VoterAddresses map[string]string
-	Logger         *slog.Logger
+	// Scheduler, unless nil, paces uploads and checks.
+	Scheduler *background.Scheduler
+	Logger    *slog.Logger
 }
 
 // Archiver is one voter's part in archiving. All voters verify the archive and remove their own
@@ -125,7 +128,7 @@ func (a *Archiver) getRecord() Record {
 }
 
 func (a *Archiver) newWriter(clusterID event.ClusterID) Writer {
-	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.config.VoterNames}
+	return Writer{Reader: a.reader, ClusterID: clusterID, VoterNames: a.config.VoterNames, pacing: pacing{a.config.Scheduler, background.ClassArchiveUpload}}
 }
 
 // readLog extends batches, which follow index after, through index through or to about maxBytes.

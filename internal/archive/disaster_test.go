@@ -73,7 +73,7 @@ func TestPrefixIsConfirmedOnlyAsFarAsTheArchiveHasIt(t *testing.T) {
 
 	store.objects.Delete(objects[7].GetKey())
 	requireConfirmation(limit)
-	segmenttest.RequireNoError(t, NewReader(store, time.Minute).verifyObject(t.Context(), objects[7]))
+	segmenttest.RequireNoError(t, NewReader(store, time.Minute).scanObject(t.Context(), objects[7], pacing{}, func([]event.Batch) {}))
 
 	// This voter cannot write an object again whose first batch it has removed.
 	voter.base = voter.log[objects[6].End.Index].Tip()

@@ -24,7 +24,7 @@ func (a *Archiver) UploadRemainder(ctx context.Context, commit event.Tip) error 
 		return err
 	}
 	writer, catalog := a.newWriter(a.voter.GetClusterID()), record.Catalog
-	writer.isUnpaced = true
+	writer.pacing = pacing{}
 	for failureCount := 0; catalog.GetLast().End.Index < commit.Index; {
 		last := catalog.GetLast().End
 		batches, err := a.readLog(ctx, nil, last.Index, commit.Index, a.config.getObjectBytes())

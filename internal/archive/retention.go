@@ -57,7 +57,7 @@ func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) erro
 		check := a.reader.probeObject
 		// An object that straddles the base was verified before its first part was removed.
 		if record.Uploader == a.config.Name && found.previous.End.Index == checkedIndex {
-			check = a.reader.verifyObject
+			check = a.verifyObject
 		}
 		if err == nil {
 			err = a.checkOrRepairObject(ctx, found, check, a.readLogRange)

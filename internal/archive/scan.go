@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
@@ -22,16 +23,13 @@ const (
 )
 
 // scanObject reads and verifies a whole object from the store.
-func (r *Reader) scanObject(ctx context.Context, object Reference, isPaced bool, visit func([]event.Batch)) error {
+func (r *Reader) scanObject(ctx context.Context, object Reference, pacing pacing, visit func([]event.Batch)) error {
 	index, err := r.fetchIndex(ctx, object)
 	if err != nil {
 		return err
 	}
-	download := startTransfer(ctx)
+	download := startTransfer(ctx, index, pacing)
 	defer download.finish()
-	if isPaced {
-		download.bytesPerSecond = index.chooseTransferRate()
-	}
 	body, err := r.store.OpenRange(download.ctx, object.GetKey(), object.IndexBytes, index.getLastBlock().getEndPosition())
 	if err != nil {
 		return classifyReadError(r.store, object.GetKey(), err)
@@ -56,8 +54,8 @@ func (r *Reader) scanObject(ctx context.Context, object Reference, isPaced bool,
 type objectCheck = func(context.Context, Reference) error
 
 // verifyObject checks every byte, at a rate that leaves the link to the log.
-func (r *Reader) verifyObject(ctx context.Context, object Reference) error {
-	return r.scanObject(ctx, object, true, func([]event.Batch) {})
+func (a *Archiver) verifyObject(ctx context.Context, object Reference) error {
+	return a.reader.scanObject(ctx, object, pacing{a.config.Scheduler, background.ClassArchiveCheck}, func([]event.Batch) {})
 }
 
 // probeObject checks only that the store has the object's index and its last byte.
@@ -124,7 +122,7 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 
 func (r *Reader) downloadObject(ctx context.Context, object Reference, result chan<- ScannedObject) error {
 	batches, err := retryRead(ctx, func() (batches []event.Batch, err error) {
-		err = r.scanObject(ctx, object, false, func(read []event.Batch) { batches = append(batches, read...) })
+		err = r.scanObject(ctx, object, pacing{}, func(read []event.Batch) { batches = append(batches, read...) })
 		return batches, err
 	})
 	if err != nil && !errors.Is(err, ErrDamaged) {

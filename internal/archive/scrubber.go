@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -117,7 +118,7 @@ func (s *scrubber) checkObject(ctx context.Context, catalog Catalog, index event
 func (s *scrubber) newVerifier(nextTime *time.Time) objectCheck {
 	return func(ctx context.Context, object Reference) error {
 		*nextTime = time.Now()
-		return s.reader.scanObject(ctx, object, true, func(batches []event.Batch) {
+		return s.reader.scanObject(ctx, object, pacing{s.archiver.config.Scheduler, background.ClassArchiveCheck}, func(batches []event.Batch) {
 			*nextTime = nextTime.Add(time.Duration(feedplan.CountBytes(batches)) * time.Second / scrubBytesPerSecond)
 		})
 	}

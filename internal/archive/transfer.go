@@ -4,44 +4,46 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/background"
 )
 
 const (
-	// An object is transferred rateFactor times as fast as the log grew while it was written. It is
-	// uploaded and then read back, so archiving is twice as fast as the log, and a backlog shrinks.
-	rateFactor        = 4
-	minBytesPerSecond = 32 << 20
+	// However slow commits are, an object is transferred rateFactor times as fast as the log grew while it
+	// was written. It is uploaded and then read back, so archiving is twice as fast as the log, and a backlog shrinks.
+	rateFactor = 4
 	// transferStepBytes is the largest burst: half a millisecond at 1 Gbit/s.
 	transferStepBytes = 64 << 10
-	// maxPacingCredit makes up for timers that fire late.
-	maxPacingCredit = 2 * time.Millisecond
-	stallTimeout    = 15 * time.Second
+	stallTimeout      = 15 * time.Second
 )
 
 var errStalled = fmt.Errorf("the transfer made no progress for %s", stallTimeout)
 
-func (x *objectIndex) chooseTransferRate() float64 {
+func (x *objectIndex) computeRequiredRate() float64 {
 	first, last := x.blocks[0], x.getLastBlock()
 	duration := max(time.Duration(last.end.Timestamp-first.end.Timestamp), time.Millisecond)
-	return max(minBytesPerSecond, rateFactor*float64(last.getEndPosition()-first.length)/duration.Seconds())
+	return rateFactor * float64(last.getEndPosition()-first.length) / duration.Seconds()
+}
+
+// pacing selects the rate of a transfer. The zero value is no limit.
+type pacing struct {
+	scheduler *background.Scheduler
+	class     background.Class
 }
 
 // transfer paces the bytes of one object, and ends its context when they stop moving.
 type transfer struct {
-	ctx            context.Context
-	cancel         context.CancelCauseFunc
-	stallTimer     *time.Timer
-	source         io.Reader
-	bytesPerSecond float64
-	nextReadTime   time.Time
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	stallTimer   *time.Timer
+	source       io.Reader
+	pacing       pacing
+	requiredRate float64
 }
 
-func startTransfer(ctx context.Context) *transfer {
-	t := &transfer{bytesPerSecond: math.Inf(1)}
+func startTransfer(ctx context.Context, index *objectIndex, pacing pacing) *transfer {
+	t := &transfer{pacing: pacing, requiredRate: index.computeRequiredRate()}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	t.stallTimer = time.AfterFunc(stallTimeout, func() { t.cancel(errStalled) })
 	return t
@@ -58,17 +60,14 @@ func (t *transfer) finish() {
 }
 
 func (t *transfer) Read(buffer []byte) (int, error) {
-	delay := time.Until(t.nextReadTime)
-	if delay > 0 {
-		notify.Sleep(t.ctx, delay)
-	} else if delay < -maxPacingCredit {
-		t.nextReadTime = time.Now().Add(-maxPacingCredit)
-	}
 	if t.ctx.Err() != nil {
 		return 0, context.Cause(t.ctx)
 	}
 	length, err := t.source.Read(buffer[:min(len(buffer), transferStepBytes)])
 	t.stallTimer.Reset(stallTimeout)
-	t.nextReadTime = t.nextReadTime.Add(time.Duration(float64(length) / t.bytesPerSecond * float64(time.Second)))
+	if scheduler := t.pacing.scheduler; scheduler != nil {
+		// If the wait fails, the context ends a later Read.
+		_ = scheduler.WaitForTurn(t.ctx, background.Step{Class: t.pacing.class, ByteCount: length, RequiredRate: t.requiredRate})
+	}
 	return length, err
 }

@@ -19,7 +19,7 @@ const (
 	// A voter leaves a due object to each one that ranks before it for minTakeoverDelay, plus the
 	// time that the object takes at takeoverBytesPerSecond.
 	minTakeoverDelay       = 2 * time.Second
-	takeoverBytesPerSecond = minBytesPerSecond / 4
+	takeoverBytesPerSecond = 8 << 20
 )
 
 // runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and

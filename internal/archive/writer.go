@@ -17,7 +17,7 @@ type Writer struct {
 	*Reader
 	ClusterID  event.ClusterID
 	VoterNames []string
-	isUnpaced  bool
+	pacing     pacing
 }
 
 // AddObject stores and verifies the committed batches that follow catalog, and returns the
@@ -31,16 +31,14 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	}
 	index, contents := buildObject(catalog, batches)
 	extended := index.extendCatalog(w.ClusterID)
-	upload := startTransfer(ctx)
+	upload := startTransfer(ctx, index, w.pacing)
 	defer upload.finish()
-	if contents.LimitRate = upload.wrapReader; !w.isUnpaced {
-		upload.bytesPerSecond = index.chooseTransferRate()
-	}
+	contents.LimitRate = upload.wrapReader
 	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {
 		return Catalog{}, newOutageError(w.store, err)
 	}
 	var checks errgroup.Group
-	checks.Go(func() error { return w.scanObject(ctx, extended.GetLast(), !w.isUnpaced, func([]event.Batch) {}) })
+	checks.Go(func() error { return w.scanObject(ctx, extended.GetLast(), w.pacing, func([]event.Batch) {}) })
 	// A directory that was unmounted since the first check has taken the object on the local disk.
 	checks.Go(func() error { return w.checkPredecessor(ctx, catalog) })
 	return extended, checks.Wait()

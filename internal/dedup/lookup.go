@@ -114,7 +114,7 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 		for _, offset := range offsets {
 			stored, exists, err := x.batchDirectories.findEntry(offset, readBatch)
 			if err != nil {
-				return Result{}, fmt.Errorf("read the log at offset %d: %w", offset, err)
+				return Result{}, err
 			}
 			if !exists || x.hash(x.key, stored.RequestID) != hash {
 				x.markDamaged(found.generation, fmt.Errorf("%w: its entry for offset %d differs from the log", ErrDamaged, offset))

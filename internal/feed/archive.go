@@ -31,15 +31,6 @@ func (l *Log) IsArchived(offset event.Offset) bool {
 	return l.findArchive(feedplan.AtOffset(offset)) != nil
 }
 
-// ReadArchivedBatchAt is one attempt of ReadBatchAt.
-func (l *Log) ReadArchivedBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, 0)
-	if err != nil {
-		return nil, err
-	}
-	return batches[0], nil
-}
-
 // readArchive asks other members after a failure: a follower may have cached the batches, and
 // another voter may still store them or reach the archive.
 func (l *Log) readArchive(ctx context.Context, archive Archive, request historyRequest) ([]event.Batch, error) {
@@ -72,6 +63,3 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 		}
 	}
 }
-
-// IsCommitSlow reports whether commits take longer than usual, so that bulk transfers should yield.
-func (l *Log) IsCommitSlow() bool { return l.isCommitSlow(feedplan.PriorityCatchUp) }

@@ -14,6 +14,9 @@ import (
 
 const noTimeout time.Duration = math.MaxInt64
 
+// compressedEventBytes is the typical stored size of an event. With larger ones, a lookup takes more reads.
+const compressedEventBytes = 200
+
 // retryBackoff separates the attempts after which every source has failed.
 var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 500 * time.Millisecond}
 
@@ -41,14 +44,27 @@ func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) (
 	return l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(from), maxBytes)}, noTimeout)
 }
 
-// ReadBatchAt is ReadBatches for the one batch that holds the event at offset. It is not paced,
-// because appends wait for it.
+// ReadBatchAt is ReadBatches for the one batch that holds the event at offset. Other members do
+// not pace it, because appends wait for it.
 func (l *Log) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
 	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, noTimeout)
 	if err != nil {
 		return nil, err
 	}
 	return batches[0], nil
+}
+
+// ReadForLookup is ReadBatchAt that also returns the successors with events before end, up to
+// feedplan.ChunkBytes. It tries the archive only once, so that an outage causes a quick refusal.
+func (l *Log) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
+	query, retryTimeout := feedplan.NewQuery(feedplan.AtOffset(from), feedplan.ChunkBytes), noTimeout
+	if query.EndOffset = end; l.IsArchived(from) {
+		retryTimeout = 0
+	} else {
+		// The Store reads MaxBytes whatever EndOffset is.
+		query.MaxBytes = min(query.MaxBytes, int(end-from)*compressedEventBytes)
+	}
+	return l.readQuery(ctx, historyRequest{Query: query, priority: feedplan.PriorityUrgent}, retryTimeout)
 }
 
 // ReadRecentBatches is ReadBatches from memory only: it skips the batches that have left it.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -125,7 +126,8 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role, store: &memoryStore{}}
 	config := Config{
-		Role: role, TailBytes: c.tailBytes, Dialer: transport.Dialer{Identity: identity}, Confirmer: testConfirmer{c, m},
+		Scheduler: new(background.Scheduler),
+		Role:      role, TailBytes: c.tailBytes, Dialer: transport.Dialer{Identity: identity}, Confirmer: testConfirmer{c, m},
 		GetLeadership: c.getLeadership, ListEndpoints: c.listEndpoints,
 		Logger: slog.New(slog.NewTextHandler(&m.errorCount, &slog.HandlerOptions{Level: slog.LevelError})),
 	}

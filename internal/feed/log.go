@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
@@ -45,7 +46,9 @@ type Config struct {
 	// GetLeadership and ListEndpoints are called with no lock of the Log held.
 	GetLeadership func() service.Leadership
 	ListEndpoints func(service.Role) []service.Endpoint
-	Logger        *slog.Logger
+	// Scheduler receives the latency of each commit, and tells when history must yield.
+	Scheduler *background.Scheduler
+	Logger    *slog.Logger
 }
 
 // Log is a member's view of the committed log: the tail in memory, then the Store, then other
@@ -75,7 +78,6 @@ type Log struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex          sync.Mutex
 	view           *feedplan.View
-	monitor        feedplan.CommitMonitor
 	foreignSources feedplan.ForeignSources
 	// changed, unless nil, is closed when the view next changes.
 	changed chan struct{}
@@ -167,7 +169,9 @@ func (l *Log) appendBatches(batches []event.Batch) (err error) {
 			return
 		}
 		for _, batch := range batches {
-			l.monitor.ObserveLatency(now, l.view.MeasureCommitLatency(batch), isHistoryNegligible)
+			l.config.Scheduler.ObserveCommit(now, background.Commit{
+				Latency: l.view.MeasureCommitLatency(batch), HasEvents: batch.EventCount() > 0, IsHistoryNegligible: isHistoryNegligible,
+			})
 		}
 	})
 	return err
@@ -244,9 +248,10 @@ func (l *Log) checkTip(tip event.Tip) error {
 }
 
 func (l *Log) isCommitSlow(priority feedplan.Priority) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.monitor.IsCommitSlow(clock.Now(), priority)
+	if priority == feedplan.PriorityReplay {
+		return l.config.Scheduler.IsCommitSlow(background.ToleranceLow)
+	}
+	return l.config.Scheduler.IsCommitSlow(background.ToleranceHigh)
 }
 
 // getTopology omits the members that hold another history.

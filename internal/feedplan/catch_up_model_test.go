@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -44,7 +45,7 @@ type catchUpModel struct {
 	selector          SourceSelector
 	pacer             *Pacer
 	sources           []*modelSource
-	monitor           CommitMonitor
+	monitor           background.CommitMonitor
 	commitLatencies   []time.Duration
 	// openRequestIDs is in ascending order.
 	openRequestIDs           []int

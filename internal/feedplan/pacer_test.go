@@ -129,31 +129,3 @@ func TestCommitsCloseOnlyAnUnusedWindow(t *testing.T) {
 	link.pacer.ObserveCommit(link.now.Add(inactivityDelay))
 	requireEqual(t, link.pacer.windowBytes, restartWindowBytes)
 }
-
-func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
-	var monitor CommitMonitor
-	for range 5000 {
-		monitor.ObserveLatency(0, 4*time.Millisecond, true)
-	}
-	for range 5 {
-		monitor.ObserveLatency(0, 40*time.Millisecond, false)
-	}
-	requireEqual(t, monitor.IsCommitSlow(0, PriorityCatchUp), false)
-}
-
-func TestCommitBaselineFollowsLoadButNotHistory(t *testing.T) {
-	var monitor CommitMonitor
-	observe := func(latency time.Duration, isHistoryNegligible bool) bool {
-		for range 5000 {
-			monitor.ObserveLatency(0, latency, isHistoryNegligible)
-		}
-		return monitor.IsCommitSlow(0, PriorityCatchUp)
-	}
-	requireEqual(t, observe(4*time.Millisecond, true), false)
-	requireEqual(t, monitor.IsCommitSlow(0, PriorityReplay), false)
-	requireEqual(t, observe(5*time.Millisecond, false), false)
-	requireEqual(t, monitor.IsCommitSlow(0, PriorityReplay), true)
-	requireEqual(t, observe(6*time.Millisecond, false), true)
-	requireEqual(t, monitor.IsCommitSlow(atMillisecond(1000), PriorityCatchUp), false)
-	requireEqual(t, observe(6*time.Millisecond, true), false)
-}

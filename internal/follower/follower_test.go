@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/member"
@@ -50,7 +51,8 @@ func startCache(t *testing.T, fileSystem vfs.FS, clusterID event.ClusterID, term
 	requireNoError(t, identity.AdoptClusterID(clusterID))
 	store := &cacheStore{fileSystem: fileSystem, directory: "/cache", maxBytes: 1 << 20, logger: discardLogger}
 	log = feed.New(feed.Config{
-		Role: service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
+		Scheduler: new(background.Scheduler),
+		Role:      service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
 		GetLeadership: func() service.Leadership { return service.Leadership{} },
 		ListEndpoints: func(service.Role) []service.Endpoint { return nil },
 	})

@@ -6,7 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -16,12 +20,13 @@ import (
 // batchWorkerCount serve each batchQueue. It is the number of parallel reads that an archive.Reader permits.
 const batchWorkerCount = 64
 
+// minReadBytes is charged for a smaller read, and for any read until its size is known.
+const minReadBytes = 64 << 10
+
 // ArchivedLog is implemented by a Log whose oldest events may be in an archive.
 type ArchivedLog interface {
 	// IsArchived does no I/O.
 	IsArchived(offset event.Offset) bool
-	// ReadArchivedBatchAt is one attempt of Log.ReadBatchAt.
-	ReadArchivedBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error)
 }
 
 // batchRequiredError interrupts a lookup that needs a batch. The batch is then read by a batch
@@ -43,33 +48,32 @@ func (p *lookupPool) lookUpInIndex(requestID string, fetched map[event.Offset]ev
 	})
 }
 
-// findArchive returns nil unless offset is archived.
-func (p *lookupPool) findArchive(offset event.Offset) ArchivedLog {
-	if log, hasArchive := p.indexer.log.(ArchivedLog); hasArchive && log.IsArchived(offset) {
-		return log
-	}
-	return nil
+func (p *lookupPool) isArchived(offset event.Offset) bool {
+	log, hasArchive := p.indexer.log.(ArchivedLog)
+	return hasArchive && log.IsArchived(offset)
 }
 
-func (p *lookupPool) readBatch(ctx context.Context, offset event.Offset) (batch event.Batch, err error) {
-	if archive := p.findArchive(offset); archive != nil {
-		batch, err = archive.ReadArchivedBatchAt(ctx, offset)
-	} else {
-		batch, err = p.indexer.log.ReadBatchAt(ctx, offset)
-	}
+func (p *lookupPool) readBatches(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
+	batches, err := p.indexer.log.ReadForLookup(ctx, from, end)
 	if err != nil {
-		return nil, fmt.Errorf("read the log at offset %d: %w", offset, err)
+		return nil, fmt.Errorf("read the log at offset %d: %w", from, err)
 	}
-	return batch, nil
+	return batches, nil
 }
 
 // runJob completes job, or passes it to the batch workers.
 func (p *lookupPool) runJob(job lookupJob) {
 	result, err := p.lookUpInIndex(job.requestID, nil)
-	if required, isRequired := errors.AsType[batchRequiredError](err); isRequired {
-		queue := &p.localJobs
-		if p.findArchive(required.offset) != nil {
+	required, isRequired := errors.AsType[batchRequiredError](err)
+	log := p.indexer.log
+	isOld := isRequired && log.IsHistory(required.offset) || result.IsFound && log.IsHistory(result.Original.Offset)
+	p.resends.recordSearch(job.chainID, isOld)
+	if isRequired {
+		queue := &p.recentJobs
+		if p.isArchived(required.offset) {
 			queue = &p.archiveJobs
+		} else if isOld {
+			queue = &p.localJobs
 		}
 		job.reportDeferral()
 		if err = queue.addJob(batchJob{job, required.offset}); err == nil {
@@ -79,40 +83,68 @@ func (p *lookupPool) runJob(job lookupJob) {
 	job.complete(result, err)
 }
 
+// serveBatchJobs starts the reads of queue one after another, so that a new job of another chain waits for only one turn.
 func (p *lookupPool) serveBatchJobs(ctx context.Context, queue *batchQueue) {
+	var workers errgroup.Group
+	workers.SetLimit(batchWorkerCount)
+	scheduler, step, isPaced := p.indexer.scheduler, background.Step{Class: background.ClassResendRead, ByteCount: minReadBytes}, queue != &p.recentJobs
 	for ctx.Err() == nil {
-		if job, exists := queue.takeNextJob(); exists {
-			p.runBatchJob(ctx, queue, job)
-		} else {
+		if job, exists := queue.takeNextJob(); !exists {
 			notify.Wait(ctx, queue.wakeup)
+		} else if original, isCached := p.indexer.index.FindCached(job.requestID, job.offset); isCached {
+			job.complete(dedup.Result{IsFound: true, Original: original}, nil)
+		} else if !isPaced || scheduler.WaitForTurn(ctx, step) == nil {
+			jobs := append(queue.takeLaterJobs(job.offset), job)
+			workers.Go(func() error {
+				if batchBytes := p.runBatchJobs(ctx, queue, jobs); isPaced {
+					scheduler.CorrectCharge(step, max(batchBytes, minReadBytes))
+				}
+				return nil
+			})
 		}
 	}
+	_ = workers.Wait() // No worker fails.
 }
 
-// runBatchJob completes first, and every job in queue that needs the same batch.
-func (p *lookupPool) runBatchJob(ctx context.Context, queue *batchQueue, first batchJob) {
-	if original, exists := p.indexer.index.FindCached(first.requestID, first.offset); exists {
-		first.complete(dedup.Result{IsFound: true, Original: original}, nil)
-		return
-	}
+// runBatchJobs reads once, from the lowest offset of jobs. It completes those of them, and of queue,
+// that the read covers, and returns the rest to queue.
+func (p *lookupPool) runBatchJobs(ctx context.Context, queue *batchQueue, jobs []batchJob) (batchBytes int) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	batch, err := p.readBatch(ctx, first.offset)
+	batches, err := p.readBatches(ctx, slices.MinFunc(jobs, compareOffsets).offset, slices.MaxFunc(jobs, compareOffsets).offset+1)
 	if err != nil {
-		first.complete(dedup.Result{}, err)
-		return
+		for _, job := range jobs {
+			job.complete(dedup.Result{}, err)
+		}
+		return 0
 	}
-	jobs := append(queue.takeJobsInRange(batch.FirstOffset(), batch.EndOffset()), first)
-	p.indexer.index.OfferBatch(batch)
-	for _, job := range confirmJobs(batch, jobs) {
-		job.complete(p.lookUpWithReads(ctx, job.requestID, map[event.Offset]event.Batch{job.offset: batch}))
+	jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), batches[len(batches)-1].EndOffset())...)
+	slices.SortFunc(jobs, compareOffsets)
+	for _, batch := range batches {
+		jobCount := sort.Search(len(jobs), func(i int) bool { return jobs[i].offset >= batch.EndOffset() })
+		if batchBytes += len(batch); jobCount == 0 {
+			continue
+		}
+		p.indexer.index.OfferBatch(batch)
+		for _, job := range confirmJobs(batch, jobs[:jobCount]) {
+			job.complete(p.lookUpWithReads(ctx, job.requestID, map[event.Offset]event.Batch{job.offset: batch}))
+		}
+		jobs = jobs[jobCount:]
 	}
+	for _, job := range jobs {
+		if err := queue.addJob(job); err != nil {
+			job.complete(dedup.Result{}, err)
+		}
+	}
+	return batchBytes
 }
+
+func compareOffsets(a, b batchJob) int { return cmp.Compare(a.offset, b.offset) }
 
 // confirmJobs completes the jobs whose request ID is in batch, with one pass over its directory.
 // The others have a hash collision or a damaged index entry, which only the index can tell apart.
 func confirmJobs(batch event.Batch, jobs []batchJob) (unconfirmed []batchJob) {
-	slices.SortFunc(jobs, func(a, b batchJob) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(jobs, compareOffsets)
 	for stored := range batch.Directory() {
 		for ; len(jobs) > 0 && jobs[0].offset <= stored.Offset; jobs = jobs[1:] {
 			if string(stored.RequestID) == jobs[0].requestID {
@@ -135,8 +167,10 @@ func (p *lookupPool) lookUpWithReads(ctx context.Context, requestID string, fetc
 		if !isRequired {
 			return result, err
 		}
-		if fetched[required.offset], err = p.readBatch(ctx, required.offset); err != nil {
+		batches, err := p.readBatches(ctx, required.offset, required.offset+1)
+		if err != nil {
 			return dedup.Result{}, err
 		}
+		fetched[required.offset] = batches[0]
 	}
 }

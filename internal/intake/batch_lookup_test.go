@@ -23,11 +23,24 @@ type archivedVoter struct {
 
 func (*archivedVoter) IsArchived(offset event.Offset) bool { return offset < archivedEventCount }
 
-func (v *archivedVoter) ReadArchivedBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
-	if <-v.outageEnd; v.isDown.Load() {
-		return nil, errors.New("the archive is down")
+func (v *archivedVoter) IsHistory(offset event.Offset) bool { return v.IsArchived(offset) }
+
+func (v *archivedVoter) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
+	if v.IsArchived(from) {
+		if <-v.outageEnd; v.isDown.Load() {
+			return nil, errors.New("the archive is down")
+		}
 	}
-	return v.ReadBatchAt(ctx, offset)
+	return v.fakeVoter.ReadForLookup(ctx, from, end)
+}
+
+// fillArchive appends the archived events and a local one, and starts a term that has cached no request ID.
+func (v *archivedVoter) fillArchive() {
+	v.becomeLeader()
+	for offset := range archivedEventCount + 1 {
+		v.requireReceipt(fmt.Sprint(offset), offset, false)
+	}
+	v.becomeLeader()
 }
 
 func TestHungArchiveDelaysOnlyArchivedIDs(t *testing.T) {
@@ -35,11 +48,7 @@ func TestHungArchiveDelaysOnlyArchivedIDs(t *testing.T) {
 	defer endOutage()
 	voter := &archivedVoter{fakeVoter: &fakeVoter{t: t}, outageEnd: outage.Done()}
 	voter.Pipeline, _ = runPipeline(t, Config{FS: vfs.NewMemory(), IndexDirectory: testDirectory, Log: voter, Propose: voter.proposeBatch})
-	voter.becomeLeader()
-	for offset := range archivedEventCount + 1 {
-		voter.requireReceipt(fmt.Sprint(offset), offset, false)
-	}
-	voter.becomeLeader()
+	voter.fillArchive()
 	voter.isDown.Store(true)
 	var repeats []<-chan appendResult
 	for offset := range archivedEventCount {

@@ -89,7 +89,7 @@ func (q *batchQueue) takeJobOfChainLocked(chainID uint64) (job batchJob, exists 
 	numbers := q.bucketNumbers[chainID]
 	for i, number := range numbers {
 		jobs := q.buckets[number]
-		if index := slices.IndexFunc(jobs, func(job batchJob) bool { return job.chainID == chainID }); index >= 0 {
+		if index := findLowestJob(jobs, chainID); index >= 0 {
 			job, q.bucketNumbers[chainID] = jobs[index], append(numbers[i+1:], number)
 			q.shrinkBucketLocked(number, slices.Delete(jobs, index, index+1))
 			return job, true
@@ -98,6 +98,22 @@ func (q *batchQueue) takeJobOfChainLocked(chainID uint64) (job batchJob, exists 
 	}
 	delete(q.bucketNumbers, chainID)
 	return batchJob{}, false
+}
+
+// findLowestJob returns the index of chainID's job with the lowest offset, or -1.
+func findLowestJob(jobs []batchJob, chainID uint64) int {
+	lowest := -1
+	for i := range jobs {
+		if jobs[i].chainID == chainID && (lowest < 0 || jobs[i].offset < jobs[lowest].offset) {
+			lowest = i
+		}
+	}
+	return lowest
+}
+
+// takeLaterJobs removes the jobs of offset's bucket from offset on.
+func (q *batchQueue) takeLaterJobs(offset event.Offset) []batchJob {
+	return q.takeJobsInRange(offset, (offset/offsetsPerBucket+1)*offsetsPerBucket)
 }
 
 // takeJobsInRange removes the jobs with firstOffset <= offset < endOffset.

@@ -27,7 +27,9 @@ func (l channelLog) ReadBatches(ctx context.Context, _ event.Index, _ int) ([]ev
 	}
 }
 
-func (channelLog) ReadBatchAt(context.Context, event.Offset) (event.Batch, error) {
+func (channelLog) IsHistory(event.Offset) bool { return false }
+
+func (channelLog) ReadForLookup(context.Context, event.Offset, event.Offset) ([]event.Batch, error) {
 	return nil, errors.ErrUnsupported
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/node"
@@ -53,6 +54,7 @@ func (v *fakeVoter) startPipeline() {
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
 	config.GroupReplies = func(deliver func()) { deliver() }
 	config.SelectTimestamp = func(_ clock.Instant, logTime event.Timestamp) event.Timestamp { return logTime + 1 }
+	config.Scheduler = new(background.Scheduler)
 	config.Logger = slog.New(slog.DiscardHandler)
 	pipeline, err := New(config)
 	requireNoError(t, err)
@@ -97,16 +99,21 @@ func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (b
 	return nil, ctx.Err()
 }
 
-func (v *fakeVoter) ReadBatchAt(ctx context.Context, offset event.Offset) (batch event.Batch, err error) {
+func (v *fakeVoter) IsHistory(event.Offset) bool { return false }
+
+func (v *fakeVoter) ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, err error) {
 	v.runLocked(func() {
 		if committed := v.batches[:v.committed.Index]; !v.isReadBlocked {
-			batch = committed[sort.Search(len(committed), func(i int) bool { return committed[i].EndOffset() > offset })]
+			findBatch := func(offset event.Offset) int {
+				return sort.Search(len(committed), func(i int) bool { return committed[i].EndOffset() > offset })
+			}
+			batches = committed[findBatch(from) : findBatch(end-1)+1]
 		}
 	})
-	if batch == nil {
+	if batches == nil {
 		<-ctx.Done()
 	}
-	return batch, ctx.Err()
+	return batches, ctx.Err()
 }
 
 // commitLocked replaces any uncommitted batches.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/notify"
 )
@@ -16,17 +18,19 @@ const (
 	readBytes             = 4 << 20
 	readRetryDelay        = 250 * time.Millisecond
 	maintenanceRetryDelay = time.Second
-	// maxStepDelay limits flushes and merges to about 28 MB/s, which leaves the disk to the log.
-	// Each further unit of backlog halves the delay, so maintenance keeps up with any insert rate.
-	maxStepDelay = 10 * time.Millisecond
+	// backlogRate is the least bytes a second of maintenance with a backlog of 2. Each further unit of
+	// backlog doubles it, so maintenance keeps up with any insert rate.
+	backlogRate      = 56e6
+	maxRateDoublings = 10
 )
 
 // indexer keeps the index current. Inserting and maintenance run on separate goroutines, so a
 // stalled flush delays no insert until the memory tables are full.
 type indexer struct {
-	index  *dedup.Index
-	log    Log
-	logger *slog.Logger
+	index     *dedup.Index
+	log       Log
+	scheduler *background.Scheduler
+	logger    *slog.Logger
 
 	maintenanceDue  notify.Signal
 	maintenanceDone notify.Signal
@@ -43,9 +47,9 @@ type indexer struct {
 	cancelRead atomic.Pointer[context.CancelFunc]
 }
 
-func newIndexer(index *dedup.Index, log Log, logger *slog.Logger) *indexer {
+func newIndexer(index *dedup.Index, log Log, scheduler *background.Scheduler, logger *slog.Logger) *indexer {
 	return &indexer{
-		index: index, log: log, logger: logger,
+		index: index, log: log, scheduler: scheduler, logger: logger,
 		maintenanceDue: notify.NewSignal(), maintenanceDone: notify.NewSignal(), firstStepDone: make(chan struct{}),
 	}
 }
@@ -110,9 +114,20 @@ func (x *indexer) maintainIndex(ctx context.Context) {
 			x.logger.Warn("cannot write the request ID index; retrying", "error", err)
 			notify.Sleep(ctx, maintenanceRetryDelay)
 		case backlog > 0:
-			notify.Sleep(ctx, maxStepDelay>>(backlog-1))
+			x.waitForNextStep(ctx, backlog)
 		default:
 			notify.Wait(ctx, x.maintenanceDue)
 		}
+	}
+}
+
+// waitForNextStep does not wait while inserts are blocked, because appends then wait for the flush.
+func (x *indexer) waitForNextStep(ctx context.Context, backlog int) {
+	step := background.Step{Class: background.ClassIndexWrite, ByteCount: dedup.StepBytes}
+	if backlog > 1 {
+		step.RequiredRate = math.Ldexp(backlogRate, min(backlog-2, maxRateDoublings))
+	}
+	if !x.isInsertBlocked.Load() {
+		_ = x.scheduler.WaitForTurn(ctx, step) // It fails only when ctx ends.
 	}
 }

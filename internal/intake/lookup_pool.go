@@ -3,6 +3,9 @@ package intake
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -17,6 +20,8 @@ const (
 	// maxQueuedLookups exceeds what one sequencer and FindRequest submit, so the queue fills
 	// only when reads hang through several terms.
 	maxQueuedLookups = 4096
+	// searchBytes is the page of the index that one search reads.
+	searchBytes = 4 << 10
 )
 
 var errLookupQueueFull = problem.Errorf(problem.Overloaded, "%d request ID lookups are waiting for the disk", maxQueuedLookups)
@@ -34,25 +39,49 @@ type lookupJob struct {
 type lookupPool struct {
 	indexer *indexer
 	jobs    chan lookupJob
-	// The queues are separate, so that an outage of the archive delays no local read.
-	localJobs, archiveJobs batchQueue
+	resends *resendQueue
+	// The queues are separate, so that an outage of the archive delays no local read, and pacing
+	// delays no read from memory, which answers the resends after a failover.
+	recentJobs, localJobs, archiveJobs batchQueue
 }
 
 func newLookupPool(indexer *indexer) *lookupPool {
 	return &lookupPool{
-		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups),
+		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), recentJobs: batchQueue{wakeup: notify.NewSignal()},
 		localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
 	}
 }
 
 // addJob never blocks. Unless it fails or the Pipeline stops, a worker calls job.complete.
 func (p *lookupPool) addJob(job lookupJob) error {
+	if p.resends.deferJob(job) {
+		return nil
+	}
 	select {
 	case p.jobs <- job:
 		return nil
 	default:
 		return errLookupQueueFull
 	}
+}
+
+// serveResends searches the index for resent backlogs, as the scheduler allows.
+func (p *lookupPool) serveResends(ctx context.Context) {
+	var workers errgroup.Group
+	workers.SetLimit(batchWorkerCount)
+	for ctx.Err() == nil {
+		if jobs := p.resends.takeJobs(); len(jobs) == 0 {
+			notify.Wait(ctx, p.resends.wakeup)
+		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendSearch, ByteCount: len(jobs) * searchBytes}) == nil {
+			workers.Go(func() error {
+				for _, job := range jobs {
+					p.runJob(job)
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait() // No worker fails.
 }
 
 func (p *lookupPool) serveJobs(ctx context.Context) {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
@@ -43,8 +44,11 @@ type Log interface {
 	Tip() event.Tip
 	// ReadBatches waits until from is committed, and returns at least that batch.
 	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
-	// ReadBatchAt returns the batch that holds the committed event at offset.
-	ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error)
+	// ReadForLookup returns the batch that holds the committed event at from, and any number of its
+	// successors with events before end.
+	ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error)
+	// IsHistory reports, without I/O, whether the event at offset has left memory.
+	IsHistory(offset event.Offset) bool
 }
 
 // Config holds the arguments of New.
@@ -56,6 +60,8 @@ type Config struct {
 	// MaxPendingBytes is as in sequencer.Limits. Zero selects the default.
 	MaxPendingBytes int
 	Log             Log
+	// Scheduler paces the index's maintenance, and the lookups of old appends.
+	Scheduler *background.Scheduler
 	// Codec compresses the batches that this voter builds.
 	Codec event.Codec
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
@@ -100,7 +106,7 @@ func New(config Config) (*Pipeline, error) {
 		return nil, err
 	}
 	inbox := newInbox(config.getLimits().MaxPendingBytes)
-	indexer := newIndexer(index, config.Log, config.Logger)
+	indexer := newIndexer(index, config.Log, config.Scheduler, config.Logger)
 	return &Pipeline{
 		config:    config,
 		index:     index,
@@ -119,9 +125,9 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { p.indexer.followLog(ctx) })
 	group.Go(func() { p.indexer.maintainIndex(ctx) })
-	for range batchWorkerCount {
-		group.Go(func() { p.lookups.serveBatchJobs(ctx, &p.lookups.localJobs) })
-		group.Go(func() { p.lookups.serveBatchJobs(ctx, &p.lookups.archiveJobs) })
+	group.Go(func() { p.lookups.serveResends(ctx) })
+	for _, queue := range []*batchQueue{&p.lookups.recentJobs, &p.lookups.localJobs, &p.lookups.archiveJobs} {
+		group.Go(func() { p.lookups.serveBatchJobs(ctx, queue) })
 	}
 	for workerIndex := range lookupWorkerCount {
 		group.Go(func() {

@@ -178,8 +178,8 @@ func TestConcurrentChainsAreStoredOnceAndInOrderThroughFailovers(t *testing.T) {
 }
 
 func (v *fakeVoter) getRequestIDAt(offset event.Offset) string {
-	batch, _ := v.ReadBatchAt(v.t.Context(), offset)
-	for stored := range batch.Directory() {
+	batches, _ := v.ReadForLookup(v.t.Context(), offset, offset+1)
+	for stored := range batches[0].Directory() {
 		if stored.Offset == offset {
 			return string(stored.RequestID)
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -26,6 +27,7 @@ type Host struct {
 	Uplink     *uplink.Client
 	Metrics    metrics.Registry
 	State      *logstate.Client
+	Scheduler  *background.Scheduler
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 
@@ -56,7 +58,7 @@ func Open(config Config) (*Host, error) {
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
-	h.Metrics = metrics.NewRegistry()
+	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
 
 	gossip := membership.Config{
@@ -133,7 +135,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, HistoryBytes: int(h.Config.Memory.HistoryBytes), Dialer: h.Dialer,
-		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listDialedEndpoints, Logger: h.Config.Logger,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)
 	h.Membership.Subscribe(func(changed service.Member) {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
@@ -18,19 +20,10 @@ import (
 
 const pacedEventCount, pacedEventBytes = 2000, 500
 
-// distantLog reports an end far beyond its events, which advances while isCommitting.
-type distantLog struct {
-	*servicetest.Log
-	isCommitting bool
-	addedCount   atomic.Uint64
-}
+// distantLog reports an end far beyond its events.
+type distantLog struct{ *servicetest.Log }
 
-func (l *distantLog) Tip() event.Tip {
-	if l.isCommitting {
-		l.addedCount.Add(1)
-	}
-	return event.Tip{EndOffset: event.Offset(10*maxLiveLagEvents + l.addedCount.Load())}
-}
+func (l *distantLog) Tip() event.Tip { return event.Tip{EndOffset: 10 * maxLiveLagEvents} }
 
 // Tail delivers pages of 100 events.
 func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
@@ -45,21 +38,33 @@ func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(s
 	}
 }
 
-// newTestPacedReader permits about one pass over the log in 10 s.
-func newTestPacedReader(t *testing.T, isCommitting bool) *PacedReader {
-	reader := NewPacedReader(&distantLog{Log: servicetest.FillLog(t, pacedEventCount/10, 10, pacedEventBytes), isCommitting: isCommitting})
-	reader.bytesPerSecond = pacedEventCount * pacedEventBytes / 10
-	return reader
+// newTestPacedReader returns a reader whose scheduler has hours of earlier scans. Events commit for commitDuration.
+func newTestPacedReader(t *testing.T, commitDuration time.Duration) *PacedReader {
+	scheduler := new(background.Scheduler)
+	go func() {
+		for endTime := time.Now().Add(commitDuration); time.Now().Before(endTime) && t.Context().Err() == nil; notify.Sleep(t.Context(), 100*time.Millisecond) {
+			scheduler.ObserveCommit(clock.Now(), background.Commit{HasEvents: true})
+		}
+	}()
+	synctest.Wait()
+	scheduler.ReserveTurn(background.Step{Class: background.ClassScan, ByteCount: 1 << 48})
+	return NewPacedReader(&distantLog{servicetest.FillLog(t, pacedEventCount/10, 10, pacedEventBytes)}, scheduler)
 }
 
-func TestReplaysShareOneRateOnlyWhileEventsCommit(t *testing.T) {
+func TestReplaysWaitForTheirTurnOnlyWhileEventsCommit(t *testing.T) {
 	const tailCount = 4
-	for _, isCommitting := range []bool{false, true} {
+	for _, commitDuration := range []time.Duration{0, 45 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			reader, startTime := newTestPacedReader(t, isCommitting), time.Now()
+			reader, startTime := newTestPacedReader(t, commitDuration), time.Now()
+			checkDuration := func() {
+				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > commitDuration*4/3 {
+					t.Errorf("a pass took %s, expected about commitDuration %s", elapsed, commitDuration)
+				}
+			}
 			var group sync.WaitGroup
 			for range tailCount {
 				group.Go(func() {
+					defer checkDuration()
 					next, deliveryTime := event.Offset(0), time.Now()
 					err := reader.Tail(t.Context(), 0, func(page service.Page) error {
 						if page.From != next || time.Since(deliveryTime) > keepAliveInterval {
@@ -76,6 +81,7 @@ func TestReplaysShareOneRateOnlyWhileEventsCommit(t *testing.T) {
 				})
 			}
 			group.Go(func() {
+				defer checkDuration()
 				for from := event.Offset(0); from < pacedEventCount; from += 100 {
 					if _, err := reader.Read(t.Context(), service.ReadRequest{From: from, Limit: 100}); err != nil {
 						t.Error(err)
@@ -83,17 +89,13 @@ func TestReplaysShareOneRateOnlyWhileEventsCommit(t *testing.T) {
 				}
 			})
 			group.Wait()
-			if elapsed := time.Since(startTime); isCommitting && (elapsed < 45*time.Second || elapsed > 60*time.Second) || !isCommitting && elapsed > 0 {
-				t.Errorf("five passes took %s with isCommitting %t, expected about 50s or 0s", elapsed, isCommitting)
-			}
 		})
 	}
 }
 
 func TestSaturatedPacerRefusesOnlyLargeReadsOfOldEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		reader := newTestPacedReader(t, true)
-		reader.chargeBytes(pacedEventCount * pacedEventBytes)
+		reader := newTestPacedReader(t, time.Minute)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if _, err := reader.Read(ctx, service.ReadRequest{Limit: 100}); !errors.Is(err, problem.Overloaded) {

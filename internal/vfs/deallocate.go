@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"os"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -11,43 +10,53 @@ import (
 const (
 	// A step occupies the disk for about half a millisecond.
 	deallocationStepBytes = 1 << 20
-	deallocationStepDelay = 10 * time.Millisecond
 	// Below minGradualFreeBytes of free space, a file's remaining blocks are freed at once.
 	minGradualFreeBytes = 4 << 30
 	// maxGradualFileCount bounds the removed files that hold space. Further ones are freed at once.
 	maxGradualFileCount = 16
 )
 
-var deallocationSlots = semaphore.NewWeighted(maxGradualFileCount)
+// pacedOS is OS with gradual deallocation.
+type pacedOS struct {
+	osFS
+	waitForTurn func(byteCount int)
+	slots       *semaphore.Weighted
+}
 
-// DeallocateGradually calls remove, which removes the files at paths, and frees their blocks in
-// small steps in the background. On a file system with online discard, freeing 32 MiB at once
+// NewPacedOS returns OS, on which DeallocateGradually calls waitForTurn before it frees byteCount.
+func NewPacedOS(waitForTurn func(byteCount int)) FS {
+	return &pacedOS{waitForTurn: waitForTurn, slots: semaphore.NewWeighted(maxGradualFileCount)}
+}
+
+// DeallocateGradually calls remove, which removes the files at paths. If fileSystem is from NewPacedOS,
+// it frees their blocks in small steps in the background. With online discard, freeing 32 MiB at once
 // stalls every write to the disk for about 10 ms. See journal/archive.md.
 //
 // Unless remove syncs the directory, a crash can restore a truncated file.
 func DeallocateGradually(fileSystem FS, paths []string, remove func() error) error {
-	if _, isOS := fileSystem.(osFS); !isOS {
+	paced, isPaced := fileSystem.(*pacedOS)
+	if !isPaced {
 		return remove()
 	}
 	var files []*os.File
 	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil || info.Size() <= deallocationStepBytes || !deallocationSlots.TryAcquire(1) {
+		if info, err := os.Stat(path); err != nil || info.Size() <= deallocationStepBytes || !paced.slots.TryAcquire(1) {
 			continue
 		}
 		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 			files = append(files, file)
 		} else {
-			deallocationSlots.Release(1)
+			paced.slots.Release(1)
 		}
 	}
 	err := remove()
 	go func() {
 		for _, file := range files {
 			for hasBlocks := true; hasBlocks; hasBlocks = shrinkRemovedFile(int(file.Fd())) {
-				time.Sleep(deallocationStepDelay)
+				paced.waitForTurn(deallocationStepBytes)
 			}
 			_ = file.Close() // Nothing was written.
-			deallocationSlots.Release(1)
+			paced.slots.Release(1)
 		}
 	}()
 	return err

@@ -39,16 +39,17 @@ func TestDeallocationLeavesReachableFilesIntact(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	err = DeallocateGradually(OS, []string{opened.Name(), linked.Name(), retained.Name(), linkPath + ".missing"}, func() error {
+	paced := NewPacedOS(func(int) {}).(*pacedOS)
+	err = DeallocateGradually(paced, []string{opened.Name(), linked.Name(), retained.Name(), linkPath + ".missing"}, func() error {
 		return errors.Join(os.Remove(opened.Name()), os.Remove(linked.Name()), fs.ErrPermission)
 	})
 	if !errors.Is(err, fs.ErrPermission) {
 		t.Fatalf("error is %v, expected that of remove", err)
 	}
-	if err := deallocationSlots.Acquire(t.Context(), maxGradualFileCount); err != nil {
+	if err := paced.slots.Acquire(t.Context(), maxGradualFileCount); err != nil {
 		t.Fatal(err)
 	}
-	deallocationSlots.Release(maxGradualFileCount)
+	paced.slots.Release(maxGradualFileCount)
 	requireFileSize(t, reader.Stat, testFileBytes)
 	for _, path := range []string{linkPath, retained.Name()} {
 		requireFileSize(t, func() (fs.FileInfo, error) { return os.Stat(path) }, testFileBytes)

@@ -51,7 +51,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 		addresses[voter.Name] = voter.Address
 	}
 	t.archiver = archive.NewArchiver(archive.Config{
-		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Logger: c.logger,
+		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
 	})
 	t.holdBootstrap(image)
 	return t, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -81,7 +82,7 @@ func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]by
 		position := voterstore.CheckpointPosition{FileIndex: int(decoder.ReadUvarint()), Offset: int64(decoder.ReadUvarint())}
 		s.source.CloseFilesBefore(position.FileIndex)
 		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)
-		reply.PutBool(s.log.consensus.log.IsCommitSlow())
+		reply.PutBool(s.log.host.Scheduler.IsCommitSlow(background.ToleranceHigh))
 		return [][]byte{reply.Buffer, chunk}, errors.Join(decoder.Finish(), err)
 	}
 	return nil, fmt.Errorf("%w: unexpected frame kind %d", wire.ErrMalformed, request.Kind)

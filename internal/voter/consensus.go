@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/election"
@@ -59,6 +60,7 @@ type consensus struct {
 	waiters     []*waiter
 	elections   *election.Recorder
 	commitTimer *metrics.CommitTimer
+	scheduler   *background.Scheduler
 }
 
 // waiter is a goroutine that waits for a condition on the summary.
@@ -70,8 +72,8 @@ type waiter struct {
 func newConsensus(host *member.Host, names []string, image raft.DiskImage) *consensus {
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
-		memoryLimitBytes: host.Config.Memory.LimitBytes,
-		identity:         host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
+		memoryLimitBytes: host.Config.Memory.LimitBytes, scheduler: host.Scheduler,
+		identity: host.Identity, logger: host.Config.Logger, writesQueued: notify.NewSignal(), commitTimer: host.Metrics.NewCommitTimer(),
 	}
 	limits := raft.DefaultLimits
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
@@ -111,7 +113,9 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 	}
 	c.watcher.UpdateTimer(now)
 	if len(effects.Committed) > 0 {
-		c.announcer.ObserveCommitDuration(c.commitTimer.RecordCommit(now, c.node.Summary.Commit))
+		duration := c.commitTimer.RecordCommit(now, c.node.Summary.Commit)
+		c.announcer.ObserveCommitDuration(duration)
+		c.scheduler.ObserveLeaderCommit(now, duration)
 		c.elections.RecordCommit(now, c.node.Summary.Commit.Term, c.node.Summary.Term)
 	}
 	// The replica reuses these slices, which would keep the batches of its largest step reachable.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/segment"
@@ -13,9 +14,7 @@ import (
 
 const (
 	repairInterval = 200 * time.Millisecond
-	// The scrubber reads 10 MB/s, so that one pass over a terabyte takes 28 hours.
 	scrubStepBytes = 512 << 10
-	scrubStepDelay = 50 * time.Millisecond
 	// scrubPassDelay separates passes. The first starts with the process, after which damage is most likely.
 	scrubPassDelay = 10 * time.Minute
 )
@@ -59,7 +58,8 @@ func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error 
 }
 
 func (s *storage) scrubLog(ctx context.Context) error {
-	for delay := scrubStepDelay; notify.Sleep(ctx, delay); {
+	step := background.Step{Class: background.ClassScrub, ByteCount: scrubStepBytes}
+	for ctx.Err() == nil && s.consensus.scheduler.WaitForTurn(ctx, step) == nil {
 		progress, err := s.store.ScrubNext(scrubStepBytes)
 		if errors.Is(err, vfs.ErrWriteFailed) {
 			return err
@@ -67,8 +67,8 @@ func (s *storage) scrubLog(ctx context.Context) error {
 		if err != nil {
 			s.consensus.logger.Warn("cannot scrub the log; retrying later", "error", err)
 		}
-		if delay = scrubStepDelay; err != nil || progress.IsPassComplete {
-			delay = scrubPassDelay
+		if err != nil || progress.IsPassComplete {
+			notify.Sleep(ctx, scrubPassDelay)
 		}
 	}
 	return nil

@@ -51,7 +51,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		names = append(names, voter.Name)
 	}
 	slices.Sort(names)
-	store, image, err := openStore(ctx, config, names)
+	store, image, err := openStore(ctx, config, newFileSystem(host.Scheduler), names)
 	if err != nil {
 		return err
 	}
@@ -68,6 +68,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		stopServing(nil)
 	})()
 	storage := &storage{store: store, consensus: c, fail: stopServing}
+	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
 	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
@@ -79,7 +80,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
-		Reader:   readbudget.NewPacedReader(c.log), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
@@ -99,13 +100,13 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 }
 
 // openStore waits for free space if it needs any, as a running voter does.
-func openStore(ctx context.Context, config member.Config, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
+func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
 	bootID, err := voterstore.ReadBootID()
 	if err != nil {
 		return nil, raft.DiskImage{}, err
 	}
 	storeConfig := voterstore.Config{
-		FS: vfs.OS, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
+		FS: fileSystem, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		BootID: bootID, Name: config.Name, VoterNames: names,
 		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
 	}
@@ -132,7 +133,8 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.log = host.NewFeed(c.history, image.Committed)
 	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
 	c.pipeline, err = intake.New(intake.Config{
-		FS: vfs.OS, IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
+		FS: newFileSystem(host.Scheduler), Scheduler: host.Scheduler,
+		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		MaxPendingBytes: int(config.Memory.PendingBytes),
 		Log:             c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },

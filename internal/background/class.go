@@ -1,0 +1,60 @@
+package background
+
+import (
+	"runtime"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Class is a kind of background work. Each has its own rate, so no class waits for another.
+type Class int
+
+const (
+	// ClassScrub verifies the stored log.
+	ClassScrub Class = iota
+	// ClassIndexWrite flushes and merges the request ID index.
+	ClassIndexWrite
+	// ClassArchiveUpload writes an object and reads it back.
+	ClassArchiveUpload
+	// ClassArchiveCheck verifies an object, before its segments are removed or for the archive's scrubber.
+	ClassArchiveCheck
+	// ClassDeallocation frees the blocks of removed files.
+	ClassDeallocation
+	// ClassScan reads old events for a voter's own clients. It counts uncompressed bytes.
+	ClassScan
+	// ClassResendSearch searches the request ID index for a resent backlog. It counts a page for each ID.
+	ClassResendSearch
+	// ClassResendRead reads the old batches that confirm request IDs.
+	ClassResendRead
+	classCount
+)
+
+// rateRange holds a class's rates in bytes a second.
+type rateRange struct {
+	// minRate applies however slow commits are, so that no work starves.
+	minRate float64
+	// isForClients marks work whose amount clients choose. Its rates are for each thread, and do not
+	// apply while no events commit. It yields first: it gains only above normalSpeed, and other work only up to it.
+	isForClients bool
+}
+
+var rateRanges = [classCount]rateRange{
+	// At normalSpeed, one pass over a terabyte takes 28 hours.
+	ClassScrub:         {minRate: 2.5 * humanize.MByte},
+	ClassIndexWrite:    {minRate: 7 * humanize.MByte},
+	ClassArchiveUpload: {minRate: 16 * humanize.MiByte},
+	ClassArchiveCheck:  {minRate: 16 * humanize.MiByte},
+	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
+	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
+	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true},
+	ClassResendRead:    {minRate: 16 * humanize.MiByte, isForClients: true},
+}
+
+// computeRate returns the class's bytes a second at speed.
+func (c Class) computeRate(speed float64) float64 {
+	rates := rateRanges[c]
+	if rates.isForClients {
+		return rates.minRate * max(speed/normalSpeed, 1) * float64(runtime.GOMAXPROCS(0))
+	}
+	return rates.minRate * min(speed, normalSpeed)
+}
