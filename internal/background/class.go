@@ -47,7 +47,7 @@ var rateRanges = [classCount]rateRange{
 	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
 	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
 	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true},
-	ClassResendRead:    {minRate: 16 * humanize.MiByte, isForClients: true},
+	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true},
 }
 
 // computeRate returns the class's bytes a second at speed.

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -22,6 +23,9 @@ const batchWorkerCount = 64
 
 // minReadBytes is charged for a smaller read, and for any read until its size is known.
 const minReadBytes = 64 << 10
+
+// maxStepBytes ends the reads for one bucket, which may have large events.
+const maxStepBytes = 1 << 20
 
 // ArchivedLog is implemented by a Log whose oldest events may be in an archive.
 type ArchivedLog interface {
@@ -89,12 +93,10 @@ func (p *lookupPool) serveBatchJobs(ctx context.Context, queue *batchQueue) {
 	workers.SetLimit(batchWorkerCount)
 	scheduler, step, isPaced := p.indexer.scheduler, background.Step{Class: background.ClassResendRead, ByteCount: minReadBytes}, queue != &p.recentJobs
 	for ctx.Err() == nil {
-		if job, exists := queue.takeNextJob(); !exists {
+		jobs := queue.takeNextBucket()
+		if jobs == nil {
 			notify.Wait(ctx, queue.wakeup)
-		} else if original, isCached := p.indexer.index.FindCached(job.requestID, job.offset); isCached {
-			job.complete(dedup.Result{IsFound: true, Original: original}, nil)
-		} else if !isPaced || scheduler.WaitForTurn(ctx, step) == nil {
-			jobs := append(queue.takeLaterJobs(job.offset), job)
+		} else if jobs = slices.DeleteFunc(jobs, p.completeFromCache); len(jobs) > 0 && (!isPaced || scheduler.WaitForTurn(ctx, step) == nil) {
 			workers.Go(func() error {
 				if batchBytes := p.runBatchJobs(ctx, queue, jobs); isPaced {
 					scheduler.CorrectCharge(step, max(batchBytes, minReadBytes))
@@ -106,23 +108,46 @@ func (p *lookupPool) serveBatchJobs(ctx context.Context, queue *batchQueue) {
 	_ = workers.Wait() // No worker fails.
 }
 
-// runBatchJobs reads once, from the lowest offset of jobs. It completes those of them, and of queue,
-// that the read covers, and returns the rest to queue.
+func (p *lookupPool) completeFromCache(job batchJob) bool {
+	original, isCached := p.indexer.index.FindCached(job.requestID, job.offset)
+	if isCached {
+		job.complete(dedup.Result{IsFound: true, Original: original}, nil)
+	}
+	return isCached
+}
+
+// runBatchJobs completes jobs, and those of queue that need the same batches. After maxStepBytes it
+// returns the rest to queue.
 func (p *lookupPool) runBatchJobs(ctx context.Context, queue *batchQueue, jobs []batchJob) (batchBytes int) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	batches, err := p.readBatches(ctx, slices.MinFunc(jobs, compareOffsets).offset, slices.MaxFunc(jobs, compareOffsets).offset+1)
-	if err != nil {
-		for _, job := range jobs {
+	var readErr error
+	for slices.SortFunc(jobs, compareOffsets); len(jobs) > 0 && batchBytes < maxStepBytes; {
+		var batches []event.Batch
+		if batches, readErr = p.readBatches(ctx, jobs[0].offset, jobs[len(jobs)-1].offset+1); readErr != nil {
+			break
+		}
+		jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), feedplan.GetLastTip(batches).EndOffset)...)
+		jobs, batchBytes = p.completeJobs(ctx, batches, jobs), batchBytes+feedplan.CountBytes(batches)
+	}
+	for _, job := range jobs {
+		err := readErr
+		if err == nil {
+			err = queue.addJob(job)
+		}
+		if err != nil {
 			job.complete(dedup.Result{}, err)
 		}
-		return 0
 	}
-	jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), batches[len(batches)-1].EndOffset())...)
+	return batchBytes
+}
+
+// completeJobs returns, ordered by offset, the jobs that follow batches. No job precedes them.
+func (p *lookupPool) completeJobs(ctx context.Context, batches []event.Batch, jobs []batchJob) []batchJob {
 	slices.SortFunc(jobs, compareOffsets)
 	for _, batch := range batches {
 		jobCount := sort.Search(len(jobs), func(i int) bool { return jobs[i].offset >= batch.EndOffset() })
-		if batchBytes += len(batch); jobCount == 0 {
+		if jobCount == 0 {
 			continue
 		}
 		p.indexer.index.OfferBatch(batch)
@@ -131,12 +156,7 @@ func (p *lookupPool) runBatchJobs(ctx context.Context, queue *batchQueue, jobs [
 		}
 		jobs = jobs[jobCount:]
 	}
-	for _, job := range jobs {
-		if err := queue.addJob(job); err != nil {
-			job.complete(dedup.Result{}, err)
-		}
-	}
-	return batchBytes
+	return jobs
 }
 
 func compareOffsets(a, b batchJob) int { return cmp.Compare(a.offset, b.offset) }

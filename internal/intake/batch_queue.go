@@ -12,8 +12,8 @@ import (
 const (
 	// maxQueuedBatchJobs is about the number of small appends that a sequencer holds.
 	maxQueuedBatchJobs = 64 << 10
-	// offsetsPerBucket is about the event count of a full batch.
-	offsetsPerBucket = 1024
+	// offsetsPerBucket is about the event count of one full read.
+	offsetsPerBucket = 2048
 )
 
 var errBatchQueueFull = fmt.Errorf("%d lookups are waiting to read the log", maxQueuedBatchJobs)
@@ -29,9 +29,9 @@ type chainBucket struct {
 	bucketNumber event.Offset
 }
 
-// batchQueue groups jobs into buckets of adjacent offsets, so that one read completes all jobs of its
-// batch. It serves chains round-robin, so that a backlog delays only its sender, and a chain's buckets
-// round-robin, so that parallel reads fetch different batches.
+// batchQueue groups jobs into buckets of adjacent offsets, so that one read completes all jobs of a
+// bucket. It serves chains round-robin, so that a backlog delays only its sender, and a chain's buckets
+// oldest first, because its appends are answered in order, and would otherwise be released in bursts.
 type batchQueue struct {
 	wakeup notify.Signal
 
@@ -68,52 +68,36 @@ func (q *batchQueue) addJob(job batchJob) error {
 	return nil
 }
 
-// takeNextJob wakes another worker if it returns a job.
-func (q *batchQueue) takeNextJob() (job batchJob, exists bool) {
+// takeNextBucket removes all jobs of the next chain's oldest bucket. It returns nil if the queue is empty.
+func (q *batchQueue) takeNextBucket() []batchJob {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.jobCount > 0 {
 		chainID := q.chainIDs[0]
-		q.chainIDs = q.chainIDs[1:]
-		if job, exists = q.takeJobOfChainLocked(chainID); exists {
+		jobs := q.takeBucketOfChainLocked(chainID)
+		if q.chainIDs = q.chainIDs[1:]; len(q.bucketNumbers[chainID]) > 0 {
 			q.chainIDs = append(q.chainIDs, chainID)
-			q.wakeup.Notify()
-			return job, true
+		} else {
+			delete(q.bucketNumbers, chainID)
+		}
+		if jobs != nil {
+			return jobs
 		}
 	}
 	q.buckets, q.chainIDs, q.bucketNumbers, q.isListed = nil, nil, nil, nil
-	return batchJob{}, false
+	return nil
 }
 
-func (q *batchQueue) takeJobOfChainLocked(chainID uint64) (job batchJob, exists bool) {
-	numbers := q.bucketNumbers[chainID]
-	for i, number := range numbers {
-		jobs := q.buckets[number]
-		if index := findLowestJob(jobs, chainID); index >= 0 {
-			job, q.bucketNumbers[chainID] = jobs[index], append(numbers[i+1:], number)
-			q.shrinkBucketLocked(number, slices.Delete(jobs, index, index+1))
-			return job, true
-		}
+func (q *batchQueue) takeBucketOfChainLocked(chainID uint64) []batchJob {
+	for _, number := range q.bucketNumbers[chainID] {
+		q.bucketNumbers[chainID] = q.bucketNumbers[chainID][1:]
 		delete(q.isListed, chainBucket{chainID, number})
-	}
-	delete(q.bucketNumbers, chainID)
-	return batchJob{}, false
-}
-
-// findLowestJob returns the index of chainID's job with the lowest offset, or -1.
-func findLowestJob(jobs []batchJob, chainID uint64) int {
-	lowest := -1
-	for i := range jobs {
-		if jobs[i].chainID == chainID && (lowest < 0 || jobs[i].offset < jobs[lowest].offset) {
-			lowest = i
+		if jobs := q.buckets[number]; slices.ContainsFunc(jobs, func(job batchJob) bool { return job.chainID == chainID }) {
+			q.shrinkBucketLocked(number, nil)
+			return jobs
 		}
 	}
-	return lowest
-}
-
-// takeLaterJobs removes the jobs of offset's bucket from offset on.
-func (q *batchQueue) takeLaterJobs(offset event.Offset) []batchJob {
-	return q.takeJobsInRange(offset, (offset/offsetsPerBucket+1)*offsetsPerBucket)
+	return nil
 }
 
 // takeJobsInRange removes the jobs with firstOffset <= offset < endOffset.

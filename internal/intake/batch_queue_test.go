@@ -37,10 +37,10 @@ func TestOneBatchConfirmsAllJobsInItsRange(t *testing.T) {
 	if completedCount != appendCount || len(unconfirmed) != 1 || unconfirmed[0].requestID != "collision" {
 		t.Errorf("%d jobs are complete and %d unconfirmed, expected %d and the collision", completedCount, len(unconfirmed), appendCount)
 	}
-	if job, _ := queue.takeNextJob(); job.requestID != "next batch" {
-		t.Errorf("the remaining job is %q, expected that of the next batch", job.requestID)
+	if jobs := queue.takeNextBucket(); len(jobs) != 1 || jobs[0].requestID != "next batch" {
+		t.Errorf("the remaining jobs are %v, expected that of the next batch", jobs)
 	}
-	if _, exists := queue.takeNextJob(); exists || queue.buckets != nil {
+	if queue.takeNextBucket() != nil || queue.buckets != nil {
 		t.Error("an empty queue returned a job or retains its buckets")
 	}
 }
@@ -57,10 +57,11 @@ func TestBatchQueueAlternatesBetweenChainsAndBucketsAndIsBounded(t *testing.T) {
 		}
 	}
 	var offsets []event.Offset
-	for job, exists := queue.takeNextJob(); exists; job, exists = queue.takeNextJob() {
-		offsets = append(offsets, job.offset)
+	jobCount := 0
+	for jobs := queue.takeNextBucket(); jobs != nil; jobs = queue.takeNextBucket() {
+		offsets, jobCount = append(offsets, jobs[0].offset), jobCount+len(jobs)
 	}
-	if expected := []event.Offset{0, maxQueuedBatchJobs - 1, offsetsPerBucket, 2 * offsetsPerBucket}; len(offsets) != maxQueuedBatchJobs || !slices.Equal(offsets[:4], expected) {
-		t.Errorf("%d jobs start with offsets %v, expected %d that start with %v", len(offsets), offsets[:4], maxQueuedBatchJobs, expected)
+	if expected := []event.Offset{0, maxQueuedBatchJobs - offsetsPerBucket, offsetsPerBucket, 2 * offsetsPerBucket}; jobCount != maxQueuedBatchJobs || !slices.Equal(offsets[:4], expected) {
+		t.Errorf("%d jobs are in buckets that start at %v, expected %d and %v", jobCount, offsets[:4], maxQueuedBatchJobs, expected)
 	}
 }
