@@ -47,6 +47,10 @@ type Config struct {
 	Protocol loadgen.Protocol
 	// VoterLimits holds each voter to a part of the machine.
 	VoterLimits localcluster.VoterLimits
+	// HasLowPriorityGateways lets the voters and the load run before the gateways, which then do more for each wake-up.
+	// It is off because it needs nice and chrt, and delays gateways' pings and handshakes. Turn it on when
+	// Go clients at peak load saturate the machine; see journal/waits-at-peak-load.md.
+	HasLowPriorityGateways bool
 	// IsSecure runs the cluster with TLS and tokens.
 	IsSecure bool
 	// Seed determines the workload and the random choices of faults, but not the timing of processes.
