@@ -88,6 +88,9 @@ func (s *Server) countRemoteRead(frameCount int64) {
 	}
 }
 
+// isMetered reports whether conn's packets count toward a busy leader, and whether it is told so.
+func (s *Server) isMetered(conn *transport.Conn) bool { return s.config.HasFewThreads || !conn.IsLocal() }
+
 func (s *Server) measureLoad() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -180,7 +183,7 @@ func (s *Server) refreshLatest() {
 
 func (s *Server) sendLatest(conn *transport.Conn) {
 	latest := s.latest
-	latest.IsBusy = latest.IsBusy && !conn.IsLocal()
+	latest.IsBusy = latest.IsBusy && s.isMetered(conn)
 	if conn.Version() < wire.Version2 {
 		latest.featureLevel = 0
 	}

@@ -52,6 +52,8 @@ type ServerConfig struct {
 	// leader, and its CommittedLog answers tip requests.
 	Client *Client
 	Logger *slog.Logger
+	// HasFewThreads treats members on this host like remote ones, so that they merge their packets too.
+	HasFewThreads bool
 }
 
 // Server is a voter's side of every member's uplink.
@@ -103,7 +105,7 @@ func (s *Server) ServeConn(conn *transport.Conn) {
 	queries.SetLimit(maxConcurrentQueries)
 	s.addConnection(conn)
 	s.sendAnnouncement(conn)
-	for isRemote, frameCount := !conn.IsLocal(), int64(0); ; {
+	for isRemote, frameCount := s.isMetered(conn), int64(0); ; {
 		frame, err := conn.Receive()
 		if err != nil {
 			break

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/intake"
@@ -27,6 +28,9 @@ import (
 // diskShutdownTimeout bounds how long a hung disk delays the exit. Every acknowledged write is
 // already durable, so abandoning the others loses nothing.
 const diskShutdownTimeout = 3 * time.Second
+
+// minDirectThreadCount threads serve peak load with a packet for each append.
+const minDirectThreadCount = 4
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
@@ -147,6 +151,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.announcer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
+		HasFewThreads: budget.GetThreadLimit() < minDirectThreadCount,
 	})
 	host.Membership.Subscribe(c.observeMember)
 	return c, err
