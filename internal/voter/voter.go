@@ -137,10 +137,10 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.log = host.NewFeed(c.history, image.Committed)
 	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
 	c.pipeline, err = intake.New(intake.Config{
+		MaxPendingBytes: int(config.Memory.PendingBytes), ThreadCount: budget.GetThreadLimit(),
 		FS: newFileSystem(host.Scheduler), Scheduler: host.Scheduler,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
-		MaxPendingBytes: int(config.Memory.PendingBytes),
-		Log:             c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)
