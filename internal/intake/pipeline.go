@@ -59,9 +59,9 @@ type Config struct {
 	IndexMemoryBytes int64
 	// MaxPendingBytes is as in sequencer.Limits. Zero selects the default.
 	MaxPendingBytes int
-	// ThreadCount is the number of threads that the voter may run at once, or 0 for no limit.
-	ThreadCount int
-	Log         Log
+	// HasFewThreads selects fewer and larger batches. Each costs four writes, a sync and the compressor's tables.
+	HasFewThreads bool
+	Log           Log
 	// Scheduler paces the index's maintenance, and the lookups of old appends.
 	Scheduler *background.Scheduler
 	// Codec compresses the batches that this voter builds.
@@ -81,9 +81,8 @@ func (c Config) getLimits() sequencer.Limits {
 	if c.MaxPendingBytes > 0 {
 		limits.MaxPendingBytes, limits.MaxHeldBytes = c.MaxPendingBytes, min(limits.MaxHeldBytes, c.MaxPendingBytes/4)
 	}
-	if c.ThreadCount > 0 {
-		// Each batch costs four writes, a sync and the compressor's tables, so few threads get fewer batches.
-		limits.PipelineDepth = min(limits.PipelineDepth, c.ThreadCount)
+	if c.HasFewThreads {
+		limits.PipelineDepth = 1
 	}
 	return limits
 }

@@ -89,7 +89,9 @@ func (s *Server) countRemoteRead(frameCount int64) {
 }
 
 // isMetered reports whether conn's packets count toward a busy leader, and whether it is told so.
-func (s *Server) isMetered(conn *transport.Conn) bool { return s.config.HasFewThreads || !conn.IsLocal() }
+func (s *Server) isMetered(conn *transport.Conn) bool {
+	return s.config.HasFewThreads || !conn.IsLocal()
+}
 
 func (s *Server) measureLoad() {
 	s.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 func TestPacedAppendsArriveInOrderAcrossLeaderChange(t *testing.T) {
 	cluster := newTestCluster(t)
 	client := cluster.startGateway(t.Context())
-	// A leader on the same host never announces that it is busy.
+	// A leader on the same host announces that it is busy only if it has few threads.
 	busy := forward.Announcement{Leadership: client.GetLeadership(), IsBusy: true}
 	var offset event.Offset
 	for _, leader := range []string{"a", "b", "c"} {

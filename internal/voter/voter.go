@@ -29,8 +29,9 @@ import (
 // already durable, so abandoning the others loses nothing.
 const diskShutdownTimeout = 3 * time.Second
 
-// minDirectThreadCount threads serve peak load with a packet for each append.
-const minDirectThreadCount = 4
+// ampleThreadCount threads serve peak load with small batches and a packet for each append. A voter
+// with fewer merges both. See journal/small-voters.md.
+const ampleThreadCount = 4
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
@@ -136,8 +137,9 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	}
 	c.log = host.NewFeed(c.history, image.Committed)
 	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
+	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = intake.New(intake.Config{
-		MaxPendingBytes: int(config.Memory.PendingBytes), ThreadCount: budget.GetThreadLimit(),
+		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
 		FS: newFileSystem(host.Scheduler), Scheduler: host.Scheduler,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
@@ -151,7 +153,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	c.announcer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
-		HasFewThreads: budget.GetThreadLimit() < minDirectThreadCount,
+		HasFewThreads: hasFewThreads,
 	})
 	host.Membership.Subscribe(c.observeMember)
 	return c, err
