@@ -78,6 +78,8 @@ Without their first second or two, those runs had a p99 of 60, 60 and 46 ms. The
 | 70,000/s random. The leader is killed, and by a race in our script its successor too | 84 | 120; 240 |
 | 60,000/s random, with one voter of v0.1.0 | 107 | 55; 101 |
 
+On one 8-core machine, `leader-small-link --rate 20000` had one transfer in each of three alternating runs. Its worst wait was 1,548, 1,540 and 1,952 ms before, and 1,055, 1,094 and 967 ms with forwarding.
+
 ### What failed
 
 - **We forgot the followers.** The first version held without them. With eight follower hosts, each voter sent two feeds, so a forwarder sent three copies and filled its link.
@@ -85,10 +87,13 @@ Without their first second or two, those runs had a p99 of 60, 60 and 46 ms. The
   The leader now announces the congestion, and two hosts subscribe to voters, each to its own half of them. Thirty hosts are then four hops from a voter instead of three.
 - **A lighter trial caused a transfer among equal links.** A [slow leader](slow-leader.md)'s successor must carry only as many copies as the leader sends. But the backlog from before the congestion has four,
   and counting it as two halved the trial's load. With links of 1.5 copies, one of four seeds transferred. That backlog now counts four times.
+- **With equal links of 0.7 copies, 12 of 48 seeds still transferred.** Our first guess was that large commits made the measured rate too low, but adding one commit to it changed nothing.
+  The trial did fill the link. By its second attempt, however, the candidate's fitted limit had risen from 20 ms to over 200 ms, probably through the forwarders' bursts. Later attempts now keep the first limit.
 - **The fault scenario collapsed at 2,000 appends a second.** We derive that the headers, with one event in a batch, fill such a small link. It now runs at 30,000.
 
 ### Limits
 
 - A congestion ends after five minutes, because only sending four copies shows whether they fit. Under a lasting peak, that repeats the detection.
+- With equal links of 0.7 copies, which is three times their capacity, 2 of 48 seeds transfer once. None did without forwarding, or on nine sizes from 1 to 4 copies.
 - A leader that is late, or short of CPU, can pass for congested. That costs what forwarding always would, for up to five minutes.
 - Appends wait up to about 100 ms some seconds after a pause. We believe that the forwarder then sends the returning voter up to 16 MiB at once.

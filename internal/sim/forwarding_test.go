@@ -37,10 +37,10 @@ func TestLinksOfThreeCopiesHoldTheLoadThroughFaultsOfOtherVoters(t *testing.T) {
 
 func TestEqualLinksOfUnderTwoCopiesCauseNoTransfer(t *testing.T) {
 	t.Parallel()
-	experiment := Experiment{FaultName: "none", AppendsPerSecond: 500, EventBytes: 16_000, LinkCopies: 1.5, WarmUp: 500 * time.Millisecond, Duration: 2500 * time.Millisecond}
-	for _, measured := range runExperiment(t, experiment, 4, 2) {
-		if measured.LeaderChangeCount > 0 || measured.ForwardedBatchCount == 0 {
-			t.Errorf("measured %+v, expected forwarded batches and no leader change", measured)
+	for _, linkCopies := range []float64{0.7, 1.5} {
+		experiment := Experiment{FaultName: "none", AppendsPerSecond: 500, EventBytes: 16_000, LinkCopies: linkCopies, WarmUp: 100 * time.Millisecond, Duration: 3 * time.Second}
+		if measured := runExperiment(t, experiment, 4, 1)[0]; measured.LeaderChangeCount > 0 || measured.ForwardedBatchCount == 0 {
+			t.Errorf("links of %.1f copies measured %+v, expected forwarded batches and no leader change", linkCopies, measured)
 		}
 	}
 }

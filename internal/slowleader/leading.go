@@ -48,6 +48,9 @@ type leading struct {
 	requested   Comparison
 	requestedAt clock.Instant
 	trialDelay  time.Duration
+	// maxTrialDelays has each voter's delay limit at the first trial since eligibleSince. Later, the
+	// bursts of forwarders on small links can raise those limits above the delay of a full link.
+	maxTrialDelays []time.Duration
 	// attemptCounts is indexed by the candidate's raft.VoterID.
 	attemptCounts [raft.MaxVoters]int
 	retryAt       clock.Instant
@@ -104,7 +107,7 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 		return Comparison{}
 	}
 	if l.eligibleSince == clock.Never {
-		l.eligibleSince, l.initialCommittedBytes = p.now, p.load.committedBytes
+		l.eligibleSince, l.initialCommittedBytes, l.maxTrialDelays = p.now, p.load.committedBytes, nil
 	}
 	switch {
 	case p.now < l.retryAt:
@@ -123,6 +126,9 @@ func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
 func (p *Policy) requestTrial(comparison Comparison) {
 	l := p.leading
 	l.requested, l.requestedAt, l.trialDelay = comparison, p.now, noTrialResult
+	for id := len(l.maxTrialDelays); id < p.voterCount; id++ {
+		l.maxTrialDelays = append(l.maxTrialDelays, p.getStanding(raft.VoterID(id), Link{Delay: maxDuration}).getDelayLimit())
+	}
 	// The rate from before the leader became slow would be too low if a rise of the load is the cause.
 	bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
 	request := p.newUrgentProbe(comparison.Alternative)
@@ -142,7 +148,7 @@ func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
 	ownLossRatio, maxLossRatio := l.latest.slow.lossRatio, p.sumPackets(requested).getMaxLossRatio()
 	isAsLossy := lossFactor*maxLossRatio > ownLossRatio &&
 		(requested.Cause == service.SlowPacketLoss || min(ownLossRatio, maxLossRatio) >= minLossRatio)
-	if !isReady || l.trialDelay > requested.alternative.getDelayLimit() || isAsLossy {
+	if !isReady || l.trialDelay > min(requested.alternative.getDelayLimit(), l.maxTrialDelays[candidate]) || isAsLossy {
 		return Comparison{}
 	}
 	return requested
