@@ -49,6 +49,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [feed-tree](feed-tree.md): How followers get batches, and what a reader may see
 - [parent-selection](parent-selection.md): Leaving a paused or slow parent, and hedging history requests
 - [send-blocks](send-blocks.md): The memory of a send queue
+- [background-scheduler](background-scheduler.md): One speed for scrubbing, merges, uploads, scans and resends
 - [history-pacing](history-pacing.md): The rate of catch-up and replays beside the live load
 - [source-proofs](source-proofs.md): How members and clients tell their cluster from a copy of it
 - [reader-convergence](reader-convergence.md): How a lagging reader reaches the tail at peak load

@@ -45,6 +45,8 @@ that directory was evicted before its next use.
 
 ## Costs, and what remains
 
+The [background scheduler](background-scheduler.md) has since replaced the fixed rate of scans, and paces lookups.
+
 - Grouping gains as much as queued lookups share batches. Random resends from a log of billions share none, and each still reads a batch.
 - Lookups are not paced. While resends saturate a leader with two cores, others are not refused, but their median append took 20 ms instead of 3 ms.
 - While events commit, a voter serves old events at 48 MiB/s for each thread: a scan of 32 MiB took 355 ms instead of 37 ms. The rate is a constant, not fitted to

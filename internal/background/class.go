@@ -33,9 +33,12 @@ const (
 type rateRange struct {
 	// minRate applies however slow commits are, so that no work starves.
 	minRate float64
-	// isForClients marks work whose amount clients choose. Its rates are for each thread, and do not
-	// apply while no events commit. It yields first: it gains only above normalSpeed, and other work only up to it.
+	// isForClients marks work whose amount clients choose. Its rates are for each thread. It yields
+	// first: it gains only above normalSpeed, and other work only up to it.
 	isForClients bool
+	// isUnlimitedWhenIdle lifts the rate while no events commit. Other work then has its highest
+	// rate, which leaves enough CPU for the next append.
+	isUnlimitedWhenIdle bool
 }
 
 var rateRanges = [classCount]rateRange{
@@ -46,8 +49,8 @@ var rateRanges = [classCount]rateRange{
 	ClassArchiveCheck:  {minRate: 16 * humanize.MiByte},
 	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
 	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
-	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true},
-	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true},
+	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
+	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 }
 
 // computeRate returns the class's bytes a second at speed.

@@ -75,7 +75,7 @@ func (c *controller) observeClientWait(now clock.Instant, delay time.Duration) {
 
 func (c *controller) getSpeed(now clock.Instant) float64 {
 	if c.isIdle(now) {
-		return normalSpeed
+		return maxSpeed
 	}
 	return c.speed
 }

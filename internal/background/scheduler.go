@@ -80,7 +80,7 @@ func (s *Scheduler) IsCommitSlow(tolerance Tolerance) bool {
 	return s.controller.monitor.IsCommitSlow(clock.Now(), tolerance)
 }
 
-// IsIdle reports whether no event has committed recently, so that clients' work is not limited.
+// IsIdle reports whether no event has committed recently.
 func (s *Scheduler) IsIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -154,7 +154,7 @@ func (s *Scheduler) updateAccountLocked(now clock.Instant, step Step) (current *
 	current, rate = &s.accounts[step.Class], max(step.Class.computeRate(s.controller.getSpeed(now)), step.RequiredRate)
 	limitBytes := current.chargedBytes + rate*burstDuration.Seconds()
 	current.paidBytes, current.updateTime = min(current.paidBytes+rate*now.Sub(current.updateTime).Seconds(), limitBytes), now
-	if current.chargedBytes == 0 || rateRanges[step.Class].isForClients && s.controller.isIdle(now) {
+	if current.chargedBytes == 0 || rateRanges[step.Class].isUnlimitedWhenIdle && s.controller.isIdle(now) {
 		current.paidBytes = limitBytes
 	}
 	return current, rate

@@ -87,10 +87,10 @@ func TestBaselineDoesNotAbsorbTheDelayThatWorkCauses(t *testing.T) {
 	})
 }
 
-func TestClientWorkIsLimitedOnlyWhileEventsCommit(t *testing.T) {
+func TestResendsAreLimitedOnlyWhileEventsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var scheduler Scheduler
-		step := Step{Class: ClassScan, ByteCount: int(ClassScan.computeRate(normalSpeed)) * 60}
+		step := Step{Class: ClassResendRead, ByteCount: int(ClassResendRead.computeRate(normalSpeed)) * 60}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		for _, hasEvents := range []bool{false, true, false} {
@@ -101,6 +101,17 @@ func TestClientWorkIsLimitedOnlyWhileEventsCommit(t *testing.T) {
 				t.Errorf("with HasEvents %t, two large steps returned %v after %s", hasEvents, err, time.Since(startTime))
 			}
 			time.Sleep(idleTimeout)
+		}
+	})
+}
+
+func TestScansOfAnIdleLogHaveTheirHighestRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var scheduler Scheduler
+		step := Step{Class: ClassScan, ByteCount: int(ClassScan.computeRate(maxSpeed))}
+		scheduler.ReserveTurn(step)
+		if delay := scheduler.ReserveTurn(step).GetDelay(); (delay - time.Second).Abs() > 2*burstDuration {
+			t.Errorf("the second step waits for %s, expected 1s", delay)
 		}
 	})
 }

@@ -19,8 +19,10 @@ const (
 	maxUnpacedEvents = 16
 	// A read is charged an estimate until its size is known, so that waiting reads do not start together.
 	estimatedEventBytes = 512
-	// maxStepEvents bounds a paced read. A larger page would be decompressed on every thread at once, for milliseconds.
+	// maxStepEvents bounds a paced read while events commit. A larger page would be decompressed on every thread at once, for milliseconds.
 	maxStepEvents = 1000
+	// fullPageEvents is about the most that a page holds.
+	fullPageEvents = 8 << 10
 	// maxHoldingDelay is the longest that a tail waits while it holds its read-ahead.
 	maxHoldingDelay = 100 * time.Millisecond
 )
@@ -36,7 +38,7 @@ type PacedLog interface {
 	Tip() event.Tip
 }
 
-// PacedReader puts a voter's commits before its scans and replays. While events commit, those share
+// PacedReader puts a voter's commits before its scans and replays. Those share
 // the rate of background.ClassScan in the order of their requests. Go has no thread priorities, so a few unpaced scans
 // would add a time slice to every step of a commit. See journal/background-scheduler.md.
 type PacedReader struct {
@@ -55,20 +57,29 @@ func (r *PacedReader) isPaced(from event.Offset) bool {
 	return endOffset > maxLiveLagEvents && from < endOffset-maxLiveLagEvents
 }
 
+func (r *PacedReader) getStepEvents() int {
+	if r.scheduler.IsIdle() {
+		return fullPageEvents
+	}
+	return maxStepEvents
+}
+
 // Read implements service.Reader. It fails with problem.Overloaded if its turn is after the deadline of ctx.
 func (r *PacedReader) Read(ctx context.Context, request service.ReadRequest) (page service.Page, err error) {
 	// A read by time has no offset yet. Its continuations have one.
-	if request.Limit <= maxUnpacedEvents || !request.Since.IsZero() || !r.isPaced(request.From) || r.scheduler.IsIdle() {
+	if request.Limit <= maxUnpacedEvents || !request.Since.IsZero() || !r.isPaced(request.From) {
 		return r.log.Read(ctx, request)
 	}
-	request.Limit = min(request.Limit, maxStepEvents)
-	step := background.Step{Class: background.ClassScan, ByteCount: request.Limit * estimatedEventBytes}
+	step := background.Step{Class: background.ClassScan, ByteCount: min(request.Limit, r.getStepEvents()) * estimatedEventBytes}
 	if err := r.scheduler.WaitForTurn(ctx, step); errors.Is(err, background.ErrPastDeadline) {
 		return service.Page{}, errPacingTimeout
 	} else if err != nil {
 		return service.Page{}, err
 	}
 	defer func() { r.scheduler.CorrectCharge(step, page.CountUncompressedBytes()) }()
+	if !r.scheduler.IsIdle() {
+		request.Limit = min(request.Limit, maxStepEvents)
+	}
 	return r.log.Read(ctx, request)
 }
 

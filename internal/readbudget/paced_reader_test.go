@@ -38,20 +38,21 @@ func (l *distantLog) Tail(ctx context.Context, from event.Offset, deliver func(s
 	}
 }
 
-// newTestPacedReader returns a reader whose scheduler has hours of earlier scans. Events commit for commitDuration.
+// newTestPacedReader returns a reader whose scheduler has hours of earlier scans. After commitDuration they are cancelled, and commits stop.
 func newTestPacedReader(t *testing.T, commitDuration time.Duration) *PacedReader {
-	scheduler := new(background.Scheduler)
+	scheduler, earlierScans := new(background.Scheduler), background.Step{Class: background.ClassScan, ByteCount: 1 << 48}
+	scheduler.ReserveTurn(earlierScans)
 	go func() {
 		for endTime := time.Now().Add(commitDuration); time.Now().Before(endTime) && t.Context().Err() == nil; notify.Sleep(t.Context(), 100*time.Millisecond) {
 			scheduler.ObserveCommit(clock.Now(), background.Commit{HasEvents: true})
 		}
+		scheduler.CorrectCharge(earlierScans, 0)
 	}()
 	synctest.Wait()
-	scheduler.ReserveTurn(background.Step{Class: background.ClassScan, ByteCount: 1 << 48})
 	return NewPacedReader(&distantLog{servicetest.FillLog(t, pacedEventCount/10, 10, pacedEventBytes)}, scheduler)
 }
 
-func TestReplaysWaitForTheirTurnOnlyWhileEventsCommit(t *testing.T) {
+func TestReplaysWaitForTheirTurn(t *testing.T) {
 	const tailCount = 4
 	for _, commitDuration := range []time.Duration{0, 45 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
