@@ -3,6 +3,7 @@ package intake
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/node"
@@ -12,6 +13,12 @@ import (
 
 // maxRefusedLinks bounds node.Inputs.RefusedLinks. Beyond it, successors are refused at their deadlines.
 const maxRefusedLinks = 16 << 10
+
+const (
+	// The sequencing goroutine needs several times backpressureDelay for backpressureBytes of small appends.
+	backpressureBytes = 8 << 20
+	backpressureDelay = time.Millisecond
+)
 
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to take the
 // inputs, so that the Raft mutex never waits for sequencing. An accepted request takes no mutex.
@@ -45,6 +52,15 @@ func (b *inbox) checkAdmission(link chain.Link) error {
 		b.addRefusedLink(link)
 	}
 	return sequencer.ErrQueueFull
+}
+
+// applyBackpressure delays its caller while the sequencing goroutine is behind, so that a backlog stays in the
+// sockets. Reading it would take the CPUs from that goroutine and grow the heap, which halves the goodput.
+// Appends that wait for a commit are not in the inbox, and cause no delay.
+func (b *inbox) applyBackpressure() {
+	if b.requests.byteCount.Load() >= backpressureBytes {
+		time.Sleep(backpressureDelay)
+	}
 }
 
 func (b *inbox) addRequest(request *sequencer.Request) error {

@@ -150,7 +150,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 }
 
 // Append implements service.Appender. It fails with problem.NotLeader when the voter does not
-// lead and has not ordered this copy.
+// lead and has not ordered this copy. It may delay its caller by backpressureDelay.
 func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	p.AppendLinked(request, chain.Link{}, deadline, callback)
 }
@@ -161,6 +161,7 @@ func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline 
 		callback(event.Receipt{}, err)
 		return
 	}
+	p.inbox.applyBackpressure()
 	err := p.inbox.addRequest(&sequencer.Request{
 		Append:       request,
 		ContentHash:  request.HashContent(),

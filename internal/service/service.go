@@ -35,8 +35,8 @@ type AppendCallback func(receipt event.Receipt, err error)
 
 // Appender stores appends.
 type Appender interface {
-	// Append never blocks, and calls callback by deadline. With any error code other than
-	// problem.OutcomeUnknown, this attempt will never be stored.
+	// Append calls callback by deadline. It never blocks, except for 1 ms on a saturated leader.
+	// With any error code other than problem.OutcomeUnknown, this attempt will never be stored.
 	Append(request event.Append, deadline time.Time, callback AppendCallback)
 }
 
