@@ -20,6 +20,9 @@ import (
 
 const pacedEventCount, pacedEventBytes = 2000, 500
 
+// idlePassesDuration exceeds five passes over the events at the highest rate of one thread.
+const idlePassesDuration = 50 * time.Millisecond
+
 // distantLog reports an end far beyond its events.
 type distantLog struct{ *servicetest.Log }
 
@@ -58,7 +61,7 @@ func TestReplaysWaitForTheirTurn(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			reader, startTime := newTestPacedReader(t, commitDuration), time.Now()
 			checkDuration := func() {
-				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > commitDuration*4/3 {
+				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > commitDuration*4/3+idlePassesDuration {
 					t.Errorf("a pass took %s, expected about commitDuration %s", elapsed, commitDuration)
 				}
 			}
