@@ -62,7 +62,7 @@ Round trips of 160 to 240 ms gave 233 dials and 1 hedge in 99,948. Those dials i
 At peak load, 9,000 clients share one process with 12 threads. When it fell behind, every ping was late, so every client started a comparison. Their short connect timeouts
 expired too, and each tried one candidate after another: over 20,000 dials a second, which kept the process saturated. With comparisons disabled, `leader-pauses-once` passed.
 
-Now at most 256 comparisons of a process dial at once, and one whose session has recovered meanwhile does not dial. Each cell is one run with `--peak --secure` on 32 cores.
+The first remedy, c225701 "Bound the comparisons of a process's clients", limited how many comparisons of a process dial at once. Each cell is one run with `--peak --secure` on 32 cores.
 
 | Limit | `leader-pauses-once`: dials after connecting, added wait | `gateway-host-paused`: added wait | `zone-vanishes`: added wait |
 |---|---|---|---|
@@ -71,7 +71,27 @@ Now at most 256 comparisons of a process dial at once, and one whose session has
 | 256 | 5,400, 1.5 s | 0.77 s | Not run |
 
 We chose 256, because a limit also queues the moves that are needed. It does not remove every overload. With a limit of 64, one run of `leader-killed` on a contended host
-fell behind before its fault and did not recover: it had 300,000 goroutines, and made 50,000 retries and 2,000 dials a second. The generator does not bound its calls in flight.
+fell behind before its fault and did not recover: it had 300,000 goroutines, and made 50,000 retries and 2,000 dials a second. The generator did not bound its calls in flight.
+
+12dc839 "Do not count a client's own lateness against its server" removes that limit, and asks the kernel instead.
+
+| What looked like a slow server | What the client checks now |
+|---|---|
+| The ping was still in the client's send queue | The kernel has nothing unacknowledged, and lacks the ping |
+| The reply was in the socket, unread | `SIOCINQ` |
+| The round trip included the wait for the receiving goroutine | `tcpi_last_data_recv` dates the reply |
+| The connect had completed, but its goroutine ran after the deadline | The timer cancels only a socket that has no peer |
+
+One run of `leader-pauses-once` each, on a host that withheld 1 to 6 cores. Each row includes those above it.
+
+| Change | Dials after connecting | Worst wait |
+|---|---|---|
+| The limit of 256, and [no interception of fsync](waits-at-peak-load.md#why-they-did-not-finish) | 124,000 before the fault | Did not finish in 45 s |
+| The kernel's evidence instead of the limit; at most 1.5 s of load in flight | 7,400 | 5.3 s |
+| The delay between pings grows to 400 ms instead of 100 ms | 1,200 | 2.2 s |
+
+While the leader was paused, the gateways still used 11 cores, as under the whole load, so we tried fewer pings. The price is that a gateway which fails while the leader
+is slow is noticed up to 300 ms later. The delay returns to 50 ms after three prompt replies, or an idle second.
 
 ## The duplicate flag
 

@@ -18,6 +18,31 @@ The five that finished had a control p99 of about 85 ms where it was measured, a
 | `gateway-host-late` | Producers moved after 5.0 s, a figure that any unrelated stall inflates | 445 |
 | `follower-parent-paused` | Other followers' lag +117 ms | 273 |
 
+### Why they did not finish
+
+We had blamed the clients' dials. A run with counters collapsed before its fault, with 40,000 retries a second, and the dials surged only after that. There were two feedback loops.
+
+1. `quorlog-chaos` passed every `fsync` of the voters through a goroutine of the process that also ran the clients. Their backlog delayed commits, which added to the backlog.
+   Without that interception, the retries in 22 s fell from 1,060,000 (`gateway-host-paused`) to 10 (`leader-pauses-once`), but the dials continued.
+2. Clients counted their own process's lateness against their gateways; see [client-hedging](client-hedging.md#thousands-of-clients-in-one-process).
+
+Every run has finished since.
+
+### The machine has little spare CPU
+
+Without a fault, the gateways used 10 to 11 cores, the generator 6.6, the voters 5 and the followers 2.9. Of the generator's time, 35% was system calls, 26% the one `write`
+of each append, which on loopback includes the delivery. The scheduler took 8%, the tailing readers 8% and the call's timeout 5%. No part of the client was worth a redesign.
+
+With `--low-priority-gateways`, the gateways used 7 to 10 cores, and the pause's worst wait was 1.2 and 1.4 s against 2.2 s. The host was also quieter in those two runs, so this is no clean comparison.
+
+- Latency has spikes of 100 to 400 ms without a fault, more of them early in a run. They were not traced. They inflate the control window, which flatters added waits and p99 ratios, and they also land in the measured window.
+  In one run of `gateway-host-paused`, appends of the fault's first 2 s waited at most 235 ms, and the worst wait, 504 ms, came 3.6 s after the onset.
+- A lost zone makes 3,000 clients of one process dial at once, and they move within about 2 s. Warm second connections and session resumption were not built.
+- The delay line runs in the generator's process too. `all-voters-late` and `producers-on-slow-links` pass most of the traffic through it, and appends waited for 20 to 29 s.
+  Their counts of elections stand, but we suspect that their waits measure the delay line.
+- Two runs of `zone-vanishes` had worst waits of 7.2 and 25.9 s, which were not traced. The second was on a newly started machine that lost 79 CPU-seconds to its host,
+  and its zone stayed cut off for 20 s. Both waits are near the length of the fault, so an append may have waited for the zone's return.
+
 ## Separate machines
 
 The table is in [docs/performance.md](../docs/performance.md#what-producers-wait), measured at 3c0389c. With 1,800 clients for each 8-core machine nothing collapsed, and 0.24% of appends were hedged.
