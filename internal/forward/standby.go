@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -10,19 +9,12 @@ import (
 
 // SelectStandbyRelay is SelectRelay while the leader is not busy. A sudden peak fills the leader's
 // queues before it can tell hundreds of gateways, so each keeps a connection to its relay and
-// decides by its own rate. That is often a false positive, so the relay must be on the same host.
+// decides by its own rate. A false positive costs one round trip; see journal/relay-topology.md.
 func SelectStandbyRelay(self string, gateways []service.Endpoint, avoidedNames ...string) service.Endpoint {
 	if len(gateways) <= maxRelayCount {
 		return service.Endpoint{}
 	}
-	relay := SelectRelay(self, gateways, avoidedNames...)
-	isSelfOnRelayHost := func(gateway service.Endpoint) bool {
-		return gateway.Name == self && gateway.GetHost() == relay.GetHost()
-	}
-	if !slices.ContainsFunc(gateways, isSelfOnRelayHost) {
-		return service.Endpoint{}
-	}
-	return relay
+	return SelectRelay(self, gateways, avoidedNames...)
 }
 
 // GetStandbyInterval returns the time between the appends of each of gatewayCount gateways that
