@@ -18,6 +18,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [roofline](roofline.md): The cost of an append, and the hardware's limits
 - [sequencer](sequencer.md): When a batch closes, and which goroutine orders it
 - [commit-path](commit-path.md): The leader's path from request to acknowledgement
+- [leader-throughput](leader-throughput.md): The leader's highest rate, and the backlog of a pause
 - [append-chains](append-chains.md): The order of pipelined appends, also around duplicates
 - [dependent-appends](dependent-appends.md): An append whose predecessor failed, although its request ID is in the log
 - [log-time](log-time.md): Timestamps that one wrong clock cannot move
@@ -106,6 +107,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [load-generator](load-generator.md): Open-loop load and its verification
 - [peak-load](peak-load.md): The baseline, and steady peak load on one machine
 - [memory-limits](memory-limits.md): Sizing a member from its memory limit
+- [small-voters](small-voters.md): Peak load on voters with two CPUs and 1 GiB, and real cgroups
 - [huge-page-faults](huge-page-faults.md): Stalls from page faults on huge pages
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
 - [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag
