@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
@@ -98,7 +99,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 			err = sendFeedFrame(conn, kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
 			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
-				time.Sleep(frameInterval)
+				time.Sleep(frameInterval * time.Duration(experiment.GetVariant().FrameMilliseconds))
 			}
 		case memory.changed == nil:
 			return sendFeedFrame(conn, kindEvicted, encodeTip(memory.base))

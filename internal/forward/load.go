@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/experiment"
 )
 
 const (
@@ -58,10 +59,21 @@ func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
 	if !f.IsLeaderBusy(now) && now >= f.relayingUntil {
 		return 0
 	}
-	return f.smoothedLatency / flushesPerRoundTrip
+	flushCount := experiment.GetVariant().GatewayFlushCount
+	if f.isIntermediary {
+		flushCount = experiment.GetVariant().VoterFlushCount
+	}
+	if flushCount >= 100 {
+		return time.Duration(flushCount) * time.Microsecond
+	}
+	if flushCount == 0 {
+		return 0
+	}
+	return f.smoothedLatency / time.Duration(flushCount)
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {
+	experiment.RecordLatency("uplink", latency)
 	f.routeLatency.Observe(latency)
 	f.smoothedLatency += (min(latency, flushesPerRoundTrip*maxFlushInterval) - f.smoothedLatency) / latencySmoothing
 }

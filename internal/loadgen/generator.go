@@ -11,7 +11,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,6 +135,9 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	}
 	// The garbage of TLS handshakes would otherwise start a collection in the first second of the load.
 	runtime.GC()
+	if start, err := strconv.ParseInt(os.Getenv("QUORLOG_START"), 10, 64); err == nil {
+		time.Sleep(time.Until(time.Unix(start, 0)))
+	}
 	g.startLoad()
 	return g, nil
 }
