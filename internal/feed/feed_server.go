@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
@@ -99,7 +98,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 			err = sendFeedFrame(conn, kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
 			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {
-				time.Sleep(frameInterval * time.Duration(experiment.GetVariant().FrameMilliseconds))
+				time.Sleep(frameInterval)
 			}
 		case memory.changed == nil:
 			return sendFeedFrame(conn, kindEvicted, encodeTip(memory.base))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -33,7 +32,7 @@ func (t Topology) RankParents() []service.Endpoint {
 		voters, leader := t.splitVoters(t.hashName())
 		return slices.Concat(takeFirst(rotateLeft(t.Followers, t.hashName()), maxFollowerParents), voters, leader)
 	}
-	rootCount := max(1, experiment.GetVoterFanOut()*(len(t.Voters)-1))
+	rootCount := max(1, remoteFanOut*(len(t.Voters)-1))
 	if t.IsLinkCongested {
 		rootCount = congestedRootCount
 	}

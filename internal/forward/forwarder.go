@@ -17,7 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -89,7 +88,6 @@ type Forwarder[Token any] struct {
 	// relayingUntil is relayingDuration after the last append of another gateway.
 	relayingUntil   clock.Instant
 	smoothedLatency time.Duration
-	isIntermediary  bool
 }
 
 // New returns a Forwarder with no connections.
@@ -114,7 +112,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 // Tick at or after deadline.
 func (f *Forwarder[Token]) Submit(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
 	a := &attempt[Token]{operation: operation, deadline: deadline, token: token}
-	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize()) && f.standby.admitAppend(now) && experiment.GetVariant().LocalRelay == 1
+	a.mayUseRelay = operation.Kind == KindAppend && !f.bulk.observeAppend(now, a.getSize()) && f.standby.admitAppend(now)
 	f.admitAttempt(now, a)
 }
 
@@ -127,7 +125,6 @@ func (f *Forwarder[Token]) SubmitAfterLocalCopy(now clock.Instant, operation Ope
 // SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
 // itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
 func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
-	f.relayingUntil, f.isIntermediary = now.Add(relayingDuration), true
 	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
 }
 

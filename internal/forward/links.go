@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/phi"
 )
 
@@ -124,7 +123,7 @@ func (f *Forwarder[Token]) isCommitStalled() bool {
 // leader needs tens of milliseconds to announce itself to all the others, so such a member pings
 // the voters after each of the leader's announcements.
 func (f *Forwarder[Token]) isUrgent(now clock.Instant) bool {
-	return !experiment.IsActive() && f.IsLeaderBusy(now) && f.pending.hasUnrelayed()
+	return f.IsLeaderBusy(now) && f.pending.hasUnrelayed()
 }
 
 // KernelProbe returns how overdue the acknowledgement of voter's kernel is, for a ping that was

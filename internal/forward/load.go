@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/experiment"
 )
 
 const (
@@ -59,21 +58,10 @@ func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
 	if !f.IsLeaderBusy(now) && now >= f.relayingUntil {
 		return 0
 	}
-	flushCount := experiment.GetVariant().GatewayFlushCount
-	if f.isIntermediary {
-		flushCount = experiment.GetVariant().VoterFlushCount
-	}
-	if flushCount >= 100 {
-		return time.Duration(flushCount) * time.Microsecond
-	}
-	if flushCount == 0 {
-		return 0
-	}
-	return f.smoothedLatency / time.Duration(flushCount)
+	return f.smoothedLatency / flushesPerRoundTrip
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {
-	experiment.RecordLatency("uplink", latency)
 	f.routeLatency.Observe(latency)
 	f.smoothedLatency += (min(latency, flushesPerRoundTrip*maxFlushInterval) - f.smoothedLatency) / latencySmoothing
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
@@ -41,13 +40,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 		if a.operation.Kind == KindAppend {
 			f.pending.sent.add(a)
 		}
-		voter := f.route.voter
-		if count := experiment.GetVariant().VoterCount; count > 0 && a.copyCount == 1 && a.operation.Kind == KindAppend && !a.isForPeer && len(f.router.links) == 5 {
-			// The voters are v0 to v4.
-			voter = [...]string{"v0", "v1", "v2", "v3", "v4"}[(uint64(voter[1]-'0')+1+f.config.Seed%uint64(count))%5]
-			request.IsIndirect = voter != f.route.voter
-		}
-		f.effects.Sends = append(f.effects.Sends, Send{Voter: voter, Request: request})
+		f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: request})
 		f.pingAt = min(f.pingAt, now.Add(f.getBusyPingDelay()))
 	}
 }
@@ -88,9 +81,6 @@ func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply R
 		}
 	}
 	f.recordContact(now, voter)
-	if experiment.IsActive() {
-		f.recordContact(now, f.route.voter)
-	}
 }
 
 func (f *Forwarder[Token]) handleSuccess(a *attempt[Token], outcome Outcome) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -161,7 +160,6 @@ func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token]
 	case !a.markAnswered(1):
 	case reply.Problem == nil:
 		if a.copyCount == 1 {
-			experiment.RecordLatency("relayed", now.Sub(a.sentAt))
 			f.relay.latency.Observe(now.Sub(a.sentAt))
 		}
 		f.finishAttempt(a, Outcome{Receipt: reply.Receipt})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -62,7 +61,7 @@ func listRelays(gateways []service.Endpoint) (relays []relayCandidate) {
 		return cmp.Or(cmp.Compare(b.hostGatewayCount, a.hostGatewayCount), cmp.Compare(a.hash, b.hash))
 	})
 	for _, candidate := range candidates {
-		if host := candidate.GetHost(); len(relays) < experiment.GetRelayCount(maxRelayCount) && gatewayCounts[host] > 0 {
+		if host := candidate.GetHost(); len(relays) < maxRelayCount && gatewayCounts[host] > 0 {
 			gatewayCounts[host] -= gatewaysPerRelay
 			relays = append(relays, candidate)
 		}

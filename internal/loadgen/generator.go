@@ -11,9 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,9 +133,6 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	}
 	// The garbage of TLS handshakes would otherwise start a collection in the first second of the load.
 	runtime.GC()
-	if start, err := strconv.ParseInt(os.Getenv("QUORLOG_START"), 10, 64); err == nil {
-		time.Sleep(time.Until(time.Unix(start, 0)))
-	}
 	g.startLoad()
 	return g, nil
 }

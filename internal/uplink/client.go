@@ -11,7 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/overload"
@@ -124,7 +123,6 @@ func (c *Client) Run(ctx context.Context) {
 			})
 		case <-ctx.Done():
 			c.Close()
-			experiment.PrintHistograms()
 			return
 		}
 	}

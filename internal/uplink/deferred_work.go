@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -44,8 +43,6 @@ func (w *deferredWork) flushAll() {
 	for _, conn := range w.flushes {
 		if w.isBurst {
 			conn.FlushAfterYield()
-		} else if len(w.flushes) > 4 && experiment.GetVariant().AsyncReplies == 1 {
-			conn.FlushAsync()
 		} else {
 			conn.Flush()
 		}

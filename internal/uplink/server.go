@@ -13,7 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/experiment"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -173,7 +172,6 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
 		s.overload.ObserveArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
-			experiment.RecordLatency("leader", time.Since(arrivalTime))
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 			if err == nil && !receipt.Duplicate {
 				s.overload.ObserveStoredAppend(arrivedAt)
