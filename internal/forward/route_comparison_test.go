@@ -124,13 +124,14 @@ func TestSlowCommitsCauseFewHedgesAndNoBypass(t *testing.T) {
 
 func TestUnusableRelayIsReplacedForAWhile(t *testing.T) {
 	gateways := makeGateways(200, 200)
-	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return SelectRelay(gateway.Name, gateways).Name != "" })].Name
+	groups := GroupGateways(gateways, true)
+	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return groups.SelectRelay(gateway.Name).Name != "" })].Name
 	var avoidance RelayAvoidance
 	var selected string
-	firstChoice, unusableSeconds := SelectRelay(self, gateways).Name, 0
+	firstChoice, unusableSeconds := groups.SelectRelay(self).Name, 0
 	for second := range 120 {
 		avoidedNames := avoidance.ObserveRelay(clock.Instant(0).Add(time.Duration(second)*time.Second), selected, selected != firstChoice)
-		if selected = SelectRelay(self, gateways, avoidedNames...).Name; selected == "" {
+		if selected = groups.SelectRelay(self, avoidedNames...).Name; selected == "" {
 			t.Fatalf("no relay is selected after %d s", second)
 		} else if selected == firstChoice {
 			unusableSeconds++
