@@ -9,7 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// minRelayedGatewayCount is enough for two relays.
+// minRelayedGatewayCount exceeds the number of relays, each gateway here having its own address.
 const minRelayedGatewayCount = 40
 
 var relayScenarios = []Scenario{
@@ -66,9 +66,9 @@ func (r *run) findBusiestRelay() (relayName string, userNames []string) {
 	for _, name := range r.listNames(service.RoleGateway) {
 		gateways = append(gateways, service.Endpoint{Name: name, Address: r.cluster.GetMember(name).Address})
 	}
-	groups, users := forward.GroupGateways(gateways, true), map[string][]string{}
+	users := map[string][]string{}
 	for _, gateway := range gateways {
-		if name := groups.SelectRelay(gateway.Name).Name; name != "" {
+		if name := forward.SelectRelay(gateway.Name, gateways).Name; name != "" {
 			if users[name] = append(users[name], gateway.Name); len(users[name]) > len(userNames) {
 				relayName, userNames = name, users[name]
 			}

@@ -85,7 +85,6 @@ type Forwarder[Token any] struct {
 	bulk            bulkDetector
 	standby         standbyFilter
 	leaderBusyUntil clock.Instant
-	writerCount     int
 	// relayingUntil is relayingDuration after the last append of another gateway.
 	relayingUntil   clock.Instant
 	smoothedLatency time.Duration

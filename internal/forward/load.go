@@ -26,8 +26,6 @@ const (
 	maxFlushInterval    = 20 * time.Millisecond
 	// A relay also does so for relayingDuration after each append of another gateway.
 	relayingDuration = 100 * time.Millisecond
-	// On hundreds of hosts that merges almost nothing, so gateways also share smallWritesPerSecond equally.
-	smallWritesPerSecond = 25_000
 	// Each latency sample has a weight of 1/latencySmoothing.
 	latencySmoothing = 32
 )
@@ -61,18 +59,6 @@ func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
 		return 0
 	}
 	return f.smoothedLatency / flushesPerRoundTrip
-}
-
-// SetWriterCount sets the number of gateways that write to the leader, this one included.
-func (f *Forwarder[Token]) SetWriterCount(count int) { f.writerCount = count }
-
-// GetSmallWriteInterval returns the minimum time from the previous write of Sends to one with
-// few requests. It applies in addition to GetFlushInterval.
-func (f *Forwarder[Token]) GetSmallWriteInterval(now clock.Instant) time.Duration {
-	if !f.IsLeaderBusy(now) {
-		return 0
-	}
-	return min(time.Duration(f.writerCount)*time.Second/smallWritesPerSecond, maxFlushInterval)
 }
 
 func (f *Forwarder[Token]) observeLatency(latency time.Duration) {

@@ -123,6 +123,23 @@ func TestRelayAnswersOnlyItsOwnCopies(t *testing.T) {
 	}
 }
 
+func TestSelectRelayKeepsCountSmallAndPrefersOwnHost(t *testing.T) {
+	for hostCount, expectedRelayCount := range map[int]int{1: 7, 20: 20, 100: maxRelayCount, 200: maxRelayCount} {
+		gateways := makeGateways(200, hostCount)
+		relayCount := 0
+		for _, gateway := range gateways {
+			if relay := SelectRelay(gateway.Name, gateways); relay.Name == "" {
+				relayCount++
+			} else if SelectRelay(relay.Name, gateways).Name != "" || hostCount <= maxRelayCount && relay.GetHost() != gateway.GetHost() {
+				t.Fatalf("%d hosts: %v selected %v", hostCount, gateway, relay)
+			}
+		}
+		if relayCount != expectedRelayCount {
+			t.Errorf("%d hosts have %d relays, expected %d", hostCount, relayCount, expectedRelayCount)
+		}
+	}
+}
+
 func TestLeaderBecomesBusyByReadsAndStaysBusyByRequests(t *testing.T) {
 	var meter LoadMeter
 	var now clock.Instant

@@ -124,14 +124,13 @@ func TestSlowCommitsCauseFewHedgesAndNoBypass(t *testing.T) {
 
 func TestUnusableRelayIsReplacedForAWhile(t *testing.T) {
 	gateways := makeGateways(200, 200)
-	groups := GroupGateways(gateways, true)
-	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return groups.SelectRelay(gateway.Name).Name != "" })].Name
+	self := gateways[slices.IndexFunc(gateways, func(gateway service.Endpoint) bool { return SelectRelay(gateway.Name, gateways).Name != "" })].Name
 	var avoidance RelayAvoidance
 	var selected string
-	firstChoice, unusableSeconds := groups.SelectRelay(self).Name, 0
+	firstChoice, unusableSeconds := SelectRelay(self, gateways).Name, 0
 	for second := range 120 {
 		avoidedNames := avoidance.ObserveRelay(clock.Instant(0).Add(time.Duration(second)*time.Second), selected, selected != firstChoice)
-		if selected = groups.SelectRelay(self, avoidedNames...).Name; selected == "" {
+		if selected = SelectRelay(self, gateways, avoidedNames...).Name; selected == "" {
 			t.Fatalf("no relay is selected after %d s", second)
 		} else if selected == firstChoice {
 			unusableSeconds++

@@ -4,11 +4,18 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
-// MinStandbyGatewayCount is the number of gateways from which a sudden peak fills the leader's queues
-// before it can tell them. Each then keeps a connection to its relay, and decides by its own rate.
-const MinStandbyGatewayCount = 25
+// SelectStandbyRelay is SelectRelay while the leader is not busy. A sudden peak fills the leader's
+// queues before it can tell hundreds of gateways, so each keeps a connection to its relay and
+// decides by its own rate. A false positive costs one round trip; see journal/relay-topology.md.
+func SelectStandbyRelay(self string, gateways []service.Endpoint, avoidedNames ...string) service.Endpoint {
+	if len(gateways) <= maxRelayCount {
+		return service.Endpoint{}
+	}
+	return SelectRelay(self, gateways, avoidedNames...)
+}
 
 // GetStandbyInterval returns the time between the appends of each of gatewayCount gateways that
 // would make the leader busy.

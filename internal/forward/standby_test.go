@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 func TestStandbyRelayTakesOnlyFrequentAppends(t *testing.T) {
@@ -31,4 +33,25 @@ func TestRelayPacesBeforeLeaderIsBusy(t *testing.T) {
 	if during, after := h.GetFlushInterval(h.now), h.GetFlushInterval(h.now.Add(relayingDuration)); during == 0 || after != 0 {
 		t.Errorf("the flush interval is %v while relaying and %v afterwards, expected a positive one and 0", during, after)
 	}
+}
+
+func TestStandbyRelayNeedsManyGateways(t *testing.T) {
+	for _, layout := range []struct{ gatewayCount, hostCount, expectedUserCount int }{{200, 20, 180}, {200, 100, 200 - maxRelayCount}, {200, 200, 200 - maxRelayCount}, {maxRelayCount, 2, 0}} {
+		userCount, gateways := 0, makeGateways(layout.gatewayCount, layout.hostCount)
+		for _, gateway := range gateways {
+			if SelectStandbyRelay(gateway.Name, gateways).Name != "" {
+				userCount++
+			}
+		}
+		if userCount != layout.expectedUserCount {
+			t.Errorf("%d gateways have a standby relay in %+v", userCount, layout)
+		}
+	}
+}
+
+func makeGateways(gatewayCount, hostCount int) (gateways []service.Endpoint) {
+	for i := range gatewayCount {
+		gateways = append(gateways, service.Endpoint{Name: fmt.Sprint("gateway-", i), Address: fmt.Sprintf("host-%d:%d", i%hostCount, i)})
+	}
+	return gateways
 }

@@ -200,7 +200,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
-	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.GetFlushInterval(now)), c.forwarder.GetSmallWriteInterval(now), work)
+	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.GetFlushInterval(now)), work)
 	c.queueRelayEffects(now, &effects, work)
 	pingKind := kindPing
 	if effects.ArePingsUrgent {

@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
-	"github.com/quorlog/quorlog/internal/transport"
 )
 
 func TestPacedAppendsArriveInOrderAcrossLeaderChange(t *testing.T) {
@@ -32,32 +31,6 @@ func TestPacedAppendsArriveInOrderAcrossLeaderChange(t *testing.T) {
 		for _, result := range results {
 			offset++
 			requireOffset(t, result, offset)
-		}
-	}
-}
-
-func TestOnlySmallWritesWaitForTheLongerInterval(t *testing.T) {
-	const interval, smallWriteInterval = 2 * time.Millisecond, 8 * time.Millisecond
-	var pacer flushPacer
-	var work deferredWork
-	var now clock.Instant
-	conn := new(transport.Conn)
-	for _, step := range []struct {
-		requestCount  int
-		expectedDelay time.Duration
-	}{{1, 0}, {maxSmallWriteRequestCount, smallWriteInterval}, {maxSmallWriteRequestCount + 1, interval}, {1, smallWriteInterval}} {
-		for range step.requestCount {
-			pacer.addRequest(conn, &work)
-		}
-		if delay := pacer.getDeadline().Sub(now); delay != step.expectedDelay {
-			t.Fatalf("%+v: the write is due after %v", step, delay)
-		}
-		now, work = pacer.getDeadline(), deferredWork{}
-		if pacer.flushIfDue(now-1, interval, smallWriteInterval, &work); len(work.flushes) != 0 {
-			t.Fatalf("%+v: the write preceded its deadline", step)
-		}
-		if pacer.flushIfDue(now, interval, smallWriteInterval, &work); len(work.flushes) != 1 {
-			t.Fatalf("%+v: no write at the deadline", step)
 		}
 	}
 }

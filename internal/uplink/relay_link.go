@@ -22,13 +22,12 @@ import (
 // RelayMode is when a gateway sends its appends through a relay.
 type RelayMode uint8
 
-// The modes. journal/relays.md and journal/host-relays.md compare them.
+// The modes. journal/relays.md compares them.
 const (
-	// RelayAuto uses a relay on the same host while the leader is on another, and is busy or about to be.
+	// RelayAuto uses a relay while the leader is on another host, and is busy or about to be.
 	RelayAuto RelayMode = iota
-	// RelayAlways saves the leader's CPU at any load, and gives a gateway that is alone on its host a
-	// relay on another. It is not the default, because the hop raises p99. Use it if hundreds of such
-	// gateways need a low median at peak load, or to test relays on one machine.
+	// RelayAlways saves the leader's CPU at any load. It is not the default, because the hop adds
+	// latency where packets are cheap. Use it to test relays on one machine.
 	RelayAlways
 	// RelayNever sends every append to a voter. It is not the default, because the leader then
 	// handles several packets for each append. Use it if no gateway may delay or refuse another's appends.
@@ -59,7 +58,7 @@ type relayLink struct {
 	gateways     []service.Endpoint
 	avoidedNames []string
 	avoidance    forward.RelayAvoidance
-	// isStandby is true while the leader is not busy; see forward.MinStandbyGatewayCount.
+	// isStandby is true while the leader is not busy; see forward.SelectStandbyRelay.
 	isStandby bool
 	// isLeaderRemote is true if the last known leader is on another host.
 	isLeaderRemote bool
@@ -75,36 +74,23 @@ func (c *Client) updateRelay(now clock.Instant) {
 	relay, mode := &c.relay, c.config.RelayMode
 	isStandby := mode == RelayAuto && !c.forwarder.IsLeaderBusy(now)
 	var gateways []service.Endpoint
-	if mode == RelayAlways || relay.isLeaderRemote || c.forwarder.IsLeaderBusy(now) {
+	if mode != RelayNever && (!isStandby || relay.isLeaderRemote) {
 		gateways = c.config.ListGateways()
 	}
 	// Without a leader, no relay has a route.
 	isUsable := c.forwarder.IsRelayUsable() || !c.forwarder.GetLeadership().HasQuorum
 	avoidedNames := relay.avoidance.ObserveRelay(now, relay.target.Name, isUsable)
 	if isStandby != relay.isStandby || !slices.Equal(gateways, relay.gateways) || !slices.Equal(avoidedNames, relay.avoidedNames) {
+		selectRelay, standbyInterval := forward.SelectRelay, time.Duration(0)
+		if isStandby {
+			selectRelay, standbyInterval = forward.SelectStandbyRelay, forward.GetStandbyInterval(len(gateways))
+		}
 		relay.gateways, relay.isStandby, relay.avoidedNames = gateways, isStandby, avoidedNames
-		c.selectRelay()
+		relay.target = selectRelay(c.config.Dialer.Identity.Name, gateways, avoidedNames...)
+		relay.targetChanged.Notify()
+		c.forwarder.SetStandbyInterval(standbyInterval)
 	}
 	c.forwarder.SetRelay(relay.target.Name)
-}
-
-func (c *Client) selectRelay() {
-	relay, mode, self := &c.relay, c.config.RelayMode, c.config.Dialer.Identity.Name
-	groups := forward.GroupGateways(relay.gateways, mode == RelayAlways)
-	writerCount, standbyInterval := groups.CountWriters(self), time.Duration(0)
-	relay.target = service.Endpoint{}
-	switch {
-	case writerCount == 0:
-	case mode == RelayNever:
-		writerCount = len(relay.gateways)
-	case !relay.isStandby:
-		relay.target = groups.SelectRelay(self, relay.avoidedNames...)
-	case len(relay.gateways) >= forward.MinStandbyGatewayCount:
-		relay.target, standbyInterval = groups.SelectRelay(self, relay.avoidedNames...), forward.GetStandbyInterval(len(relay.gateways))
-	}
-	relay.targetChanged.Notify()
-	c.forwarder.SetWriterCount(writerCount)
-	c.forwarder.SetStandbyInterval(standbyInterval)
 }
 
 func (c *Client) maintainRelayLink(ctx context.Context) {

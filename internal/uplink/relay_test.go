@@ -21,7 +21,7 @@ func (c *testCluster) startRelayedGateway(relayContext context.Context, relayClu
 	}
 	gateways := []service.Endpoint{{Name: "g1", Address: listener.Addr().String()}, {Name: "g2", Address: listener.Addr().String()}}
 	gatewayName, relayName := "g1", "g2"
-	if forward.GroupGateways(gateways, true).SelectRelay(gatewayName).Name == "" {
+	if forward.SelectRelay(gatewayName, gateways).Name == "" {
 		gatewayName, relayName = relayName, gatewayName
 	}
 	relay := relayCluster.startClient(relayContext, relayName, gateways...)
@@ -75,33 +75,6 @@ func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
 	stopRelay()
 	c.voters["a"].pause.Unlock()
 	requireOffset(t, pending, offset)
-}
-
-func TestModeAndLayoutDecideWhichGatewaysHaveARelay(t *testing.T) {
-	for _, layout := range []struct {
-		mode                                       RelayMode
-		isStandby                                  bool
-		gatewayCount, hostCount, expectedUserCount int
-	}{
-		{RelayAuto, true, 200, 20, 180}, {RelayAuto, true, 200, 100, 100}, {RelayAuto, true, 200, 200, 0}, {RelayAuto, true, 24, 2, 0},
-		{RelayAuto, false, 24, 2, 22}, {RelayAuto, false, 200, 200, 0}, {RelayAlways, false, 200, 200, 193}, {RelayNever, false, 200, 20, 0},
-	} {
-		var gateways []service.Endpoint
-		for i := range layout.gatewayCount {
-			gateways = append(gateways, service.Endpoint{Name: fmt.Sprint("g", i), Address: fmt.Sprintf("host-%d:%d", i%layout.hostCount, i)})
-		}
-		userCount := 0
-		for _, gateway := range gateways {
-			client := NewClient(ClientConfig{Dialer: transport.Dialer{Identity: &transport.Identity{Name: gateway.Name}}, RelayMode: layout.mode})
-			client.relay.gateways, client.relay.isStandby = gateways, layout.isStandby
-			if client.selectRelay(); client.relay.target.Name != "" {
-				userCount++
-			}
-		}
-		if userCount != layout.expectedUserCount {
-			t.Errorf("%d gateways have a relay in %+v", userCount, layout)
-		}
-	}
 }
 
 func FuzzDecodeRelayPing(f *testing.F) { fuzzCodec(f, encodeInstant, decodeInstant, 7) }
