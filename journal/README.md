@@ -24,6 +24,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [log-time](log-time.md): Timestamps that one wrong clock cannot move
 - [uplink](uplink.md): A member's route to the leader, and the outcome of an attempt
 - [relays](relays.md): Fewer packets at the leader, through relays and paced flushing
+- [relay-topology](relay-topology.md): Relays on voters, on every host, or connected early, on 40 and 200 hosts
 - [slow-relays](slow-relays.md): How a gateway leaves a slow relay, and what it adds to a failover
 - [slow-gateways](slow-gateways.md): Who decides that a gateway is slower than its peers
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts

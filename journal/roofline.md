@@ -36,6 +36,22 @@ An append needs six one-way hops (producer, gateway, leader, voter, and back) an
 0.7 ms, and a batch waits for half of the previous one on average. With about 50 µs for each hop on loopback, the median cannot be below 1.4 ms.
 On a network with a round trip of 3 ms and a sync of 1.5 ms, with producers beside their gateways, it cannot be below 8 ms.
 
+## The latency by hop on separate machines
+
+Peak load with 24 relays, and producers on their own machines; [relay-topology](relay-topology.md) has the method. Each row contains the next.
+Cells are the p50 and p99 of one run, in ms.
+
+| From request to reply, at | 40 hosts | 200 hosts | What the row adds to the next, at the median |
+|---|---|---|---|
+| The producer | 14.6, 67 | 12.8, 30 | 3 to 4: the generator's delay, and a round trip to the gateway |
+| A gateway that uses a relay | 10.4, 41 | 10.1, 24 | 2: a round trip to the relay |
+| The relay | 8.7, 27 | 8.1, 16 | 4: the wait for the next write (1, derived), and a round trip through the leader's tunnel |
+| The leader | 4.4, 8.7 | 4.4, 7.9 | On 40 hosts a batch took 3.5 on average from proposal to commit, and a sync about 1 on three voters |
+| For comparison, the bare commit path | 6.3, 21 | 6.4, 21 | |
+
+The leader has a third of the median, and at most a quarter of the p99. The rest of the tail arises on the small machines, mostly on those that lose CPU time to their hypervisors:
+on 40 hosts the relays' p99 ranged from under 10 to 117 ms. The leader's tunnel saturates near 26,000 outgoing packets a second, and replication then waits in the same queue.
+
 ## What follows
 
 - At peak load the leader's cost is packets, not bytes: sockets take ten times as long as compression.
