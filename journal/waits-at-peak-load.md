@@ -37,11 +37,24 @@ With `--low-priority-gateways`, the gateways used 7 to 10 cores, and the pause's
 
 - Latency has spikes of 100 to 400 ms without a fault, more of them early in a run. They were not traced. They inflate the control window, which flatters added waits and p99 ratios, and they also land in the measured window.
   In one run of `gateway-host-paused`, appends of the fault's first 2 s waited at most 235 ms, and the worst wait, 504 ms, came 3.6 s after the onset.
-- A lost zone makes 3,000 clients of one process dial at once, and they move within about 2 s. Warm second connections and session resumption were not built.
+- A lost zone makes 3,000 clients of one process dial at once. In the two runs with counters, they moved within about 2 s. Warm second connections and session resumption were not built.
 - The delay line runs in the generator's process too. `all-voters-late` and `producers-on-slow-links` pass most of the traffic through it, and appends waited for 20 to 29 s.
   Their counts of elections stand, but we suspect that their waits measure the delay line.
-- Two runs of `zone-vanishes` had worst waits of 7.2 and 25.9 s, which were not traced. The second was on a newly started machine that lost 79 CPU-seconds to its host,
-  and its zone stayed cut off for 20 s. Both waits are near the length of the fault, so an append may have waited for the zone's return.
+- `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../docs/performance.md#on-one-machine). In the last two, nearly all appends
+  waited over 100 ms, and the oldest were acknowledged only after the zone had returned. This was not traced.
+
+Six runs at cc5f1ab had gateways at normal priority. The first two were on a newly started machine, and lost 51 and 79 CPU-seconds to its host. Later series wrote to 48 GB of memory first.
+
+| Scenario | Control's worst wait, ms | Worst wait, ms |
+|---|---|---|
+| `leader-pauses-once` | 9,415 | 1,850 |
+| `zone-vanishes`, cut off for 20 s | 25,885 | 25,927 |
+| `gateway-host-paused` | 276 | 1,124 |
+| `leader-killed` | 190 | 158 |
+| `leader-late` | 147 | 387; p99 ratio 0.70 |
+| `leader-small-link` | 234 | 2,657; p99 ratio 0.73 |
+
+The table's runs are from b6d07f0 and 0d9cb54.
 
 ## Separate machines
 
