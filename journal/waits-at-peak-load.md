@@ -54,7 +54,11 @@ Six runs at cc5f1ab had gateways at normal priority. The first two were on a new
 | `leader-late` | 147 | 387; p99 ratio 0.70 |
 | `leader-small-link` | 234 | 2,657; p99 ratio 0.73 |
 
-The table's runs are from b6d07f0 and 0d9cb54.
+`zone-vanishes` at 306b280 had a worst wait of 14.0 s, of 17.9 s with gateways at normal priority, and of 1.7 s at half the load and normal priority.
+A branch that redials the leader sooner and tries several candidates at once had 13.3, 11.6 and 2.8 s. At half the load no append waited for the zone's return,
+so we suspect an overload that sustains itself on the saturated machine.
+
+The runs in docs/performance.md are from b6d07f0, 0d9cb54 and 306b280. All have a bug of 12dc839, with which gateways redial a silent leader 1 s late.
 
 ## Separate machines
 
