@@ -59,7 +59,9 @@ func (l *fastListener) deliverResult(result acceptResult) (isDelivered bool) {
 
 func (l *fastListener) serveConn(conn net.Conn) {
 	var unserved net.Conn
-	if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
+	if XOff {
+		unserved = conn
+	} else if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
 		unserved = serveSimpleRequests(conn, l.handler)
 		descriptor.Release()
 	}
@@ -67,3 +69,5 @@ func (l *fastListener) serveConn(conn net.Conn) {
 		conn.Close()
 	}
 }
+
+var XOff bool

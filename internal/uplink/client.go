@@ -17,6 +17,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wakeup"
 )
 
 // burstInterval separates a lone request, which is written on the caller's goroutine, from a
@@ -49,6 +50,7 @@ type Client struct {
 	receiptKey    forward.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
+	wakeups       *wakeup.Coalescer
 	// log is nil until SetLog.
 	log CommittedLog
 
@@ -92,6 +94,7 @@ func NewClient(config ClientConfig) *Client {
 		config:        config,
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
+		wakeups:       wakeup.NewCoalescer(),
 		forwarder:     forward.New[completion](forward.Config{MaxPendingBytes: config.MaxPendingBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
 		links:         map[string]*voterLink{},
 		stated:        statedAddresses{suggested: map[string]string{}},
@@ -127,6 +130,10 @@ func (c *Client) Run(ctx context.Context) {
 		}
 	}
 }
+
+// CoalesceWakeups runs a wakeup.Coalescer for this member's requests until ctx ends. It delays the
+// whole process, so only a gateway may call it.
+func (c *Client) CoalesceWakeups(ctx context.Context) { c.wakeups.Run(ctx) }
 
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
 func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
@@ -214,8 +221,9 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	for _, voter := range effects.Redials {
 		c.links[voter].disconnect(errStalled)
 	}
+	isCoalescing := c.wakeups.ObserveActivity(now, len(effects.Sends)+len(effects.RelaySends)+len(effects.Results))
 	if len(work.flushes) > 0 {
-		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
+		work.isBurst, c.lastSendAt = isCoalescing || now.Sub(c.lastSendAt) < burstInterval, now
 	}
 	work.results = append(work.results, effects.Results...)
 	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.

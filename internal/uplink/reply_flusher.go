@@ -1,20 +1,27 @@
 package uplink
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// GroupReplies calls deliver, and writes the replies that it causes on a connection to another host
+// GroupReplies calls deliver, and writes the replies that it causes on a connection
 // only afterwards, in one packet. It is safe for concurrent use.
 func (s *Server) GroupReplies(deliver func()) {
 	s.replies.beginGroup()
 	deliver()
-	for _, conn := range s.replies.endGroup() {
-		conn.FlushAsync()
+	for conns := range slices.Chunk(s.replies.endGroup(), XChunk) {
+		go func() {
+			for _, conn := range conns {
+				conn.Flush()
+			}
+		}()
 	}
 }
+
+var XChunk = 1
 
 // replyFlusher holds flushes during Server.GroupReplies. An idle thread would otherwise write a
 // batch's first reply before the second is encoded.
@@ -42,7 +49,7 @@ func (f *replyFlusher) endGroup() (held []*transport.Conn) {
 
 // requestFlush leaves the write to another goroutine, so that it delays no other reply of a batch.
 func (f *replyFlusher) requestFlush(conn *transport.Conn) {
-	if conn.IsLocal() || !f.holdFlush(conn) {
+	if !f.holdFlush(conn) {
 		conn.FlushAsync()
 	}
 }
