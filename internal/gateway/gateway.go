@@ -20,7 +20,6 @@ func Run(ctx context.Context, config member.Config) error {
 	defer host.Close()
 	log := host.NewFeed(nil, event.Tip{})
 	defer member.StartComponent(log.Run)()
-	defer member.StartComponent(host.Uplink.CoalesceWakeups)()
 	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
 	return host.Serve(ctx, member.Role{
 		Reader: log, GetStatus: func() service.Status { return getStatus(host) },

@@ -59,9 +59,7 @@ func (l *fastListener) deliverResult(result acceptResult) (isDelivered bool) {
 
 func (l *fastListener) serveConn(conn net.Conn) {
 	var unserved net.Conn
-	if XOff {
-		unserved = conn
-	} else if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
+	if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
 		unserved = serveSimpleRequests(conn, l.handler)
 		descriptor.Release()
 	}
@@ -69,5 +67,3 @@ func (l *fastListener) serveConn(conn net.Conn) {
 		conn.Close()
 	}
 }
-
-var XOff bool

@@ -8,12 +8,7 @@ import (
 )
 
 // IsLocal reports whether the peer is on this host.
-var XRemote bool
-
 func (c *Conn) IsLocal() bool {
-	if XRemote {
-		return false
-	}
 	remote := c.socket.RemoteAddr().(*net.TCPAddr).IP
 	return remote.IsLoopback() || remote.Equal(c.socket.LocalAddr().(*net.TCPAddr).IP)
 }

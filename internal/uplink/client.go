@@ -41,6 +41,8 @@ type ClientConfig struct {
 	MaxPendingBytes int
 	RelayMode       RelayMode
 	Logger          *slog.Logger
+	// Coalescer, unless nil, is run by Run. It delays the whole process, so only a gateway may have one.
+	Coalescer *wakeup.Coalescer
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -50,7 +52,6 @@ type Client struct {
 	receiptKey    forward.ReceiptKey
 	votersChanged notify.Signal
 	confirmations confirmationRounds
-	wakeups       *wakeup.Coalescer
 	// log is nil until SetLog.
 	log CommittedLog
 
@@ -94,7 +95,6 @@ func NewClient(config ClientConfig) *Client {
 		config:        config,
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
-		wakeups:       wakeup.NewCoalescer(),
 		forwarder:     forward.New[completion](forward.Config{MaxPendingBytes: config.MaxPendingBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
 		links:         map[string]*voterLink{},
 		stated:        statedAddresses{suggested: map[string]string{}},
@@ -113,6 +113,9 @@ func (c *Client) Run(ctx context.Context) {
 	var links sync.WaitGroup
 	defer links.Wait()
 	links.Go(func() { c.maintainRelayLink(ctx) })
+	if c.config.Coalescer != nil {
+		links.Go(func() { c.config.Coalescer.Run(ctx) })
+	}
 	c.RefreshVoters()
 	for {
 		select {
@@ -130,10 +133,6 @@ func (c *Client) Run(ctx context.Context) {
 		}
 	}
 }
-
-// CoalesceWakeups runs a wakeup.Coalescer for this member's requests until ctx ends. It delays the
-// whole process, so only a gateway may call it.
-func (c *Client) CoalesceWakeups(ctx context.Context) { c.wakeups.Run(ctx) }
 
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
 func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
@@ -221,7 +220,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	for _, voter := range effects.Redials {
 		c.links[voter].disconnect(errStalled)
 	}
-	isCoalescing := c.wakeups.ObserveActivity(now, len(effects.Sends)+len(effects.RelaySends)+len(effects.Results))
+	isCoalescing := c.config.Coalescer != nil && c.config.Coalescer.ObserveActivity(now, len(effects.Sends)+len(effects.RelaySends)+len(effects.Results))
 	if len(work.flushes) > 0 {
 		work.isBurst, c.lastSendAt = isCoalescing || now.Sub(c.lastSendAt) < burstInterval, now
 	}

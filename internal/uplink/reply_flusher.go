@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/transport"
@@ -12,16 +11,10 @@ import (
 func (s *Server) GroupReplies(deliver func()) {
 	s.replies.beginGroup()
 	deliver()
-	for conns := range slices.Chunk(s.replies.endGroup(), XChunk) {
-		go func() {
-			for _, conn := range conns {
-				conn.Flush()
-			}
-		}()
+	for _, conn := range s.replies.endGroup() {
+		conn.FlushAsync()
 	}
 }
-
-var XChunk = 1
 
 // replyFlusher holds flushes during Server.GroupReplies. An idle thread would otherwise write a
 // batch's first reply before the second is encoded.

@@ -7,23 +7,15 @@ const (
 	smoothing = 8
 	// Messages that are further apart than maxMessageGap share too few wake-ups to pay for those of the
 	// runtime's monitor thread, which runs every 10 ms while the process sleeps without polling.
-
-)
-
-var (
+	maxMessageGap = 4 * time.Millisecond
 	// toleratedDelay covers the queues of a host that has spare CPU time.
-	toleratedDelay = time.Millisecond
-	// The poll interval is intervalGain times the scheduling delay above toleratedDelay.
-	intervalGain = time.Duration(16)
-	// maxInterval is below the 10 ms after which the runtime preempts a goroutine.
-	maxInterval = 8 * time.Millisecond
+	toleratedDelay = 250 * time.Microsecond
+	// The poll interval is intervalGain times the scheduling delay above toleratedDelay, up to maxInterval.
+	intervalGain = 32
+	maxInterval  = 16 * time.Millisecond
 	// maxRoundMessageCount messages amortize a wake-up, so a relay or a large gateway adds little delay.
-	maxRoundMessageCount = time.Duration(16)
+	maxRoundMessageCount = 32
 )
-
-func Tune(f, t, g, m int) {
-	maxRoundMessageCount, toleratedDelay, intervalGain, maxInterval = time.Duration(f), time.Duration(t)*1000, time.Duration(g), time.Duration(m)*1000
-}
 
 // intervalController derives the poll interval from how long the process waits for a CPU after a sleep.
 // Longer intervals shorten that delay for all processes of the host, so they converge without messages.
@@ -57,7 +49,3 @@ func (c *intervalController) getInterval() time.Duration {
 	}
 	return min(max(c.delay-toleratedDelay, 0)*intervalGain, maxRoundMessageCount*gap, maxInterval)
 }
-
-var maxMessageGap = 2500 * time.Microsecond
-
-func Gap(g int) { maxMessageGap = time.Duration(g) * 1000 }
