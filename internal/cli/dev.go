@@ -37,7 +37,6 @@ them, each with the command that restarts it. A member that dies is not restarte
 	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
 	flags.Var((*byteSize)(&config.VoterLimits.MemoryBytes), "voter-memory", "each voter's --memory-limit")
 	addArchiveFlags(flags, &config.Archive)
-	flags.BoolVar(&config.CoalescesWakeups, "coalesce-wakeups", false, "pass --coalesce-wakeups to every gateway")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens, with credentials in DIR/credentials")
 	flags.DurationVar(&startTimeout, "start-timeout", 2*time.Minute, "how long to wait until every member is ready")
 	return command

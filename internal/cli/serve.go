@@ -85,9 +85,6 @@ func newServeCommand() *cobra.Command {
 	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
-	// Where many gateways saturate a host, it lowers p99 several times over. It is off because any competition for the CPUs
-	// then adds up to 32 ms to an append; turn it on for all gateways of such a host. See journal/wakeup-coalescing.md.
-	flags.BoolVar(&config.CoalescesWakeups, "coalesce-wakeups", false, "on a gateway: poll the network less often while other processes compete for its CPUs")
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.

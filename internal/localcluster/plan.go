@@ -56,8 +56,6 @@ type Config struct {
 	GatewaysPerHost int
 	// Archive is for every voter. Start creates it if it is a directory.
 	Archive archive.Options
-	// CoalescesWakeups gives every gateway --coalesce-wakeups.
-	CoalescesWakeups bool
 	// IsSecure gives every member credentials.
 	IsSecure bool
 	// WrapCommand, unless nil, returns the command to run instead of member.Command. A wrapper

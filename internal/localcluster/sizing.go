@@ -91,9 +91,6 @@ func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int
 		}
 	case service.RoleGateway:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:gatewayEnd]
-		if config.CoalescesWakeups {
-			flags = []string{"--coalesce-wakeups"}
-		}
 	}
 	flags = append(flags, "--threads", strconv.Itoa(threadCount))
 	if isPinned {

@@ -52,8 +52,6 @@ type Config struct {
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.
 	RelayMode uplink.RelayMode
-	// CoalescesWakeups enables package wakeup on a gateway.
-	CoalescesWakeups bool
 
 	// Archive is zero unless a voter has an archive.
 	Archive archive.Options

@@ -15,7 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/uplink"
-	"github.com/quorlog/quorlog/internal/wakeup"
 )
 
 // Host is the part of a member that does not depend on its role. Its exported fields are immutable.
@@ -87,9 +86,6 @@ func Open(config Config) (*Host, error) {
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness = h.reportSlowness
-		if config.CoalescesWakeups {
-			uplinkConfig.Coalescer = wakeup.NewCoalescer()
-		}
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.Uplink.SetOrigin(config.Voters, event.Tip{})

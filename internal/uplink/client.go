@@ -17,7 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
-	"github.com/quorlog/quorlog/internal/wakeup"
 )
 
 // burstInterval separates a lone request, which is written on the caller's goroutine, from a
@@ -41,8 +40,6 @@ type ClientConfig struct {
 	MaxPendingBytes int
 	RelayMode       RelayMode
 	Logger          *slog.Logger
-	// Coalescer, unless nil, is run by Run. It delays the whole process, so only a gateway may have one.
-	Coalescer *wakeup.Coalescer
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -113,9 +110,6 @@ func (c *Client) Run(ctx context.Context) {
 	var links sync.WaitGroup
 	defer links.Wait()
 	links.Go(func() { c.maintainRelayLink(ctx) })
-	if c.config.Coalescer != nil {
-		links.Go(func() { c.config.Coalescer.Run(ctx) })
-	}
 	c.RefreshVoters()
 	for {
 		select {
@@ -220,9 +214,8 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	for _, voter := range effects.Redials {
 		c.links[voter].disconnect(errStalled)
 	}
-	isCoalescing := c.config.Coalescer != nil && c.config.Coalescer.ObserveActivity(now, len(effects.Sends)+len(effects.RelaySends)+len(effects.Results))
 	if len(work.flushes) > 0 {
-		work.isBurst, c.lastSendAt = isCoalescing || now.Sub(c.lastSendAt) < burstInterval, now
+		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
 	}
 	work.results = append(work.results, effects.Results...)
 	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.

@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// GroupReplies calls deliver, and writes the replies that it causes on a connection
+// GroupReplies calls deliver, and writes the replies that it causes on a connection to another host
 // only afterwards, in one packet. It is safe for concurrent use.
 func (s *Server) GroupReplies(deliver func()) {
 	s.replies.beginGroup()
@@ -42,7 +42,7 @@ func (f *replyFlusher) endGroup() (held []*transport.Conn) {
 
 // requestFlush leaves the write to another goroutine, so that it delays no other reply of a batch.
 func (f *replyFlusher) requestFlush(conn *transport.Conn) {
-	if !f.holdFlush(conn) {
+	if conn.IsLocal() || !f.holdFlush(conn) {
 		conn.FlushAsync()
 	}
 }
