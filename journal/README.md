@@ -30,6 +30,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
 - [overload](overload.md): Reconnect storms, and load above capacity
 - [client-isolation](client-isolation.md): Other producers beside a client that waits, resends or scans
+- [wakeup-coalescing](wakeup-coalescing.md): Attempts to cut the CPU time of 600 gateways and their leader
 - [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices
 - [client-budgets](client-budgets.md): Bounds on the memory of all of a member's clients
 

@@ -24,6 +24,17 @@ Peak load on 635 members and an idle 32-core machine, three alternating 5 s runs
 
 HTTPS takes the same path, but still wakes the monitor thread.
 
+### The path by itself
+
+Later we gave every connection to `net/http` at once, and changed nothing else. These are three alternating runs at peak load, with [this method and patch](wakeup-coalescing.md#method).
+
+| Server | Gateway cores, of 13 | p50, ms | p99, ms |
+|---|---|---|---|
+| The small parser first | 10.1, 10.0, 10.2 | 5.4, 4.2, 4.6 | 30, 18, 17 |
+| Only `net/http` | 13.0, 13.0, 12.9 | 22, 20, 22 | 86, 75, 85 |
+
+`net/http` alone saturates the gateways' CPUs, so the path stays.
+
 ## One user's appends
 
 `go test -run '^$' -bench AppendMethods -benchtime 1x ./internal/e2e`, one run on the idle machine:

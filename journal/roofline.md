@@ -87,6 +87,6 @@ The gateways took 122 to 153 µs in these runs.
 
 - Over half of both profiles is packets and wake-ups, and no function of ours has more than a few percent. No local change can halve the leader's time.
 - Idle threads cost the leader a third of its time, because the runtime wakes one for each packet. A voter with two CPUs gets that saving by itself.
-  Scaling a voter's threads [as a gateway does](gateway-threads.md) is the next candidate, and needs latency measurements on a quiet machine.
+  At peak load, [two threads quadruple p99](wakeup-coalescing.md#the-leader-at-peak-load).
 - The rest needs fewer packets (`K` above 1), which [relays](relays.md) provide between hosts.
 - Skipping the empty read after a short one was not built. All reads together spend under 6% in the kernel, and with edge-triggered polling it would miss an end of stream that arrives with the data.
