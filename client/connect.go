@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -143,6 +144,9 @@ type connectionRace struct {
 	open       func(ctx context.Context, address string) (*session, error)
 	// hedgeDelay has the meaning of firstHedgeDelay.
 	hedgeDelay time.Duration
+	// maxWidth bounds the attempts that run at once because earlier ones timed out. From the second
+	// timeout on, each starts two attempts: in a lost zone, ten candidates in a row may be silent.
+	maxWidth int
 	// recordFailure gets each candidate that fails or exceeds its hedge delay.
 	recordFailure func(address string)
 }
@@ -173,7 +177,7 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 	requestPermit := sync.OnceValue(func() <-chan struct{} { return requestHedgePermit(ctx, s.hedgeSlots) })
 	// permit is not nil while a hedge is due and has yet to start.
 	var permit <-chan struct{}
-	for startedCount, failedCount := 0, 0; failedCount < len(candidates); {
+	for startedCount, failedCount, timeoutCount := 0, 0, 0; failedCount < len(candidates); {
 		var hedge <-chan time.Time
 		if permit == nil && startedCount < len(candidates) {
 			go connect(candidates[startedCount].address)
@@ -189,6 +193,12 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 				race.recordFailure(received.address)
 			}
 			failedCount, permit = failedCount+1, nil
+			if errors.Is(received.err, os.ErrDeadlineExceeded) {
+				if timeoutCount++; timeoutCount > 1 && startedCount < min(len(candidates), failedCount+race.maxWidth-1) {
+					go connect(candidates[startedCount].address)
+					startedCount++
+				}
+			}
 			// The answer of a server explains more than a failed connection.
 			if failure == nil || !errors.Is(received.err, ErrUnreachable) {
 				failure = received.err

@@ -18,6 +18,8 @@ const (
 	minRoundTripGain      = 30 * time.Millisecond
 	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
 	handshakeRoundTripCount = 4
+	// maxComparisonWidth is connectionRace.maxWidth for a comparison.
+	maxComparisonWidth = 4
 )
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower.
@@ -142,6 +144,7 @@ func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, 
 	return s.raceConnections(ctx, connectionRace{
 		candidates: candidates,
 		hedgeDelay: timeout + handshakeRoundTripCount*mean,
+		maxWidth:   maxComparisonWidth,
 		open: func(ctx context.Context, address string) (*session, error) {
 			if !canBeSlower(suspect) {
 				cancel()
