@@ -38,7 +38,8 @@ func (d Dialer) connectAddress(ctx context.Context, address string) (net.Conn, e
 	}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if cause := context.Cause(ctx); err != nil && errors.Is(cause, os.ErrDeadlineExceeded) {
-		return nil, fmt.Errorf("connect to %s within %s: %w", address, d.ConnectTimeout, cause)
+		// os.IsTimeout recognizes this type, and not the result of fmt.Errorf.
+		return nil, os.NewSyscallError(fmt.Sprintf("connect to %s within %s", address, d.ConnectTimeout), cause)
 	}
 	return socket, err
 }
