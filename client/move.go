@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -38,15 +37,7 @@ func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	}
 	ctx, cancel := context.WithTimeout(p.servers.ctx, service.DefaultTimeout)
 	defer cancel()
-	startTime, state, dialCount := time.Now(), suspect.getLiveness(), p.servers.counters.dials.Load()
-	silence := clock.Now().Sub(state.silentSince)
 	other, err := p.servers.connectToAlternative(ctx, suspect, preferredRole)
-	connectDuration := time.Since(startTime)
-	defer func() {
-		slog.Info("comparison", "start", startTime.UnixMilli(), "silence", silence.Milliseconds(), "connect", connectDuration.Milliseconds(),
-			"verify", (time.Since(startTime) - connectDuration).Milliseconds(), "dials", p.servers.counters.dials.Load()-dialCount,
-			"timeout", state.getPingTimeout().Milliseconds(), "moved", !suspect.isUsable(), "server", suspect.address)
-	}()
 	if err != nil {
 		return
 	}
