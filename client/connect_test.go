@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -69,4 +70,32 @@ func TestSilentServerRanksLastWithoutAHedgeSlot(t *testing.T) {
 			t.Errorf("connectToFirst returned %v and %q ranks first, expected a deadline error and \"second\"", err, first)
 		}
 	})
+}
+
+func TestRaceWidensAfterTwoTimeouts(t *testing.T) {
+	const attemptDuration = 40 * time.Millisecond
+	for silentCount, expected := range map[int]struct{ roundCount, maxAttemptCount int }{0: {1, 1}, 1: {2, 2}, 2: {3, 4}, 11: {5, 15}} {
+		synctest.Test(t, func(t *testing.T) {
+			var attempts atomic.Int64
+			startTime := time.Now()
+			_, err := (&serverSet{ctx: t.Context()}).raceConnections(t.Context(), connectionRace{
+				candidates: make([]server, maxDiscoveredServers), hedgeDelay: time.Second, maxWidth: maxComparisonWidth, recordFailure: func(string) {},
+				open: func(ctx context.Context, _ string) (*session, error) {
+					number := int(attempts.Add(1))
+					if number > silentCount+1 {
+						<-ctx.Done()
+						return nil, ctx.Err()
+					}
+					if time.Sleep(attemptDuration); number <= silentCount {
+						return nil, os.ErrDeadlineExceeded
+					}
+					return new(session), nil
+				},
+			})
+			synctest.Wait()
+			if roundCount := int(time.Since(startTime) / attemptDuration); err != nil || roundCount != expected.roundCount || int(attempts.Load()) > expected.maxAttemptCount {
+				t.Errorf("%d silent candidates took %d rounds and %d attempts with error %v, expected %+v", silentCount, roundCount, attempts.Load(), err, expected)
+			}
+		})
+	}
 }
