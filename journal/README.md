@@ -111,6 +111,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [memory-limits](memory-limits.md): Sizing a member from its memory limit
 - [small-voters](small-voters.md): Peak load on voters with two CPUs and 1 GiB, and real cgroups
 - [huge-page-faults](huge-page-faults.md): Stalls from page faults on huge pages
+- [faults-on-separate-machines](faults-on-separate-machines.md): What Go clients wait across machines, a trace of a lost zone, and a comparison with v0.1.0
 - [failover-on-separate-machines](failover-on-separate-machines.md): Latency, failover and catch-up across machines
 - [latency-on-separate-machines](latency-on-separate-machines.md): Each setting's effect across machines, the start of a peak, and follower lag
 

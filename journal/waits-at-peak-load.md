@@ -62,8 +62,8 @@ The runs in docs/performance.md are from b6d07f0, 0d9cb54 and 306b280. All have 
 
 ## Separate machines
 
-The table is in [docs/performance.md](../docs/performance.md#what-producers-wait), measured at 3c0389c. With 1,800 clients for each 8-core machine nothing collapsed, and 0.24% of appends were hedged.
-A pause still adds 1,047 ms and delays 83,000 appends, because the leader drains its backlog in arrival order ([slow-relays](slow-relays.md)). A lost zone added 829 ms, which was not traced.
+A first run at 3c0389c had no readers, quieter machines and a p99 of 30 ms. With 1,800 clients for each 8-core machine nothing collapsed, and 0.24% of appends were hedged.
+A vanished gateways' host added 160 ms, a killed leader 70, a pause 1,047 and a lost zone 829. [Later runs](faults-on-separate-machines.md) cover every fault.
 
 ## The cost of the correctness fixes
 
