@@ -11,6 +11,7 @@ package forward
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
@@ -70,9 +71,10 @@ type Forwarder[Token any] struct {
 	lastAttemptID uint64
 	commit        event.Tip
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
-	endOffset     event.Offset
-	isClosed      bool
-	errMemoryFull *problem.Error
+	endOffset        event.Offset
+	isClosed         bool
+	minAttemptNumber int
+	submissionCount  int
 
 	// relayName is the argument of SetRelay.
 	relayName       string
@@ -100,7 +102,6 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		relay:         noRelayLink,
 		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),
-		errMemoryFull: newMemoryError(config.MaxPendingBytes),
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
 		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.
@@ -128,6 +129,7 @@ func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation,
 }
 
 func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
+	f.submissionCount++
 	if refusal := f.checkAdmission(now, a); refusal != nil {
 		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: a.selectProblem(refusal)}})
 		return
@@ -135,7 +137,7 @@ func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
 	f.lastAttemptID++
 	a.id, a.dueAt = f.lastAttemptID, a.deadline
 	f.pending.add(a)
-	f.startAttempt(now, a)
+	f.sendCopy(now, a)
 }
 
 func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) *problem.Error {
@@ -146,8 +148,15 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errNoDirectRoute
 	case f.IsRefusing(now):
 		return errNoQuorum
+	case f.exceedsWindow(now, a) && f.isCommitStalled():
+		return errNoQuorum // The stall has filled the window.
+	case f.exceedsWindow(now, a):
+		return errCongested
+	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
+		return &problem.Error{Code: problem.Overloaded, Detail: fmt.Sprintf(
+			"this member has reached its limit of %d unacknowledged bytes; retry later or through another member", f.config.MaxPendingBytes)}
 	}
-	return f.checkMemory(a)
+	return nil
 }
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
@@ -156,17 +165,16 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
 		if now >= a.deadline {
-			f.expireAttempt(now, a)
+			f.abandonAttempt(a, errNoLeaderByDeadline)
 		} else {
 			f.sendCopy(now, a)
 		}
 	}
-	f.dispatchAppends(now)
 }
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline(), f.pending.queue.GetDeadline())
+	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline())
 	if a := f.pending.getEarliest(); a != nil {
 		deadline = min(deadline, a.dueAt)
 	}

@@ -109,9 +109,8 @@ func TestNoQuorumIsFinalOnceAStallIsAnnounced(t *testing.T) {
 	h.advanceTime(10 * time.Millisecond)
 	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
 	h.requireResult("x", problem.NoQuorum)
-	h.submitAppends("unanswered")
-	h.advanceTime(time.Second)
-	h.submitAppends("probe", "y")
+	h.SetMinAttemptNumber(maxAttemptNumber + 1)
+	h.submitAppends("y")
 	h.requireResult("y", problem.NoQuorum)
 }
 

@@ -15,11 +15,13 @@ const maxReplyGroupCount = 512
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
+	isLeaderSaturated := false
 	deliverReplies := func(now clock.Instant) {
+		c.links[voter].window.ObserveReplies(now, c.forwarder, replies, isLeaderSaturated)
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
 		}
-		replies = replies[:0]
+		replies, isLeaderSaturated = replies[:0], false
 	}
 	for {
 		frame, err := conn.Receive()
@@ -27,12 +29,12 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			return err
 		}
 		switch frame.Kind {
-		case kindReply, kindMarkedReply:
+		case kindReply, kindSaturatedReply:
+			isLeaderSaturated = isLeaderSaturated || frame.Kind == kindSaturatedReply
 			reply, err := decodeReply(frame.Payload)
 			if err != nil {
 				return err
 			}
-			reply.IsMarked = frame.Kind == kindMarkedReply
 			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
 				c.applyInput(deliverReplies)
 			}
