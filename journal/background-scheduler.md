@@ -48,11 +48,12 @@ These ran with an uncommitted program that pinned the leader to two cores and ga
 | 4. One read answers all lookups of 2,048 offsets, oldest first, with twice the minimum rate (`725c90e`) | 29-54; 27-35 | 44-74 on a host that withheld two cores; 12-17 |
 | 5. Scans of an idle log are limited too | Not affected | Not affected |
 
-- **Wrong guess: that the headers show a saturated leader.** They give the age of the oldest uncommitted batch, which is 0 unless batches overlap. With design 2, resends reached 66,000 a second while the median append took 15 ms.
+- **Wrong guess: that the headers show a saturated leader.** Our inference is that they cannot: they give the age of the oldest uncommitted batch, which is 0 unless batches overlap. With design 2, resends reached 66,000 a second while the median append took 15 ms.
 - **Wrong guess: that resends shared their reads.** Ten chains asked for the same batch at once, and each was charged. Design 4 corrects that, and pays for its higher rate with a higher p99.
 - **A page of 4 MiB is decompressed on every thread at once.** While events commit, a page of old events now has at most 1,000. The hosts' noise hid what that gains by itself, and any difference from 250.
 - **An idle log needs protection too.** A test with 16 scans failed once with a p99 of 182 ms, from one stall. Its producer starts a second after the last commit, when scans had just become unlimited.
   We infer that they saturated the leader; other tests also shared that machine. Scans of an idle log now have their highest rate instead.
+  That test failed in 2 of 7 runs without the limit, and in none of 7 with it. With it, two windows with fewer scans had a p99 of 51 and 83 ms on noisy hosts, which we did not trace.
 
 ## Catch-up and replay
 
@@ -62,6 +63,9 @@ One run each with 10 members at 30,000 appends a second and 200 MB of history. W
 |---|---|---|
 | Catch-up: share of the spare link; p99 ratio | 94%; 2.55 | 95%; 2.14 |
 | Replay: MB/s; p99 ratio | 1,370; 1.23 | 1,087; 1.36 |
+
+Six more alternating pairs of replays, at 15,000 appends a second on the 8-core machines, showed no difference beyond their noise.
+Before, they had 210 (61-344) MB/s and a ratio of 1.76 (1.32-2.16); after, 261 (128-591) MB/s and 1.68 (0.98-2.85).
 
 ## What remains
 
