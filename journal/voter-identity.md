@@ -60,3 +60,11 @@ Rejected by reasoning:
 
 A marker now names the data directory's path, the cluster and the incarnation's number. One for another path, another cluster or an earlier
 incarnation proves nothing, and is no sign of loss. Comparing the state counter was the first attempt: a wiped disk starts that counter again.
+
+## Two failing seeds, not yet fixed
+
+At 0234f15, one of 100,000 seeds fails: `go test ./internal/sim -run '^TestSeeds$' -first-seed 60978 -seeds 1` reports that a majority may vote without a committed batch (P1).
+All three voters lose power. Before they recover, the only one that recorded the commit gets a forked or foreign directory with a higher term and no recorded commit, and is verified with it.
+That resembles the limit on copied directories in [docs/safety.md](../docs/safety.md#limits), but we have read only the trace.
+
+A run of fresh seeds found another, in `TestSeedsWithAnArchive`, which we have not examined: `-first-seed 90179755 -seeds 1: at 40.2s: no progress 30s after healing; acknowledged: true`.
