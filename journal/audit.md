@@ -465,3 +465,15 @@ It also reviewed the replaced tests. It read the three scenarios without running
 | `TestSilentMemberIsDeclaredDead` | As strict: the member is now silent on TCP too, because one that answers there is alive. `TestBlockedUDPIsDiagnosed` covers that. |
 | `archive-small-disk-interrupted` | As strict: a larger gap forces the copy, and no expectation changed. |
 | `leader-pauses` and `leader-successor-pauses` | As strict for the new rule: exactly one more election, which must be a transfer, and the same limits |
+
+### After the speed work, at `8d0fe0e`
+
+A model that wrote none of this code wrote a new recorder and checker, which detected six falsified records. It found no violation in 337,000 attempts at about 2,000 a second, under 20 mixed faults and
+12 faults during a congestion. It did not cover forks, partitions, power loss, disk errors, the archive, TLS, Kafka or cursors, nor the later changes to dialling (`192bbe5`, `ca4f405`).
+
+| Changed test | Judgment |
+|---|---|
+| `TestClientDoesNotMoveToRunningFork` | Slightly narrower: a lookup now detects the mismatch before the refused append. |
+| `TestReplaysWaitForTheirTurn` | Looser by 50 ms. It also passes with unlimited scans of an idle log, which only the scheduler's own test detects. |
+
+`TestRunningGatewayFindsVotersThatAllMoved` now covers `searchLostLeader`. `TestSlowLinkIsNotMistakenForSilence` failed once under the race detector on a loaded machine, and the cause is unknown.

@@ -67,4 +67,5 @@ At 0234f15, one of 100,000 seeds fails: `go test ./internal/sim -run '^TestSeeds
 All three voters lose power. Before they recover, the only one that recorded the commit gets a forked or foreign directory with a higher term and no recorded commit, and is verified with it.
 That resembles the limit on copied directories in [docs/safety.md](../docs/safety.md#limits), but we have read only the trace.
 
-A run of fresh seeds found another, in `TestSeedsWithAnArchive`, which we have not examined: `-first-seed 90179755 -seeds 1: at 40.2s: no progress 30s after healing; acknowledged: true`.
+A run of fresh seeds found another in the same test, `-first-seed 90179755`. Of three voters, C is wiped twice, and is still asking 30 s after the faults end, waiting for A.
+A leads, and commits with B. A was rolled back three times earlier, and A and C each ran on a forked directory for a millisecond. We have not found the rule that blocks C.
