@@ -69,6 +69,14 @@ func (p *provenance) recordSender(message *Message) {
 	}
 }
 
+// recognizeSender accepts only an incarnation that the sender's disk holds. A peer repeats the highest one that it
+// was told of, which may have come from this directory.
+func (p *provenance) recognizeSender(message *Message) {
+	if message.Vector[message.From] == p.stored[message.From] && !message.Flags.Has(FlagReportedIncarnation) {
+		p.isRecognized[message.From] = true
+	}
+}
+
 // lacksCorroboration reports whether a voter with an empty disk ignores an untrusted sender. It has no incarnation to
 // compare, so it relies on what the other voters say of themselves. It would otherwise store those of a copy of the
 // cluster, and the intact voters would quarantine it long after the copy's directory was gone.

@@ -42,7 +42,8 @@ func (r *Replica) mergeVector(message *Message) {
 	if hasChanged {
 		r.persistState()
 	}
-	if own := message.Vector[r.config.Self]; isCredible && r.announced.isBefore(own) {
+	isVouched := message.Kind == KindPresence && message.Flags.Has(FlagSuperseded)
+	if own := message.Vector[r.config.Self]; (isCredible || isVouched) && r.announced.isBefore(own) {
 		r.handleSupersession(own)
 	}
 }
@@ -64,10 +65,25 @@ func (r *Replica) isOutdated(message *Message) bool {
 	return message.Vector[message.From].isBefore(known[message.From])
 }
 
+// replyToOutdatedSender tells the sender of its higher incarnation. A fenced sender ignores the vector of an untrusted
+// voter, so the reply marks an incarnation that is vouched for. Otherwise:
+//
+//  1. X sends a fence, which is delayed, and loses its disk. It recovers with the same number and a lower nonce.
+//  2. The fence reaches only this voter, while it is recovering.
+//  3. This voter drops every report of X, and X never learns why.
+func (r *Replica) replyToOutdatedSender(message *Message) {
+	reply := r.setSenderFields(message.From, Message{Kind: KindPresence})
+	if vouched := r.recovery.vouched[message.From]; !r.isTrusted() && message.Vector[message.From].isBefore(vouched) {
+		reply.Vector[message.From] = vouched
+		reply.Flags |= FlagSuperseded
+	}
+	r.effects.Replies = append(r.effects.Replies, reply)
+}
+
 // handleSupersession reacts to an incarnation of this voter that this disk never recorded.
 func (r *Replica) handleSupersession(higher Incarnation) {
 	stored := r.state.Vector[r.config.Self]
-	r.announced = higher
+	r.announced, r.isAnnouncedReported = higher, true
 	if !stored.isBefore(higher) {
 		return // The incarnation that is being written is higher still.
 	}

@@ -82,6 +82,16 @@ const (
 	FlagForwarding
 )
 
+// All 16 bits are assigned, so these flags reuse bits that their message kinds do not have. Release v0.1.0 ignores them there.
+const (
+	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
+	// is what a peer reported, and not what the sender's disk holds.
+	FlagReportedIncarnation = FlagSynced
+	// FlagSuperseded, on KindPresence, means that the receiver's entry in Vector was stated to the sending
+	// process by its owner or by a trusted voter, and so does not come from the sender's disk.
+	FlagSuperseded = FlagNameInUse
+)
+
 // Has reports whether flag is set.
 func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
 

@@ -205,7 +205,7 @@ func (r *Replica) chooseIncarnation() Incarnation {
 // earlier, a crash would leave a disk that looks rolled back.
 func (r *Replica) announceIncarnation() {
 	if r.isPassed(r.recovery.incarnationWritten) {
-		r.recovery.incarnationWritten, r.announced = 0, r.state.Vector[r.config.Self]
+		r.recovery.incarnationWritten, r.announced, r.isAnnouncedReported = 0, r.state.Vector[r.config.Self], false
 		r.recovery.fenceDeadline = r.now.Add(fenceTimeout * time.Duration(min(r.recovery.attempt, maxFenceTimeoutFactor)))
 		r.sendRecoveryRequests()
 		r.finishFencing()

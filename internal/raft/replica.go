@@ -60,9 +60,12 @@ type Replica struct {
 	// announced is this voter's entry in the vectors that it sends: the highest of its
 	// incarnations that is durable here or that a peer has reported.
 	announced Incarnation
-	log       tail
-	writes    writeQueue
-	phase     Phase
+	// isAnnouncedReported is true while announced is a peer's report.
+	isAnnouncedReported bool
+
+	log    tail
+	writes writeQueue
+	phase  Phase
 
 	contacts   [MaxVoters]contact
 	presenceAt clock.Instant
@@ -173,9 +176,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 		r.takeover.disputedUntil = now.Add(PauseAllowance)
 		return
 	}
-	if message.Vector[message.From] == r.provenance.stored[message.From] {
-		r.provenance.isRecognized[message.From] = true
-	}
+	r.provenance.recognizeSender(message)
 	if r.isNameInUse(message) {
 		if message.Kind == KindAsk {
 			r.handleAsk(message, FlagNameInUse)
@@ -184,7 +185,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	}
 	if r.mergeVector(message); message.Kind != KindAsk {
 		if r.isOutdated(message) {
-			r.replyToProcess(message, Message{Kind: KindPresence})
+			r.replyToOutdatedSender(message)
 			return
 		}
 		r.contacts[message.From] = contact{expiresAt: now.Add(PauseAllowance), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}

@@ -11,6 +11,7 @@ func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 	message.Flags |= FlagForwarding | flagIf(r.state.IsEstablished, FlagEstablished) |
 		flagIf(r.isTrusted(), FlagTrusted) |
 		flagIf(r.isOwner(), FlagOwner) |
+		flagIf(r.isAnnouncedReported, FlagReportedIncarnation) |
 		flagIf(r.countsAsLost(), FlagLostData) |
 		flagIf(r.wasProvisional(), FlagProvisional) |
 		flagIf(r.canLead() && !r.health.IsStorageFull, FlagCanLead) |
