@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/capacity"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/transport"
 )
 
 const (
@@ -35,7 +36,7 @@ type watchdog struct {
 	checkAt     clock.Instant
 	// pingID is 0 while no ping is outstanding.
 	pingID native.CorrelationID
-	// pingEndPosition is the length of the outgoing stream through the outstanding ping.
+	// pingEndPosition is an upper bound of the length of the outgoing stream through the outstanding ping.
 	pingEndPosition uint64
 	// pingStartBytes is the sum of the stream's acknowledged and received bytes when that ping was queued.
 	pingStartBytes                   uint64
@@ -119,18 +120,26 @@ func (s *session) startComparisonLocked() {
 // queuePingLocked treats a ping that does not fit the send queue as sent, and observeProgressLocked repeats it.
 func (s *session) queuePingLocked(now clock.Instant) {
 	w := &s.watchdog
-	progress := s.conn.GetStreamProgress()
+	progress := s.enqueuePingLocked()
 	w.recordPing(now)
 	w.acknowledgedBytes, w.receivedBytes, w.isPingDelayedLocally = progress.AcknowledgedBytes, progress.ReceivedBytes, false
 	w.pingStartBytes = progress.AcknowledgedBytes + progress.ReceivedBytes
-	s.enqueuePingLocked(progress.WrittenBytes)
 }
 
-func (s *session) enqueuePingLocked(writtenBytes uint64) {
+func (s *session) enqueuePingLocked() (progress transport.StreamProgress) {
 	if s.queueLocked(&native.Request{Kind: native.KindPing}) == nil {
 		s.watchdog.pingID = s.lastID
 	}
-	s.watchdog.pingEndPosition = writtenBytes + uint64(s.conn.QueuedBytes())
+	progress, s.watchdog.pingEndPosition = s.measureStream()
+	return progress
+}
+
+// measureStream reads the send queue before the kernel's counters, so endPosition includes a concurrent
+// write once or twice. In the other order it could omit megabytes, whose upload would then count as silence.
+func (s *session) measureStream() (progress transport.StreamProgress, endPosition uint64) {
+	queuedBytes := s.conn.QueuedBytes()
+	progress = s.conn.GetStreamProgress()
+	return progress, progress.WrittenBytes + uint64(queuedBytes)
 }
 
 // observeProgressLocked reads the kernel's counters, which include replies that this process has yet to read.
@@ -139,11 +148,13 @@ func (s *session) observeProgressLocked(now clock.Instant) {
 	if !w.isPingOutstanding {
 		return
 	}
-	progress, isInHandler := s.conn.GetStreamProgress(), w.isInHandler.Load()
 	if w.pingID == 0 {
-		s.enqueuePingLocked(progress.WrittenBytes)
+		s.enqueuePingLocked()
 		s.conn.FlushAsync()
 	}
+	progress, endPosition := s.measureStream()
+	w.pingEndPosition = min(w.pingEndPosition, endPosition)
+	isInHandler := w.isInHandler.Load()
 	isUploading := progress.AcknowledgedBytes != w.acknowledgedBytes &&
 		(progress.AcknowledgedBytes < w.pingEndPosition || w.acknowledgedBytes+maxSampleBytes < w.pingEndPosition)
 	// The server cannot be late with a ping that this process has yet to write, or with a reply that it has yet to read.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -60,6 +61,28 @@ func TestOwnBacklogIsNoSilenceOfTheServer(t *testing.T) {
 	close(mayReply)
 	waitUntil(func(p transport.StreamProgress) bool { return p.UnreadBytes > 0 })
 	expectSilence("an unread reply", 0)
+}
+
+func TestPingPositionIncludesAConcurrentWrite(t *testing.T) {
+	payload := make([]byte, 256<<10)
+	mayReply := make(chan struct{})
+	defer close(mayReply)
+	for delay := time.Duration(0); delay < 200*time.Microsecond; delay += time.Microsecond {
+		s := dialUnreadSession(t, mayReply)
+		minPosition := s.conn.GetStreamProgress().AcknowledgedBytes + uint64(len(payload))
+		if err := s.conn.Queue(native.KindAppend, payload); err != nil {
+			t.Fatal(err)
+		}
+		s.conn.FlushAsync()
+		for startTime := time.Now(); time.Since(startTime) < delay; {
+			runtime.Gosched()
+		}
+		s.queuePingLocked(clock.Now())
+		if s.observeProgressLocked(clock.Now()); s.watchdog.pingEndPosition < minPosition {
+			t.Fatalf("pingEndPosition is %d at %s after the flush, expected at least %d", s.watchdog.pingEndPosition, delay, minPosition)
+		}
+		s.conn.Abort()
+	}
 }
 
 func TestComparisonOfARecoveredSessionDoesNotDial(t *testing.T) {
