@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/localcluster"
@@ -204,12 +207,30 @@ func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 	requireNoError(t, appendAndRead("second"))
 	requireNoError(t, pair.own.Terminate("voter-1"))
 	// An append that is written before the client sees its connection close has an unknown outcome.
-	if _, err := producer.FindRequest(t.Context(), "second"); !errors.Is(err, client.ErrHistoryMismatch) {
-		t.Fatalf("a lookup with only the fork reachable returned %v, expected ErrHistoryMismatch", err)
-	}
+	waitUntilConnectionsClose(t, pair.own.GetMember("voter-1").Address)
 	if err := appendAndRead("third"); !errors.Is(err, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("an append with only the fork reachable returned %v, expected a refusal with ErrHistoryMismatch", err)
 	}
+	if _, err := producer.FindRequest(t.Context(), "second"); !errors.Is(err, client.ErrHistoryMismatch) {
+		t.Fatalf("a lookup with only the fork reachable returned %v, expected ErrHistoryMismatch", err)
+	}
+}
+
+// waitUntilConnectionsClose waits until every process has closed its sockets to the IPv4 address of a member that has exited.
+func waitUntilConnectionsClose(t *testing.T, address string) {
+	t.Helper()
+	proc, err := procfs.NewDefaultFS()
+	requireNoError(t, err)
+	waitUntil(t, func() error {
+		sockets, err := proc.NetTCP()
+		for _, socket := range sockets {
+			isOpen := socket.St == unix.BPF_TCP_ESTABLISHED || socket.St == unix.BPF_TCP_CLOSE_WAIT
+			if isOpen && fmt.Sprintf("%s:%d", socket.RemAddr, socket.RemPort) == address {
+				return fmt.Errorf("local port %d is still connected to %s", socket.LocalPort, address)
+			}
+		}
+		return err
+	})
 }
 
 // The fork's request ID index lacks the IDs of this cluster, so a voter that copied it would store them twice.
