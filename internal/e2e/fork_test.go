@@ -222,7 +222,7 @@ func waitUntilConnectionsClose(t *testing.T, address string) {
 	proc, err := procfs.NewDefaultFS()
 	requireNoError(t, err)
 	waitUntil(t, func() error {
-		sockets, err := proc.NetTCP()
+		sockets, err := proc.NetTCP() //nolint:staticcheck // Its replacement is a netlink dependency, which only this test would need.
 		for _, socket := range sockets {
 			isOpen := socket.St == unix.BPF_TCP_ESTABLISHED || socket.St == unix.BPF_TCP_CLOSE_WAIT
 			if isOpen && fmt.Sprintf("%s:%d", socket.RemAddr, socket.RemPort) == address {
