@@ -37,6 +37,9 @@ type Append struct {
 	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
 	// It only orders admission in an overload, and is not stored.
 	AttemptNumber uint32
+	// ConnectionID identifies the client's connection within the member that received the append, or is 0.
+	// It only shares admission among clients, and is neither stored nor encoded.
+	ConnectionID uint32
 }
 
 // Receipt locates a committed append.

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/admission"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/problem"
 )
@@ -37,7 +38,8 @@ type attempt[Token any] struct {
 	// wasRelayed is true if the first copy went to the relay. isRelayed is true while the relay
 	// is responsible for the attempt, which includes resending it to a new leader.
 	mayUseRelay, wasRelayed, isRelayed bool
-	sendQueueEntry[Token]
+	// entry is used only by an append, which has no copy while it is queued.
+	entry admission.Entry[*attempt[Token]]
 }
 
 func (a *attempt[Token]) getSize() int { return a.operation.Append.Size() + attemptOverheadBytes }
@@ -81,7 +83,7 @@ type attemptTable[Token any] struct {
 	peakCount int
 	// relayedCount counts the attempts with isRelayed.
 	relayedCount int
-	sent         sendQueue[Token]
+	queue        admission.Queue[*attempt[Token]]
 }
 
 func (t *attemptTable[Token]) add(a *attempt[Token]) {
@@ -93,7 +95,7 @@ func (t *attemptTable[Token]) add(a *attempt[Token]) {
 
 func (t *attemptTable[Token]) remove(a *attempt[Token]) {
 	t.setRelayed(a, false)
-	t.sent.remove(a)
+	t.queue.Remove(&a.entry)
 	delete(t.byID, a.id)
 	t.byteCount -= a.getSize()
 	heap.Remove(&t.byDueTime, a.heapIndex)
@@ -108,7 +110,9 @@ func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {
 	}
 }
 
-func (t *attemptTable[Token]) hasUnrelayed() bool { return len(t.byID) > t.relayedCount }
+func (t *attemptTable[Token]) hasUnrelayed() bool {
+	return len(t.byID) > t.relayedCount+t.queue.GetQueuedCount()
+}
 
 func (t *attemptTable[Token]) setDueTime(a *attempt[Token], dueAt clock.Instant) {
 	if a.dueAt != dueAt {

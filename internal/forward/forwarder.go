@@ -11,7 +11,6 @@ package forward
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/chain"
@@ -71,10 +70,9 @@ type Forwarder[Token any] struct {
 	lastAttemptID uint64
 	commit        event.Tip
 	// endOffset is a lower bound of the committed log's end. Invariant: >= commit.EndOffset.
-	endOffset        event.Offset
-	isClosed         bool
-	minAttemptNumber int
-	submissionCount  int
+	endOffset     event.Offset
+	isClosed      bool
+	errMemoryFull *problem.Error
 
 	// relayName is the argument of SetRelay.
 	relayName       string
@@ -102,6 +100,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		relay:         noRelayLink,
 		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),
+		errMemoryFull: newMemoryError(config.MaxPendingBytes),
 		refusalStart:  now.Add(NoQuorumTimeout),
 		pingAt:        now.Add(idlePingDelay),
 		lastAttemptID: config.Seed >> 1, // IDs order the attempts, so they must not wrap.
@@ -129,7 +128,6 @@ func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation,
 }
 
 func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
-	f.submissionCount++
 	if refusal := f.checkAdmission(now, a); refusal != nil {
 		f.effects.Results = append(f.effects.Results, Result[Token]{a.token, Outcome{Problem: a.selectProblem(refusal)}})
 		return
@@ -137,7 +135,7 @@ func (f *Forwarder[Token]) admitAttempt(now clock.Instant, a *attempt[Token]) {
 	f.lastAttemptID++
 	a.id, a.dueAt = f.lastAttemptID, a.deadline
 	f.pending.add(a)
-	f.sendCopy(now, a)
+	f.startAttempt(now, a)
 }
 
 func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) *problem.Error {
@@ -148,15 +146,8 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 		return errNoDirectRoute
 	case f.IsRefusing(now):
 		return errNoQuorum
-	case f.exceedsWindow(now, a) && f.isCommitStalled():
-		return errNoQuorum // The stall has filled the window.
-	case f.exceedsWindow(now, a):
-		return errCongested
-	case f.pending.byteCount > 0 && f.pending.byteCount+a.getSize() > f.config.MaxPendingBytes:
-		return &problem.Error{Code: problem.Overloaded, Detail: fmt.Sprintf(
-			"this member has reached its limit of %d unacknowledged bytes; retry later or through another member", f.config.MaxPendingBytes)}
 	}
-	return nil
+	return f.checkMemory(a)
 }
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
@@ -165,16 +156,17 @@ func (f *Forwarder[Token]) Tick(now clock.Instant) {
 	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
 		if now >= a.deadline {
-			f.abandonAttempt(a, errNoLeaderByDeadline)
+			f.expireAttempt(now, a)
 		} else {
 			f.sendCopy(now, a)
 		}
 	}
+	f.dispatchAppends(now)
 }
 
 // NextDeadline returns when Tick next has work. Any input may change it.
 func (f *Forwarder[Token]) NextDeadline() clock.Instant {
-	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline())
+	deadline := min(f.pingAt, f.router.getDeadline(), f.relay.getDeadline(), f.pending.queue.GetDeadline())
 	if a := f.pending.getEarliest(); a != nil {
 		deadline = min(deadline, a.dueAt)
 	}

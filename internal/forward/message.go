@@ -84,6 +84,8 @@ type Request struct {
 type Reply struct {
 	ID CopyID
 	Outcome
+	// IsMarked is the result of admission.Marker.ObserveReply.
+	IsMarked bool
 }
 
 // Send is a Request with its destination.

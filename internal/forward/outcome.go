@@ -31,15 +31,12 @@ var (
 func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 	f.pending.setDueTime(a, a.deadline)
 	switch {
-	case now >= a.deadline:
+	case now >= a.deadline || a.entry.IsQueued():
 	case f.canRelay(a):
 		f.sendToRelay(now, a)
 	case f.route.isDirect() || f.route.exists() && !a.isForPeer:
 		request := f.buildRequest(now, a)
 		request.IsIndirect = f.route.isIndirect
-		if a.operation.Kind == KindAppend {
-			f.pending.sent.add(a)
-		}
 		f.effects.Sends = append(f.effects.Sends, Send{Voter: f.route.voter, Request: request})
 		f.pingAt = min(f.pingAt, now.Add(f.getBusyPingDelay()))
 	}
@@ -47,7 +44,6 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 
 func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
 	f.settledCounts.UpdateLink(&a.operation.Link)
-	f.pending.sent.remove(a)
 	a.sentAt = now
 	remaining := a.deadline.Sub(now)
 	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: remaining - min(remaining/replyMarginDivisor, maxReplyMargin)}
@@ -67,9 +63,7 @@ func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Re
 // this attempt was lost or overtaken, because a leader or a connection failed.
 func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply Reply) {
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.markAnswered(reply.ID.Number) {
-		if reply.ID.Number == a.copyCount {
-			f.pending.sent.observeReply(a, &reply)
-		}
+		f.observeProgress(now, a, &reply)
 		switch {
 		case a.isHedged():
 			f.handleHedgeReply(now, a, reply)
@@ -80,6 +74,7 @@ func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply R
 			f.handleProblem(now, a, reply)
 		}
 	}
+	f.dispatchAppends(now)
 	f.recordContact(now, voter)
 }
 

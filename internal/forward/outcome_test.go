@@ -109,8 +109,9 @@ func TestNoQuorumIsFinalOnceAStallIsAnnounced(t *testing.T) {
 	h.advanceTime(10 * time.Millisecond)
 	h.answerCopy(h.requireSends("a", "x")[0], problem.NoQuorum)
 	h.requireResult("x", problem.NoQuorum)
-	h.SetMinAttemptNumber(maxAttemptNumber + 1)
-	h.submitAppends("y")
+	h.submitAppends("unanswered")
+	h.advanceTime(time.Second)
+	h.submitAppends("probe", "y")
 	h.requireResult("y", problem.NoQuorum)
 }
 

@@ -140,7 +140,9 @@ func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
 	isTimely := false
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
 		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyAllowance)
+		f.observeProgress(now, a, &reply)
 		f.handleRelayReply(now, a, reply)
+		f.dispatchAppends(now)
 	}
 	if isTimely {
 		f.recordRelayContact(now)

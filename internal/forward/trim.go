@@ -6,6 +6,7 @@ import "github.com/quorlog/quorlog/internal/capacity"
 func (f *Forwarder[Token]) TrimQueues() {
 	f.pending.byID = capacity.TrimMap(f.pending.byID, &f.pending.peakCount)
 	f.pending.byDueTime = capacity.Trim(f.pending.byDueTime)
+	f.pending.queue.TrimCapacity()
 	f.effects.Sends = capacity.Trim(f.effects.Sends)
 	f.effects.RelaySends = capacity.Trim(f.effects.RelaySends)
 	f.effects.Results = capacity.Trim(f.effects.Results)

@@ -21,6 +21,7 @@ var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down
 type connection struct {
 	server *Server
 	conn   *transport.Conn
+	id     uint32
 	// queries is nil until the first query. Only the receiving goroutine uses the field.
 	queries *queryRunner
 	// These four belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
@@ -115,6 +116,7 @@ func (c *connection) startAppend(id native.CorrelationID, request event.Append, 
 	c.hasAppended = true
 	c.pendingAppendCount++
 	c.mutex.Unlock()
+	request.ConnectionID = c.id
 	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
 		c.finishAppend(id, receipt, err)
 	})

@@ -19,10 +19,11 @@ import (
 
 // Server serves connections of transport.ChannelClient.
 type Server struct {
-	backend    service.Backend
-	logger     *slog.Logger
-	discovery  discoveryCache
-	isDraining atomic.Bool
+	backend          service.Backend
+	logger           *slog.Logger
+	discovery        discoveryCache
+	isDraining       atomic.Bool
+	lastConnectionID atomic.Uint32
 
 	mutex               sync.Mutex
 	connections         map[*connection]struct{}
@@ -37,7 +38,7 @@ func NewServer(backend service.Backend, logger *slog.Logger) *Server {
 // ServeConn is the transport.Handler of transport.ChannelClient.
 func (s *Server) ServeConn(conn *transport.Conn) {
 	conn.SetReceiveBudget(budget.ClientMemory)
-	current := &connection{server: s, conn: conn}
+	current := &connection{server: s, conn: conn, id: s.lastConnectionID.Add(1)}
 	s.mutex.Lock()
 	s.connections[current] = struct{}{}
 	s.peakConnectionCount = max(s.peakConnectionCount, len(s.connections))

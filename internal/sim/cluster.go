@@ -1,7 +1,7 @@
 // Package sim runs quorlog's production protocol and storage code on a virtual clock, network and
 // disk. One seed chooses the cluster, its limits, the workload and the faults.
 //
-// It composes node, voterstore, segment, dedup, forward, overload, swim and feedplan as the roles do,
+// It composes node, voterstore, segment, dedup, forward, admission, swim and feedplan as the roles do,
 // without their goroutines. Safety is checked at each step, and progress after healing.
 package sim
 

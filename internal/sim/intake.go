@@ -4,12 +4,12 @@ import (
 	"path"
 	"slices"
 
+	"github.com/quorlog/quorlog/internal/admission"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/node"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
@@ -27,7 +27,7 @@ type intake struct {
 	tip           event.Tip
 	rejectedCount int
 
-	overload overload.Detector
+	marker admission.Marker
 	// proposalTimes belong to the uncommitted batches through tip.
 	proposalTimes []clock.Instant
 }
@@ -79,7 +79,7 @@ func (v *voter) maintainIndex() {
 func (in *intake) addControls(controls []node.Control) {
 	for _, control := range controls {
 		if control.Kind == node.ControlCommit && control.Tip.Term == in.tip.Term {
-			in.overload.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
+			in.marker.ObserveCommitDuration(in.voter.getTime().Sub(in.proposalTimes[0]))
 			in.proposalTimes = in.proposalTimes[len(in.proposalTimes)-int(in.tip.Index-control.Tip.Index):]
 		}
 		in.queued.Controls = append(in.queued.Controls, control)

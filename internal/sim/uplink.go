@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -24,10 +23,7 @@ type uplink struct {
 	// connectedProcessIDs names the process at the other end of each connection, or 0.
 	connectedProcessIDs [raft.MaxVoters]int
 	relayConnection
-	// routeWindow is the window of the connection that took the last copy.
-	windows     [raft.MaxVoters]overload.Window
-	routeWindow *overload.Window
-	tickTimer   *timer
+	tickTimer *timer
 }
 
 func (u *uplink) startGateway() {
@@ -41,7 +37,7 @@ func (u *uplink) startUplink() {
 	copy(u.receiptKey[8:], u.name)
 	u.forwarder = forward.New[outcomeCallback](forward.Config{MaxPendingBytes: c.gatewayPendingBytes, Seed: c.random.Uint64(), ReceiptKey: u.receiptKey}, u.getTime())
 	u.connectedProcessIDs = [raft.MaxVoters]int{}
-	u.relayProcessID, u.routeWindow = 0, new(overload.Window)
+	u.relayProcessID = 0
 	u.tickTimer = u.newTimer(func() { u.applyUplinkInput(u.tick) })
 	u.scheduleRepeatedly(redialInterval, u.maintainConnections)
 	u.scheduleRepeatedly(forward.AnnouncementInterval, func() {
@@ -63,7 +59,7 @@ func (u *uplink) maintainConnections() {
 			*connected = 0
 			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Disconnect(now, target.name) })
 		case *connected == 0 && target.isRunning && !target.isPaused:
-			*connected, u.windows[target.id] = target.processID, overload.Window{}
+			*connected = target.processID
 			u.applyUplinkInput(func(now clock.Instant) { u.forwarder.Connect(now, target.name) })
 			u.receiveAnnouncement(target)
 		}
@@ -127,7 +123,6 @@ func (u *uplink) confirmCommit(receive func(event.Tip)) {
 
 func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 	c := u.cluster
-	u.forwarder.SetMinAttemptNumber(u.routeWindow.GetMinAttemptNumber(u.getTime(), u.forwarder.GetOvertakenCount()))
 	input(u.getTime())
 	effects := u.forwarder.TakeEffects()
 	for _, name := range effects.Redials {
@@ -138,8 +133,6 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 		c.network.sendOnce(route{u.host, target.host, channelUplink}, 0, func() { u.receiveAnnouncement(target) })
 	}
 	for _, send := range effects.Sends {
-		u.routeWindow = &u.windows[u.getVoter(send.Voter).id]
-		u.routeWindow.ObserveSend()
 		transmit := func() { u.sendRequest(u.getVoter(send.Voter), send.Request) }
 		if c.interceptRequest == nil || !c.interceptRequest(transmit) {
 			transmit()
@@ -156,12 +149,11 @@ func (u *uplink) applyUplinkInput(input func(now clock.Instant)) {
 func (u *uplink) sendRequest(target *voter, request forward.Request) {
 	network, path := &u.cluster.network, route{u.host, target.host, channelUplink}
 	processID, targetProcessID := u.processID, target.processID
-	reply := func(outcome forward.Outcome, isOverloaded bool) {
+	reply := func(outcome forward.Outcome, isMarked bool) {
 		outcome.Tag = u.cluster.computeTag(request.Operation, outcome)
 		network.send(path.reverse(), 0, func() {
-			if received := (forward.Reply{ID: request.ID, Outcome: outcome}); u.processID == processID {
+			if received := (forward.Reply{ID: request.ID, Outcome: outcome, IsMarked: isMarked}); u.processID == processID {
 				u.applyUplinkInput(func(now clock.Instant) {
-					u.windows[target.id].ObserveReplies(now, u.forwarder, []forward.Reply{received}, isOverloaded)
 					u.forwarder.ReceiveReply(now, target.name, received)
 				})
 			}
@@ -184,18 +176,15 @@ func (u *uplink) sendRequest(target *voter, request forward.Request) {
 	})
 }
 
-// serveUplinkRequest is serveRequest with the leader's overload detection.
-func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome forward.Outcome, isOverloaded bool)) {
+// serveUplinkRequest is serveRequest with the leader's admission.Marker.
+func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome forward.Outcome, isMarked bool)) {
 	if request.Kind != forward.KindAppend {
 		v.serveRequest(request, func(outcome forward.Outcome) { reply(outcome, false) })
 		return
 	}
-	detector, arrivedAt := &v.intake.overload, v.getTime()
-	detector.ObserveArrival()
+	marker, arrivedAt := &v.intake.marker, v.getTime()
+	marker.ObserveArrival()
 	v.serveRequest(request, func(outcome forward.Outcome) {
-		if outcome.Problem == nil && !outcome.Receipt.Duplicate {
-			detector.ObserveStoredAppend(arrivedAt)
-		}
-		reply(outcome, detector.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), outcome.Err()))
+		reply(outcome, marker.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt)))
 	})
 }

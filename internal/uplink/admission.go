@@ -26,11 +26,11 @@ type CommittedLog interface {
 	AwaitTip(ctx context.Context, index event.Index) (event.Tip, error)
 }
 
-// admission withholds the announcements of one connection until the voter has shown that it holds
+// voterAdmission withholds the announcements of one connection until the voter has shown that it holds
 // the anchor, the highest tip that this member knows its cluster to have committed. A copy of the
 // cluster has the same ID and names, and its leader would capture every member with one higher term.
 // The proof is made when the connection opens, so a failover does not wait for it.
-type admission struct {
+type voterAdmission struct {
 	isAdmitted bool
 	// requested is the anchor whose index the voter was asked for, or zero.
 	requested event.Tip

@@ -13,7 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -69,8 +68,6 @@ type Client struct {
 	timer         *time.Timer
 	timerDeadline clock.Instant
 	lastSendAt    clock.Instant
-	// routeWindow belongs to the link that took the last copy.
-	routeWindow *overload.Window
 }
 
 // completion receives an attempt's result.
@@ -97,7 +94,6 @@ func NewClient(config ClientConfig) *Client {
 		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
 		timer:         time.NewTimer(0),
-		routeWindow:   new(overload.Window),
 		leaderSeenAt:  clock.Now(),
 	}
 }
@@ -178,7 +174,6 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	work := deferredWorkPool.Get().(*deferredWork)
 	c.mutex.Lock()
 	now := clock.Now()
-	c.forwarder.SetMinAttemptNumber(c.routeWindow.GetMinAttemptNumber(now, c.forwarder.GetOvertakenCount()))
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
@@ -195,12 +190,10 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
 		link := c.links[effects.Sends[i].Voter]
-		c.routeWindow = &link.window
-		link.window.ObserveSend()
 		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
-	c.pacer.flushIfDue(now, max(c.forwarder.GetFlushInterval(now), c.routeWindow.GetFlushInterval(now)), work)
+	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
 	c.queueRelayEffects(now, &effects, work)
 	pingKind := kindPing
 	if effects.ArePingsUrgent {

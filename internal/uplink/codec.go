@@ -18,7 +18,7 @@ import (
 // The frames of transport.ChannelUplink, whose handshake has the version:
 //
 //	to the voter    receipt key   32 bytes (once the voter is admitted)
-//	                tip request   tip (from wire version 2; see admission)
+//	                tip request   tip (from wire version 2; see voterAdmission)
 //	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
@@ -31,7 +31,7 @@ import (
 //	                tip reply     the voter's tip at the requested index
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
-//	                saturated reply (the same, from an overloaded leader; see overload.Detector)
+//	                marked reply  (the same, from a congested leader; see admission.Marker)
 //
 // The argument is an origin, an append and an optional chain.Link for forward.KindAppend, request ID bytes
 // for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
@@ -42,7 +42,7 @@ const (
 	kindAnnouncement
 	kindReply
 	kindUrgentPing
-	kindSaturatedReply
+	kindMarkedReply
 	kindReceiptKey
 	kindTipRequest
 	kindTipReply

@@ -13,7 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -59,8 +58,7 @@ type voterLink struct {
 
 	// conn is not nil while the forwarder regards the voter as connected.
 	conn      *transport.Conn
-	window    overload.Window
-	admission admission
+	admission voterAdmission
 	// disconnect ends the current dial or connection. It never blocks, and is nil until there is an address.
 	disconnect context.CancelCauseFunc
 }
@@ -177,7 +175,7 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		link.conn, link.window, link.admission = conn, overload.Window{}, admission{}
+		link.conn, link.admission = conn, voterAdmission{}
 		select {
 		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
 		default:

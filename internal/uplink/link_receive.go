@@ -15,13 +15,11 @@ const maxReplyGroupCount = 512
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply
-	isLeaderSaturated := false
 	deliverReplies := func(now clock.Instant) {
-		c.links[voter].window.ObserveReplies(now, c.forwarder, replies, isLeaderSaturated)
 		for _, reply := range replies {
 			c.forwarder.ReceiveReply(now, voter, reply)
 		}
-		replies, isLeaderSaturated = replies[:0], false
+		replies = replies[:0]
 	}
 	for {
 		frame, err := conn.Receive()
@@ -29,12 +27,12 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			return err
 		}
 		switch frame.Kind {
-		case kindReply, kindSaturatedReply:
-			isLeaderSaturated = isLeaderSaturated || frame.Kind == kindSaturatedReply
+		case kindReply, kindMarkedReply:
 			reply, err := decodeReply(frame.Payload)
 			if err != nil {
 				return err
 			}
+			reply.IsMarked = frame.Kind == kindMarkedReply
 			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
 				c.applyInput(deliverReplies)
 			}

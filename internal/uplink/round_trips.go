@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -46,7 +45,7 @@ func (s *Server) forgetRoundTrips() {
 // sendProbes queues the probes that are due. The caller holds the mutex, and then announces to group, which flushes its probes.
 func (s *Server) sendProbes(group int) {
 	now := clock.Now()
-	if s.overload.GetQueueLength() >= overload.MinQueueLength {
+	if s.marker.HasBacklog() {
 		s.slowGateways.ObserveOverload(now)
 	}
 	for conn, gateway := range s.probedGateways {

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/admission"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/overload"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
@@ -62,7 +62,7 @@ type Server struct {
 	leadershipChanged notify.Signal
 	receiptKeys       receiptKeyTable
 	replies           replyFlusher
-	overload          overload.Detector
+	marker            admission.Marker
 	// These count what has arrived from other hosts since the last interval of load.
 	remoteReadCount, remoteFrameCount atomic.Int64
 	loadSurged                        notify.Signal
@@ -90,13 +90,12 @@ func NewServer(config ServerConfig) *Server {
 		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
 		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
 		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
-		overload:       overload.Detector{BacklogMutex: new(sync.Mutex)},
 	}
 }
 
-// ObserveCommitDuration calls overload.Detector.ObserveCommitDuration.
+// ObserveCommitDuration calls admission.Marker.ObserveCommitDuration.
 func (s *Server) ObserveCommitDuration(duration time.Duration) {
-	s.overload.ObserveCommitDuration(duration)
+	s.marker.ObserveCommitDuration(duration)
 }
 
 // ServeConn is the transport.Handler of transport.ChannelUplink.
@@ -170,16 +169,13 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 		arrivalTime := time.Now()
 		arrivedAt := clock.FromTime(arrivalTime)
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
-		s.overload.ObserveArrival()
+		s.marker.ObserveArrival()
 		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
-			if err == nil && !receipt.Duplicate {
-				s.overload.ObserveStoredAppend(arrivedAt)
-			}
 			if err != nil {
 				conn.CopyNextFrames()
 			}
-			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, err), encodeReply, forward.Reply{ID: id, Outcome: outcome})
+			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt), encodeReply, forward.Reply{ID: id, Outcome: outcome})
 			s.replies.requestFlush(conn)
 		})
 	default:
@@ -222,9 +218,9 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 }
 
 // selectReplyKind must be called once for each append.
-func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, err error) transport.Kind {
-	if s.overload.ObserveReply(now, now.Sub(arrivedAt), err) {
-		return kindSaturatedReply
+func (s *Server) selectReplyKind(now, arrivedAt clock.Instant) transport.Kind {
+	if s.marker.ObserveReply(now, now.Sub(arrivedAt)) {
+		return kindMarkedReply
 	}
 	return kindReply
 }

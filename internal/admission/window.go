@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
+)
+
+const (
+	// congestedBytes in flight count as a mark, because the leader cannot see a queue in the member's own link.
+	congestedBytes = 4 << 20
+	// maxOverloadFactor bounds offered / answered, and so the latency, when clients retry quickly.
+	maxOverloadFactor = 4
+)
+
+// window bounds a member's appends in flight.
+type window struct {
+	load
+	markedUntil clock.Instant
+	// baseLatency is that of the last reply without congestion, or a lower one since.
+	baseLatency, lastLatency time.Duration
+	// limitBytes applies during congestion.
+	limitBytes int
+}
+
+// load is recorded when an append is sent. Its reply then gives the rates over its latency.
+type load struct {
+	// offeredBytes is the sum of all that has entered the member's queue.
+	offeredBytes, inFlightBytes int
+}
+
+func (w *window) isCongested(now clock.Instant) bool {
+	return now < w.markedUntil || w.inFlightBytes >= congestedBytes
+}
+
+func (w *window) isLeaderBehind(now clock.Instant) bool {
+	return now < w.markedUntil && w.lastLatency-w.baseLatency >= targetDelay && w.inFlightBytes > 0
+}
+
+// observeLatency takes the latency of an append that has passed through the leader's whole queue.
+//
+// This is the rule of FAST TCP. The latency settles at baseLatency + targetDelay * (1 + offered / answered).
+// All members see the same latency, so all have the same share answered.
+func (w *window) observeLatency(latency time.Duration, atSend load, isMarked bool) {
+	if w.lastLatency = latency; latency < w.baseLatency || !isMarked && w.inFlightBytes < congestedBytes {
+		w.baseLatency = latency
+	}
+	answeredBytes := float64(atSend.inFlightBytes)
+	offeredBytes := min(float64(w.offeredBytes-atSend.offeredBytes), maxOverloadFactor*answeredBytes)
+	w.limitBytes = int((answeredBytes*float64(w.baseLatency+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
+}
+
+// isOpen reports whether an append may be sent that arrived span after the oldest one in flight,
+// which has waited for oldestWait.
+//
+// Without congestion the window covers the arrivals of two round trips, so that a backlog drains on
+// any path. One long latency may have been a pause, so it counts only as far as oldestWait confirms
+// it. The backlog of a pause then reaches the leader oldest first.
+func (w *window) isOpen(now clock.Instant, span, oldestWait time.Duration) bool {
+	if w.isCongested(now) && w.inFlightBytes >= w.limitBytes {
+		return false
+	}
+	return span <= targetDelay+2*min(w.lastLatency, oldestWait)
+}

@@ -1,0 +1,44 @@
+package forward
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/problem"
+)
+
+func TestQueuedAppendIsSentOnceAndInOrderAfterAFailover(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitAppends("oldest")
+	h.advanceTime(150 * time.Millisecond)
+	h.submitAppends("probe", "queued")
+	h.requireSends("a", "oldest", "probe")
+	h.announceView("b", makeView(2, "b"))
+	for _, resent := range h.requireSends("b", "oldest", "probe") {
+		h.answerCopy(resent, "")
+	}
+	h.requireSends("b", "queued")
+}
+
+func TestOnlyAnAppendThatNeverLeftTheQueueIsRefused(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.submitAppends("oldest")
+	h.advanceTime(150 * time.Millisecond)
+	h.submitAppends("probe", "queued")
+	h.Close()
+	h.collectEffects()
+	h.requireResult("probe", problem.OutcomeUnknown)
+	h.requireResult("queued", problem.NoQuorum)
+}
+
+func TestOneConnectionLeavesMemoryForAnother(t *testing.T) {
+	h := newHarness(t, Config{MaxPendingBytes: 800})
+	for index, requestID := range []string{"first", "second", "other"} {
+		operation := makeAppend(requestID)
+		operation.Append.ConnectionID = uint32(1 + index/2)
+		h.Submit(h.now, operation, h.now.Add(time.Second), requestID)
+	}
+	h.collectEffects()
+	h.requireResult("second", problem.Overloaded)
+	h.requirePending("other")
+}

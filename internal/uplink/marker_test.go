@@ -1,0 +1,39 @@
+package uplink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/admission"
+	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/transport"
+)
+
+// fillBacklog returns the number of arrivals that made a backlog.
+func fillBacklog(marker *admission.Marker) (arrivalCount int) {
+	for ; !marker.HasBacklog(); arrivalCount++ {
+		marker.ObserveArrival()
+	}
+	return arrivalCount
+}
+
+func TestAppendThatWaitedInABacklogGetsAMarkedReply(t *testing.T) {
+	server := NewServer(ServerConfig{})
+	fillBacklog(&server.marker)
+	for index, expected := range []transport.Kind{kindReply, kindMarkedReply} {
+		server.marker.ObserveArrival()
+		delay := time.Duration(index) * 300 * time.Millisecond
+		if kind := server.selectReplyKind(clock.Instant(delay), 0); kind != expected {
+			t.Errorf("the reply's kind is %d after %s, expected %d", kind, delay, expected)
+		}
+	}
+}
+
+func TestAnsweredAppendLeavesTheMarkersQueue(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startGateway(t.Context())
+	if length := fillBacklog(new(admission.Marker)) - fillBacklog(&cluster.voters["a"].server.marker); length != 0 {
+		t.Errorf("the queue's length is %d, expected 0", length)
+	}
+}
