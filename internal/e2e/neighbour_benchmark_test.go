@@ -183,6 +183,9 @@ func BenchmarkBacklogNeighbour(b *testing.B) {
 		b.Run("resends", c.compareLatency(10, c.resendInRandomOrder))
 		b.Run("kafka-consumer", c.compareLatency(1, c.consumeWithKafka))
 		b.Run("kafka-producer", c.compareLatency(1, c.produceWithKafka))
+		b.Run("flood", c.compareLatency(1, c.sendFlood))
+		b.Run("large-appends", c.compareLatency(1, c.sendLargeAppends))
+		b.Run("slow-sender", c.compareLatency(256, c.sendSlowly))
 	})
 	b.Run("archived", func(b *testing.B) {
 		c := startBacklogCluster(b, true)

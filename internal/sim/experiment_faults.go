@@ -58,6 +58,12 @@ var namedFaults = map[string]func(load *producers, leader *voter){
 	"all-voters-late":       func(load *producers, _ *voter) { load.setVoterLinks(lateLink) },
 	"all-voters-lossy":      func(load *producers, _ *voter) { load.setVoterLinks(linkConditions{packetLossRatio: 0.015}) },
 	"all-voters-very-lossy": func(load *producers, _ *voter) { load.setVoterLinks(linkConditions{packetLossRatio: 0.05}) },
+	"all-voters-late-and-noisy": func(load *producers, _ *voter) {
+		load.setVoterLinks(linkConditions{delay: lateLink.delay, jitter: lateLink.delay})
+		for _, v := range load.voters {
+			v.setCPU(cpuConditions{runDuration: 400 * time.Millisecond, pauseDuration: 100 * time.Millisecond})
+		}
+	},
 	"all-voters-small-links": func(load *producers, _ *voter) {
 		load.setVoterLinks(linkConditions{bytesPerSecond: load.getLeaderByteRate()})
 	},
