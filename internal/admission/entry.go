@@ -45,6 +45,8 @@ type Entry[Value any] struct {
 	loadAtSend       load
 	priority         uint8
 	stage            stage
+	// isSurplus is true for an append that was sent from stageBlocked, because no other was waiting.
+	isSurplus bool
 }
 
 // IsQueued reports whether the append awaits a Decision.

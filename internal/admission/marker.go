@@ -17,8 +17,8 @@ type Marker struct {
 	commitDuration time.Duration
 	// diskLatency is the part of commitDuration that is no queue.
 	diskLatency atomic.Int64
-	// markedUntil is a clock.Instant.
-	markedUntil atomic.Int64
+	// Both are a clock.Instant. lateSince is the first late reply after the last timely one of a stored append, or 0.
+	lateSince, markedUntil atomic.Int64
 }
 
 // ObserveCommitDuration records the longest time from proposal to commit among the batches that
@@ -37,12 +37,24 @@ func (m *Marker) ObserveArrival() { m.queueLength.Add(1) }
 // ObserveReply must follow each ObserveArrival, and delay is the time between the two. A slow disk
 // alone marks nothing: its appends wait for one commit, and for the next batch.
 //
-// One late reply marks all replies for a while, so that a member with few of them is limited like the others.
-func (m *Marker) ObserveReply(now clock.Instant, delay time.Duration) (isMarked bool) {
-	if m.queueLength.Add(-1) >= minBacklogLength && delay >= max(targetDelay, time.Duration(m.diskLatency.Load())*3/2) {
+// As in CoDel, only a standing queue starts the marks: no append was stored in time for targetDelay. A short
+// stall, or an append that was held, so marks nothing. Each late stored append then marks all replies
+// for a while, so that a member with few of them is limited like the others.
+func (m *Marker) ObserveReply(now clock.Instant, delay time.Duration, isNewlyStored bool) (isMarked bool) {
+	isMarked = now < clock.Instant(m.markedUntil.Load())
+	lateSince := clock.Instant(m.lateSince.Load())
+	switch isLate := m.queueLength.Add(-1) >= minBacklogLength && delay >= targetDelay+time.Duration(m.diskLatency.Load())*3/2; {
+	case !isLate:
+		if isNewlyStored && lateSince != 0 {
+			m.lateSince.Store(0)
+		}
+	case isMarked && isNewlyStored, lateSince != 0 && now.Sub(lateSince) >= targetDelay:
 		m.markedUntil.Store(int64(now.Add(stallTimeout)))
+		return true
+	case lateSince == 0:
+		m.lateSince.Store(int64(now))
 	}
-	return now < clock.Instant(m.markedUntil.Load())
+	return isMarked
 }
 
 // HasBacklog reports whether at least minBacklogLength appends have no reply.

@@ -7,7 +7,10 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const modelAppendBytes = 800
+const (
+	modelAppendBytes          = 800
+	floodSender      SenderID = 1
+)
 
 type modelMember struct {
 	queue                     Queue[*modelAppend]
@@ -18,6 +21,7 @@ type modelAppend struct {
 	entry                          Entry[*modelAppend]
 	member                         *modelMember
 	submittedAt, sentAt, arrivedAt clock.Instant
+	sender                         SenderID
 	// retry, unless nil, is called after a refusal.
 	retry func()
 }
@@ -32,8 +36,8 @@ type leaderModel struct {
 	isPaused                 bool
 	roundTrip, commitLatency time.Duration
 	// maxLatency counts from the sending, and maxWait from the submission.
-	maxLatency, maxWait         time.Duration
-	answeredCount, refusedCount int
+	maxLatency, maxWait                         time.Duration
+	answeredCount, refusedCount, floodSentCount int
 }
 
 // applyLoad runs in steps of a millisecond.
@@ -65,15 +69,21 @@ func (m *leaderModel) applyLoad(duration time.Duration, submittedPerStep, answer
 }
 
 func (m *leaderModel) submitAppend(member *modelMember, attemptNumber uint32, retry func()) {
+	m.submitForSender(member, 0, attemptNumber, retry)
+}
+
+func (m *leaderModel) submitForSender(member *modelMember, sender SenderID, attemptNumber uint32, retry func()) {
 	member.submittedCount++
-	submitted := &modelAppend{member: member, submittedAt: m.now, retry: retry}
-	member.queue.Add(m.now, &submitted.entry, submitted, Request{ByteCount: modelAppendBytes, AttemptNumber: attemptNumber})
+	submitted := &modelAppend{member: member, sender: sender, submittedAt: m.now, retry: retry}
+	member.queue.Add(m.now, &submitted.entry, submitted, Request{Sender: sender, ByteCount: modelAppendBytes, AttemptNumber: attemptNumber})
 	member.queue.Dispatch(m.now, m.applyDecision)
 }
 
 func (m *leaderModel) applyDecision(decided *modelAppend, decision Decision) {
 	if decision == Send {
-		decided.member.sentCount++
+		if decided.member.sentCount++; decided.sender == floodSender {
+			m.floodSentCount++
+		}
 		decided.sentAt, m.unread = m.now, append(m.unread, decided)
 	} else if m.refusedCount++; decided.retry != nil {
 		decided.retry()
@@ -83,7 +93,7 @@ func (m *leaderModel) applyDecision(decided *modelAppend, decision Decision) {
 func (m *leaderModel) answerAppend(answered *modelAppend) {
 	queue := &answered.member.queue
 	m.marker.ObserveCommitDuration(m.commitLatency)
-	queue.ObserveReply(m.now, &answered.entry, Reply{IsNewlyStored: true, IsMarked: m.marker.ObserveReply(m.now, m.now.Sub(answered.arrivedAt))})
+	queue.ObserveReply(m.now, &answered.entry, Reply{IsNewlyStored: true, IsMarked: m.marker.ObserveReply(m.now, m.now.Sub(answered.arrivedAt), true)})
 	queue.Remove(&answered.entry)
 	queue.Dispatch(m.now, m.applyDecision)
 	m.answeredCount++

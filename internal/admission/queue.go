@@ -38,8 +38,9 @@ const (
 // not safe for concurrent use.
 type Queue[Value any] struct {
 	senders senderTable[Value]
-	// blockedSenders are those with an entry in stageBlocked.
+	// blockedSenders are those with an entry in stageBlocked, and blockedIndex selects the last that was served.
 	blockedSenders []*sender[Value]
+	blockedIndex   int
 	// waiting is in the order of queuedAt, and inFlight in that of sentAt.
 	waiting, inFlight      entryList[Value]
 	queuedCount            int
@@ -81,7 +82,11 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 	}
 	q.shedder.observeReply(now, e.queuedAt, oldestQueuedAt, q.window.isCongested(now))
 	if reply.IsNewlyStored {
-		q.window.observeLatency(now.Sub(e.sentAt), e.loadAtSend, reply.IsMarked)
+		previousLimitBytes := q.window.limitBytes
+		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogAllowance(now), e.loadAtSend, reply.IsMarked)
+		if e.sentAt < q.shedder.resumedAt { // This latency measures the stall, and no rate.
+			q.window.limitBytes = max(q.window.limitBytes, previousLimitBytes)
+		}
 		for q.inFlight.first != e {
 			q.moveEntry(q.inFlight.first, stageHeld)
 		}
@@ -101,8 +106,8 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 		}
 	}
 	for _, s := range slices.Backward(q.blockedSenders) {
-		for s.blocked.first != nil && s.windowBytes < senderWindowBytes {
-			s.blocked.first.queuedAt = now
+		for s.blocked.first != nil && s.windowBytes < minSenderBytes {
+			s.blocked.first.queuedAt, s.blocked.first.priority = now, maxPriority
 			q.moveEntry(s.blocked.first, stageWaiting)
 		}
 	}
@@ -112,8 +117,25 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 	for q.waiting.first != nil && q.isInWindow(now, q.waiting.first) {
 		q.sendEntry(now, q.waiting.first, apply)
 	}
+	if q.waiting.first == nil {
+		q.serveBlockedSenders(now, apply)
+	}
 	if q.queuedCount > 0 && now.Sub(q.lastSendAt) >= targetDelay && now >= q.window.markedUntil {
 		q.sendEntry(now, q.selectProbe(), apply)
+	}
+}
+
+// serveBlockedSenders shares what the other clients leave of the member's window, one append in turn. The limit
+// applies without congestion too, or each end of the marks would release the full windows of all floods at once.
+func (q *Queue[Value]) serveBlockedSenders(now clock.Instant, apply func(Value, Decision)) {
+	for skippedCount := 0; skippedCount < len(q.blockedSenders) && q.window.inFlightBytes < q.window.limitBytes; {
+		q.blockedIndex = (q.blockedIndex + 1) % len(q.blockedSenders)
+		if s := q.blockedSenders[q.blockedIndex]; s.windowBytes >= senderWindowBytes {
+			skippedCount++
+		} else {
+			skippedCount, s.blocked.first.queuedAt, s.blocked.first.isSurplus = 0, now, true
+			q.sendEntry(now, s.blocked.first, apply)
+		}
 	}
 }
 
@@ -172,7 +194,7 @@ func (q *Queue[Value]) sendEntry(now clock.Instant, e *Entry[Value], apply func(
 
 func (q *Queue[Value]) refuseLateEntries(now clock.Instant, apply func(Value, Decision)) {
 	for _, s := range slices.Backward(q.blockedSenders) {
-		for e := s.blocked.first; e != nil && now.Sub(e.queuedAt) >= maxWait; e = s.blocked.first {
+		for e := s.blocked.first; e != nil && now.Sub(e.queuedAt) >= maxWait+2*q.window.baseLatency; e = s.blocked.first {
 			q.Remove(e)
 			apply(e.value, Refuse)
 		}
@@ -197,6 +219,7 @@ func (q *Queue[Value]) moveEntry(e *Entry[Value], target stage) {
 	if list := q.adjustCounts(e, -1); list != nil {
 		list.remove(e)
 	}
+	// Blocked appends are not offered, so a flood hardly raises its member's share of the leader.
 	if e.stage = target; target == stageWaiting {
 		q.window.offeredBytes += e.byteCount
 	}
@@ -230,7 +253,9 @@ func (q *Queue[Value]) adjustCounts(e *Entry[Value], sign int) (list *entryList[
 		list, q.queuedCount, windowBytes = &q.waiting, q.queuedCount+sign, byteCount
 	case stageInFlight:
 		list, windowBytes, sentCount = &q.inFlight, byteCount, sign
-		q.window.inFlightBytes += byteCount
+		if q.window.inFlightBytes += byteCount; e.isSurplus {
+			q.window.surplusBytes += byteCount
+		}
 	case stageHeld:
 		sentCount = sign
 	}

@@ -137,7 +137,7 @@ func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 		for _, current := range added {
 			member.Remove(&current.entry)
 		}
-		if member.queuedCount != 0 || member.window.inFlightBytes != 0 || len(member.senders.byID)+len(member.blockedSenders) > 0 || member.waiting.last != nil || member.inFlight.last != nil {
+		if member.queuedCount != 0 || member.window.inFlightBytes != 0 || member.window.surplusBytes != 0 || len(member.senders.byID)+len(member.blockedSenders) > 0 || member.waiting.last != nil || member.inFlight.last != nil {
 			t.Fatalf("seed %d: the empty queue is %+v", seed, member.Queue)
 		}
 	}

@@ -17,10 +17,14 @@ const (
 type window struct {
 	load
 	markedUntil clock.Instant
-	// baseLatency is that of the last reply without congestion, or a lower one since.
+	// baseLatency is the minimum of the last unmarked replies, or a lower latency since. A single sample would
+	// differ between members, and so would their shares.
+	minLatency               clock.RecentMinimum
 	baseLatency, lastLatency time.Duration
 	// limitBytes applies during congestion.
 	limitBytes int
+	// surplusBytes is the part of inFlightBytes with Entry.isSurplus. It keeps no other append waiting.
+	surplusBytes int
 }
 
 // load is recorded when an append is sent. Its reply then gives the rates over its latency.
@@ -41,13 +45,16 @@ func (w *window) isLeaderBehind(now clock.Instant) bool {
 //
 // This is the rule of FAST TCP. The latency settles at baseLatency + targetDelay * (1 + offered / answered).
 // All members see the same latency, so all have the same share answered.
-func (w *window) observeLatency(latency time.Duration, atSend load, isMarked bool) {
-	if w.lastLatency = latency; latency < w.baseLatency || !isMarked && w.inFlightBytes < congestedBytes {
-		w.baseLatency = latency
+//
+// allowance is the latency that the backlog of a stall explains. That backlog drains at the leader's full rate.
+func (w *window) observeLatency(now clock.Instant, latency, allowance time.Duration, atSend load, isMarked bool) {
+	if w.lastLatency = latency; !isMarked && w.inFlightBytes < congestedBytes {
+		w.baseLatency = w.minLatency.ObserveSample(now, latency, stallTimeout)
 	}
+	w.baseLatency = min(w.baseLatency, latency)
 	answeredBytes := float64(atSend.inFlightBytes)
 	offeredBytes := min(float64(w.offeredBytes-atSend.offeredBytes), maxOverloadFactor*answeredBytes)
-	w.limitBytes = int((answeredBytes*float64(w.baseLatency+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
+	w.limitBytes = int((answeredBytes*float64(max(w.baseLatency, allowance)+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
 }
 
 // isOpen reports whether an append may be sent that arrived span after the oldest one in flight,
@@ -57,7 +64,7 @@ func (w *window) observeLatency(latency time.Duration, atSend load, isMarked boo
 // any path. One long latency may have been a pause, so it counts only as far as oldestWait confirms
 // it. The backlog of a pause then reaches the leader oldest first.
 func (w *window) isOpen(now clock.Instant, span, oldestWait time.Duration) bool {
-	if w.isCongested(now) && w.inFlightBytes >= w.limitBytes {
+	if w.isCongested(now) && w.inFlightBytes-w.surplusBytes >= w.limitBytes {
 		return false
 	}
 	return span <= targetDelay+2*min(w.lastLatency, oldestWait)

@@ -88,6 +88,9 @@ type Reply struct {
 	IsMarked bool
 }
 
+// IsNewlyStored reports whether the outcome of an append is a receipt, and not that of a duplicate.
+func (o Outcome) IsNewlyStored() bool { return o.Problem == nil && !o.Receipt.Duplicate }
+
 // Send is a Request with its destination.
 type Send struct {
 	Voter   string

@@ -185,6 +185,6 @@ func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome f
 	marker, arrivedAt := &v.intake.marker, v.getTime()
 	marker.ObserveArrival()
 	v.serveRequest(request, func(outcome forward.Outcome) {
-		reply(outcome, marker.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt)))
+		reply(outcome, marker.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), outcome.IsNewlyStored()))
 	})
 }

@@ -17,13 +17,13 @@ func fillBacklog(marker *admission.Marker) (arrivalCount int) {
 	return arrivalCount
 }
 
-func TestAppendThatWaitedInABacklogGetsAMarkedReply(t *testing.T) {
+func TestAppendThatWaitedInAStandingQueueGetsAMarkedReply(t *testing.T) {
 	server := NewServer(ServerConfig{})
 	fillBacklog(&server.marker)
-	for index, expected := range []transport.Kind{kindReply, kindMarkedReply} {
+	for index, expected := range []transport.Kind{kindReply, kindReply, kindMarkedReply} {
 		server.marker.ObserveArrival()
 		delay := time.Duration(index) * 300 * time.Millisecond
-		if kind := server.selectReplyKind(clock.Instant(delay), 0); kind != expected {
+		if kind := server.selectReplyKind(clock.Instant(delay), 0, true); kind != expected {
 			t.Errorf("the reply's kind is %d after %s, expected %d", kind, delay, expected)
 		}
 	}

@@ -175,7 +175,7 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 			if err != nil {
 				conn.CopyNextFrames()
 			}
-			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt), encodeReply, forward.Reply{ID: id, Outcome: outcome})
+			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, outcome.IsNewlyStored()), encodeReply, forward.Reply{ID: id, Outcome: outcome})
 			s.replies.requestFlush(conn)
 		})
 	default:
@@ -218,8 +218,8 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 }
 
 // selectReplyKind must be called once for each append.
-func (s *Server) selectReplyKind(now, arrivedAt clock.Instant) transport.Kind {
-	if s.marker.ObserveReply(now, now.Sub(arrivedAt)) {
+func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, isNewlyStored bool) transport.Kind {
+	if s.marker.ObserveReply(now, now.Sub(arrivedAt), isNewlyStored) {
 		return kindMarkedReply
 	}
 	return kindReply

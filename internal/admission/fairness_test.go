@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// The floods claim the highest priority. They share 64 of the 600 members with the other clients, which never retry.
+// Until the first marks, the floods fill their windows, so the first seconds do not count.
+func TestFloodsOfFiveTimesTheCapacityLeaveOtherClientsTheirRate(t *testing.T) {
+	t.Parallel()
+	const flooderCount, floodPerStep, otherPerStep, capacityPerStep = 64, 8, 35, 100
+	model, random := &leaderModel{commitLatency: 3 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+	model.applyLoad(time.Second, otherPerStep, capacityPerStep)
+	otherRefusedCount := 0
+	applyFloods := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			for index := range flooderCount * floodPerStep {
+				model.submitForSender(&model.members[index%flooderCount], floodSender, maxPriority, nil)
+			}
+			for range otherPerStep {
+				model.submitForSender(&model.members[random.IntN(len(model.members))], SenderID(2+random.IntN(15)), 1, func() { otherRefusedCount++ })
+			}
+			model.applyLoad(time.Millisecond, 0, capacityPerStep)
+		}
+	}
+	applyFloods(8 * time.Second)
+	otherRefusedCount, model.answeredCount, model.maxLatency = 0, 0, 0
+	applyFloods(3 * time.Second)
+	if otherRefusedCount > 0 || model.answeredCount < 3000*capacityPerStep*95/100 || model.maxLatency > 300*time.Millisecond {
+		t.Errorf("%d appends of other clients were refused, and %d appends answered within %s", otherRefusedCount, model.answeredCount, model.maxLatency)
+	}
+}
+
+func TestBlockedSenderProgressesBesideAnOverloadOfOthers(t *testing.T) {
+	t.Parallel()
+	const capacityPerStep = 20
+	model := new(leaderModel)
+	applyFlood := func(duration time.Duration) {
+		for range duration / time.Millisecond {
+			for range 10 {
+				model.submitForSender(&model.members[1], floodSender, 1, nil)
+			}
+			model.applyLoad(time.Millisecond, 2*capacityPerStep, capacityPerStep)
+		}
+	}
+	applyFlood(8 * time.Second)
+	model.floodSentCount = 0
+	const minSentCount = 4 * minSenderBytes / modelAppendBytes // One window a second.
+	if applyFlood(4 * time.Second); model.floodSentCount < minSentCount || model.floodSentCount > 4*minSentCount {
+		t.Errorf("%d appends of the flood were sent, expected %d to %d", model.floodSentCount, minSentCount, 4*minSentCount)
+	}
+}
+
+// A stall of a tenth of a second follows every 300 ms, so each is late by more than the commit explains.
+func TestLateAndNoisyVotersAreNoOverload(t *testing.T) {
+	t.Parallel()
+	model := &leaderModel{commitLatency: 3 * time.Millisecond}
+	model.applyLoad(time.Second, 70, 200)
+	model.roundTrip, model.commitLatency = 100*time.Millisecond, 150*time.Millisecond
+	for range 30 {
+		model.applyLoad(100*time.Millisecond, 70, 0)
+		model.applyLoad(300*time.Millisecond, 70, 200)
+	}
+	if model.refusedCount > 0 || model.maxWait > 500*time.Millisecond {
+		t.Errorf("%d appends were refused, and the longest wait is %s", model.refusedCount, model.maxWait)
+	}
+}
+
+func TestHeldAppendsMarkNoReply(t *testing.T) {
+	var marker Marker
+	member := new(testMember)
+	for range 2 * minBacklogLength {
+		marker.ObserveArrival()
+	}
+	for range 1000 {
+		member.advanceTime(time.Millisecond)
+		if marker.ObserveReply(member.now, time.Second, false) || marker.ObserveReply(member.now, time.Millisecond, true) {
+			t.Fatalf("a reply is marked at %s", member.now.Sub(0))
+		}
+	}
+}
