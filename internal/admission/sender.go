@@ -1,11 +1,22 @@
 package admission
 
-import "github.com/quorlog/quorlog/internal/capacity"
+import (
+	"cmp"
+	"os"
+	"strconv"
+
+	"github.com/quorlog/quorlog/internal/capacity"
+)
+
+var senderWindowBytes = func() int {
+	kibibytes, _ := strconv.Atoi(os.Getenv("EXPERIMENT_SENDER_KIB"))
+	return cmp.Or(kibibytes<<10, defaultSenderWindowBytes)
+}()
 
 const (
 	// senderWindowBytes bounds what one client puts in front of the others' appends. It equals the default
 	// window of a client.Producer. A client that exceeds it is blocked, and yields to all that do not.
-	senderWindowBytes = 2 << 20
+	defaultSenderWindowBytes = 2 << 20
 	// minSenderBytes of a blocked client keep their turn, so that it does not starve.
 	minSenderBytes = 16 << 10
 )

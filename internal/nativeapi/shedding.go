@@ -1,6 +1,7 @@
 package nativeapi
 
 import (
+	"os"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
@@ -20,6 +21,8 @@ const (
 	// stop while a machine is suspended.
 	transitWindow = 30 * time.Second
 )
+
+var removedMechanism = os.Getenv("EXPERIMENT_WITHOUT")
 
 var encodedStaleRefusal = func() []byte {
 	var encoder wire.Encoder
@@ -48,7 +51,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 		c.flushRefusals()
 	}
 	header, hasSendTime := native.PeekAppend(frame)
-	if !hasSendTime {
+	if !hasSendTime || removedMechanism == "shedding" {
 		return false
 	}
 	now := clock.Now()
@@ -59,10 +62,10 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 		c.delayMeter = queueDelayMeter{}
 	}
 	isFlooded := c.bufferedFrameCount >= floodFrameCount && delay > header.Timeout/2
-	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
+	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && removedMechanism != "probe" && !budget.IsCPUSaturated(now) {
 		return false
 	}
-	if delay <= header.Timeout && processLateAllowance.admitAppend(now) {
+	if removedMechanism != "allowance" && delay <= header.Timeout && processLateAllowance.admitAppend(now) {
 		return false
 	}
 	budget.CPURefusalCount.Add(1)
