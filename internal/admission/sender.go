@@ -1,22 +1,11 @@
 package admission
 
-import (
-	"cmp"
-	"os"
-	"strconv"
-
-	"github.com/quorlog/quorlog/internal/capacity"
-)
-
-var senderWindowBytes = func() int {
-	kibibytes, _ := strconv.Atoi(os.Getenv("EXPERIMENT_SENDER_KIB"))
-	return cmp.Or(kibibytes<<10, defaultSenderWindowBytes)
-}()
+import "github.com/quorlog/quorlog/internal/capacity"
 
 const (
 	// senderWindowBytes bounds what one client puts in front of the others' appends. It equals the default
 	// window of a client.Producer. A client that exceeds it is blocked, and yields to all that do not.
-	defaultSenderWindowBytes = 2 << 20
+	senderWindowBytes = 2 << 20
 	// minSenderBytes of a blocked client keep their turn, so that it does not starve.
 	minSenderBytes = 16 << 10
 )

@@ -1,7 +1,6 @@
 package nativeapi
 
 import (
-	"os"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
@@ -21,8 +20,6 @@ const (
 	// stop while a machine is suspended.
 	transitWindow = 30 * time.Second
 )
-
-var removedMechanism = os.Getenv("EXPERIMENT_WITHOUT")
 
 var encodedStaleRefusal = func() []byte {
 	var encoder wire.Encoder
@@ -51,7 +48,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 		c.flushRefusals()
 	}
 	header, hasSendTime := native.PeekAppend(frame)
-	if !hasSendTime || removedMechanism == "shedding" {
+	if !hasSendTime {
 		return false
 	}
 	now := clock.Now()
@@ -62,10 +59,10 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 		c.delayMeter = queueDelayMeter{}
 	}
 	isFlooded := c.bufferedFrameCount >= floodFrameCount && delay > header.Timeout/2
-	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && removedMechanism != "probe" && !budget.IsCPUSaturated(now) {
+	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
 		return false
 	}
-	if removedMechanism != "allowance" && delay <= header.Timeout && processLateAllowance.admitAppend(now) {
+	if delay <= header.Timeout && processLateAllowance.admitAppend(now) {
 		return false
 	}
 	budget.CPURefusalCount.Add(1)
