@@ -24,8 +24,13 @@ func prefaultHeap(startAddress uintptr, advisedBytes, leadBytes, permanentBytes 
 		metrics.Read(objects)
 		targetBytes := min(int(objects[0].Value.Uint64())-permanentBytes+leadBytes, advisedBytes)
 		for ; residentBytes < targetBytes; residentBytes += prefaultStepBytes {
-			// The call changes no contents. It is advisory, and kernels before 5.14 reject it.
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, startAddress+uintptr(residentBytes), prefaultStepBytes, unix.MADV_POPULATE_WRITE)
+			prefaultStep(startAddress + uintptr(residentBytes))
 		}
 	}
+}
+
+// prefaultStep makes prefaultStepBytes at address resident, and changes no contents.
+// It is advisory, and kernels before 5.14 reject it.
+func prefaultStep(address uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, prefaultStepBytes, unix.MADV_POPULATE_WRITE)
 }

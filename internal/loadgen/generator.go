@@ -52,7 +52,7 @@ type Generator struct {
 	digests     digestCache
 	// connectDuration is the time that all producers took to connect. It is final once clients have ended.
 	connectDuration time.Duration
-	// heapBallast is never accessed. It spaces out garbage collections; see allocateBallast.
+	// heapBallast is never accessed. It spaces out garbage collections; see reserveHeap.
 	heapBallast []byte
 
 	// senders are the goroutines that end once the load has drained, and clients those that end with ctx.
@@ -112,6 +112,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g.selectServers(ctx)
+	g.reserveHeap()
 	if err := g.createShards(); err != nil {
 		closeShards(g.shards)
 		return nil, err
@@ -120,7 +121,6 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	for _, voter := range g.topology[service.RoleVoter] {
 		g.clients.Go(func() { g.watchVoter(voter.Address) })
 	}
-	g.allocateBallast()
 	g.startTails()
 	if config.ConnectsUnderLoad {
 		g.startLoad()

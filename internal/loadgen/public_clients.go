@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
@@ -16,18 +15,32 @@ import (
 const (
 	// configuredServerCount is the length of a public client's list of servers.
 	configuredServerCount = 3
-	// maxIdleCallerCount exceeds the calls that a shard has in flight without a fault.
-	maxIdleCallerCount = 512
+	// minCallLimit exceeds the calls that a shard has in flight without a fault.
+	minCallLimit = 512
 	// maxInFlightLoad bounds a shard's calls in flight, as a duration of its load. It exceeds the longest tolerated pause of a leader.
 	maxInFlightLoad = 1500 * time.Millisecond
 )
 
 // callerPool runs the blocking calls of a shard's public clients. It reuses goroutines, because a
-// new one grows its stack several times on the way through TLS to the socket.
+// new one grows its stack several times on the way through TLS to the socket. The shard's mutex guards it.
 type callerPool struct {
-	operations chan operation
-	idleCount  atomic.Int32
-	callCount  atomic.Int64
+	// idleCallers is a stack, so that a call gets the goroutine whose memory is most likely to be cached.
+	idleCallers []chan operation
+	callCount   int
+}
+
+// takeCaller returns the input of an idle goroutine, or nil if the call needs a new one.
+func (p *callerPool) takeCaller() (input chan operation) {
+	p.callCount++
+	if last := len(p.idleCallers) - 1; last >= 0 {
+		input, p.idleCallers = p.idleCallers[last], p.idleCallers[:last]
+	}
+	return input
+}
+
+func (p *callerPool) releaseCaller(input chan operation) {
+	p.callCount--
+	p.idleCallers = append(p.idleCallers, input)
 }
 
 // createClients gives each producer of s a Go client with default settings. Its servers are the
@@ -63,30 +76,36 @@ func (p *producer) connectClient() {
 // runClients is run for a shard of public clients. It starts each call at its arrival, whether
 // or not earlier ones have returned. Beyond maxInFlightLoad, arrivals wait in the backlog, which counts as latency.
 func (s *shard) runClients() {
-	pool := &callerPool{operations: make(chan operation)}
-	defer close(pool.operations)
+	var pool callerPool
 	var due []operation
-	maxCallCount := maxIdleCallerCount + int(s.getRate()*maxInFlightLoad.Seconds())
+	var inputs []chan operation
+	maxCallCount := minCallLimit + int(s.getRate()*maxInFlightLoad.Seconds())
 	for isDone := false; !isDone; {
 		s.mutex.Lock()
 		now, endTime := clock.Now(), s.generator.getEndTime()
 		s.admitDueOperations(now, endTime)
-		due = s.takeBacklog(due[:0], maxCallCount-int(pool.callCount.Load()), now)
-		pool.callCount.Add(int64(len(due)))
+		due = s.takeBacklog(due[:0], maxCallCount-pool.callCount, now)
+		inputs = inputs[:0]
+		for range due {
+			inputs = append(inputs, pool.takeCaller())
+		}
 		isDone = now >= endTime && s.openCount == 0
 		s.mutex.Unlock()
-		for _, current := range due {
-			select {
-			case pool.operations <- current:
-			default:
-				go s.runCaller(pool, current)
+		for i, input := range inputs {
+			if input == nil {
+				input = make(chan operation, 1)
+				go s.runCaller(&pool, input)
 			}
+			input <- due[i]
 		}
 		wakeTime := now.Add(maxSleep)
 		if s.nextArrival < endTime {
 			wakeTime = min(wakeTime, max(s.nextArrival, now.Add(minStepInterval)))
 		}
 		time.Sleep(wakeTime.Sub(clock.Now()))
+	}
+	for _, input := range pool.idleCallers {
+		close(input)
 	}
 }
 
@@ -106,14 +125,14 @@ func (s *shard) takeBacklog(due []operation, maxCount int, now clock.Instant) []
 	return due
 }
 
-func (s *shard) runCaller(pool *callerPool, current operation) {
+func (s *shard) runCaller(pool *callerPool, input chan operation) {
 	var buffer eventBuffer
-	for isOpen := true; isOpen; pool.idleCount.Add(-1) {
-		s.finishCall(current, s.callClient(current, &buffer))
-		pool.callCount.Add(-1)
-		if isOpen = pool.idleCount.Add(1) <= maxIdleCallerCount; isOpen {
-			current, isOpen = <-pool.operations
-		}
+	for current := range input {
+		attempt := s.callClient(current, &buffer)
+		s.mutex.Lock()
+		s.finishCallLocked(current, attempt)
+		pool.releaseCaller(input)
+		s.mutex.Unlock()
 	}
 }
 
@@ -129,10 +148,8 @@ func (s *shard) callClient(current operation, buffer *eventBuffer) history.Attem
 	return attempt
 }
 
-// finishCall completes the operation. It is not retried, so that every error of a default client is a failure.
-func (s *shard) finishCall(current operation, attempt history.Attempt) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// finishCallLocked completes the operation. It is not retried, so that every error of a default client is a failure.
+func (s *shard) finishCallLocked(current operation, attempt history.Attempt) {
 	s.recordSendDelay(current, attempt.Start)
 	if s.recordAttempt(current, attempt) {
 		s.completeOperation(current, infiniteLatency)
