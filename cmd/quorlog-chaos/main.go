@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/chaos/netfault"
 )
 
 func main() {
@@ -24,6 +25,9 @@ func main() {
 func runProgram() error {
 	if fsyncfault.IsWrapper() {
 		return fsyncfault.ExecWrappedCommand()
+	}
+	if netfault.IsDelayProcess() {
+		return netfault.RunDelayProcess()
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()

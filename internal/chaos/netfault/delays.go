@@ -48,11 +48,11 @@ func (n *Network) closeUnusedLines(delays []Delay) (err error) {
 		if !slices.ContainsFunc(delays, func(delay Delay) bool { return delay.Latency == latency }) {
 			delete(n.delayLines, latency)
 			err = errors.Join(err, line.close())
-			n.lostPacketCount += int(line.lostPacketCount.Load())
+			n.lostPacketCount += line.lostPacketCount
 		}
 	}
 	return err
 }
 
-// CountLostPackets returns how many packets the ended delays lost because this process did not read them in time.
+// CountLostPackets returns how many packets the ended delays lost because their processes did not read them in time.
 func (n *Network) CountLostPackets() int { return n.lostPacketCount }

@@ -24,6 +24,12 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if IsDelayProcess() {
+		if err := RunDelayProcess(); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if !sandbox.IsInside() {
 		var exitCode int
 		if exitCode, sandboxError = sandbox.RunSelf(context.Background()); sandboxError == nil {
