@@ -46,9 +46,9 @@ func keepMembersAlive(original fault) fault {
 	return original
 }
 
-// vanishMembers kills members whose kernel can no longer report that, as when their hosts lose power.
+// vanishMembers stops members whose kernel can no longer report that, as when their hosts lose power.
 func vanishMembers(members selector) step {
-	return chainSteps(injectFault(disconnect, members), injectFault(kill, members))
+	return chainSteps(injectFault(disconnect, members), injectFault(halt, members))
 }
 
 // delayOutgoing holds each packet that a member sends to another host or to a client.

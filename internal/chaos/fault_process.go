@@ -24,6 +24,9 @@ var (
 		// The other threads run on until the one that receives SIGSTOP is scheduled.
 		onsetDelay: 200 * time.Millisecond,
 	}
+	// halt is kill for disconnected members. It frees their memory only on healing, because that takes CPU time from the survivors.
+	halt = fault{name: "halt", start: pause.start, stop: callCluster((*localcluster.Cluster).Restart), isDisabling: true, endsProcess: true, onsetDelay: pause.onsetDelay}
+
 	stallFsync = fault{name: "stall fsync", start: setFsyncMode(fsyncfault.Stall), stop: setFsyncMode(fsyncfault.Pass), isDisabling: true}
 	// failFsync permits the member to exit. Healing restarts it in any case, as an operator would.
 	failFsync = fault{

@@ -51,6 +51,9 @@ type Config struct {
 	// It is off because it needs nice and chrt, and delays gateways' pings and handshakes. Turn it on when
 	// Go clients at peak load saturate the machine; see journal/waits-at-peak-load.md.
 	HasLowPriorityGateways bool
+	// HealsWithoutLoad ends the load with the steps, which shortens a run at peak load by 3 to 30 s. It is off because
+	// the recovery is then not tested under load. Turn it on to repeat measurements; see journal/waits-at-peak-load.md.
+	HealsWithoutLoad bool
 	// IsSecure runs the cluster with TLS and tokens.
 	IsSecure bool
 	// Seed determines the workload and the random choices of faults, but not the timing of processes.
@@ -166,6 +169,9 @@ func (r *run) executeScenario(interruption context.Context) {
 	if interruption.Err() != nil {
 		return
 	}
+	if r.config.HealsWithoutLoad {
+		r.load.StopLoad()
+	}
 	r.addFailure(healMembers(selectRemainingMembers)(r))
 	if err == nil && !r.scenario.losesLog {
 		r.addStepFailure(chainSteps(expectRecovery, chainSteps(r.scenario.finalSteps...))(r))
@@ -222,7 +228,11 @@ func selectRemainingVoters(r *run) []string { return subtractNames(r.voterNames,
 // expectRecovery requires that the healed cluster commits under load, and that its members
 // serve the whole log.
 func expectRecovery(r *run) error {
-	if err := chainSteps(expectProgress, expectReadyCluster, expectProgress)(r); err != nil {
+	recovery := chainSteps(expectProgress, expectReadyCluster, expectProgress)
+	if r.config.HealsWithoutLoad {
+		recovery = expectReadyCluster
+	}
+	if err := recovery(r); err != nil {
 		return err
 	}
 	r.load.StopLoad()
