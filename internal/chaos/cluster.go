@@ -60,6 +60,7 @@ func (r *run) planCluster() localcluster.Config {
 		Executable: r.config.Executable, Directory: r.directory,
 		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount, VoterLimits: r.config.VoterLimits,
 		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, IsSecure: r.config.IsSecure, Archive: r.planArchive(),
+		FollowersPerHost: r.scenario.followersPerHost,
 	}
 	if r.scenario.hasLaggingVoter {
 		config.DeferredNames = []string{laggingVoterName}

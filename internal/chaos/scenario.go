@@ -52,6 +52,8 @@ type Scenario struct {
 	usesRelays bool
 	// hasSharedHosts gives the gateways of each of up to hostCount hosts one IP address.
 	hasSharedHosts bool
+	// followersPerHost consecutive followers share one IP address. The default is 1.
+	followersPerHost int
 	// usesClients sends the load through Go clients with default settings, unless Config.Protocol is set.
 	usesClients bool
 	// hasFsyncFaults must be set beside usesClients if a step stalls or fails fsync.

@@ -125,7 +125,30 @@ var parentFaultScenarios = []Scenario{
 	newParentScenario("follower-parent-late", "sends 300 ms late", injectFault(delayOutgoing(gatewayDelay), firstFollower)),
 	newParentScenario("follower-parent-killed", "is killed", injectFault(kill, firstFollower)),
 	newParentScenario("follower-parent-vanishes", "dies, and no packet reports it", vanishMembers(firstFollower)),
+	{
+		Name:             "follower-host-paused",
+		Description:      "One of 15 hosts with two followers is paused, and it feeds other hosts. Packets to and from followers take 2 to 6 ms.",
+		Targets:          []Target{noFailedAppend, noElection, unchangedLag},
+		minFollowerCount: 30,
+		followersPerHost: 2,
+		setupSteps:       []step{injectFault(delayFollowerLinks, selectFraction(service.RoleFollower, 1)), sleepFor(settlingDuration)},
+		steps:            []step{measureLag("", firstFollowerHost, injectFault(pause, firstFollowerHost), sleepFor(settlingDuration))},
+	},
 }
+
+var firstFollowerHost = selectHosts(firstFollower)
+
+// delayFollowerLinks delays what the selected members exchange with each other across hosts, and with the voters.
+var delayFollowerLinks = fault{name: "delay links", keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+	latency := netfault.Latency{Minimum: 2 * time.Millisecond, Jitter: 4 * time.Millisecond}
+	hosts, voters := slices.Compact(r.listIPs(names)), r.listIPs(allVoters(r))
+	conditions.Delays = []netfault.Delay{{Sources: voters, Destinations: hosts, Latency: latency}}
+	for index := range hosts {
+		others := slices.Concat(hosts[:index], hosts[index+1:], voters)
+		conditions.Delays = append(conditions.Delays, netfault.Delay{Sources: hosts[index : index+1], Destinations: others, Latency: latency})
+	}
+	return conditions
+}}
 
 var (
 	pauseFirstLeader  = chainSteps(injectFor(toleratedPause, pause, firstLeader), sleepFor(adaptationDuration))

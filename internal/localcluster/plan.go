@@ -52,8 +52,8 @@ type Config struct {
 	// HasDistinctIPs gives each member its own loopback IP, for firewall rules to match.
 	// Clusters with different ports get different IPs.
 	HasDistinctIPs bool
-	// GatewaysPerHost, with HasDistinctIPs, makes so many consecutive gateways share one IP. The default is 1.
-	GatewaysPerHost int
+	// FollowersPerHost and GatewaysPerHost, with HasDistinctIPs, make so many consecutive members of that role share one IP. The default is 1.
+	FollowersPerHost, GatewaysPerHost int
 	// Archive is for every voter. Start creates it if it is a directory.
 	Archive archive.Options
 	// IsSecure gives every member credentials.
@@ -93,6 +93,9 @@ func (c Config) getAddress(index int) netip.AddrPort {
 	ip := [4]byte{127, 0, 0, 1}
 	if c.HasDistinctIPs {
 		indexInHost := max(0, index-c.VoterCount-c.FollowerCount) % max(1, c.GatewaysPerHost)
+		if followerIndex := index - c.VoterCount; followerIndex >= 0 && followerIndex < c.FollowerCount {
+			indexInHost = followerIndex % max(1, c.FollowersPerHost)
+		}
 		hostPort := port - uint16(portsPerPair*indexInHost)
 		ip = [4]byte{127, 1, byte(hostPort >> 8), byte(hostPort)}
 	}
