@@ -27,7 +27,7 @@ const (
 	quietRate = 3000
 )
 
-// backlogCluster has voters with two threads. Neighbours use gateway-1, and the quiet producer gateway-2.
+// backlogCluster has two gateways. Neighbours use gateway-1, and the quiet producer gateway-2.
 type backlogCluster struct {
 	kafkaCluster
 	events [][]byte
@@ -35,8 +35,8 @@ type backlogCluster struct {
 	eventCount atomic.Int64
 }
 
-func startBacklogCluster(b *testing.B, hasArchive bool) *backlogCluster {
-	flags := []string{"--threads", "2", "--index-memory", "8MiB", "--tail-size", "8MiB"}
+func startBacklogCluster(b *testing.B, voterThreadCount int, hasArchive bool) *backlogCluster {
+	flags := []string{"--threads", fmt.Sprint(voterThreadCount), "--index-memory", "8MiB", "--tail-size", "8MiB"}
 	if hasArchive {
 		flags = append(flags, "--archive", b.TempDir(), "--local-window", "16MiB", "--archive-interval", "500ms")
 	}
@@ -170,15 +170,17 @@ func (c *backlogCluster) compareLatency(workerCount int, work func(context.Conte
 	}
 }
 
+func (c *backlogCluster) measureResendsAlone(b *testing.B) {
+	time.Sleep(time.Second) // The log counts as idle after that.
+	c.runNeighbour(b, 10, c.resendInRandomOrder, func() { time.Sleep(3 * time.Second) })
+}
+
 // BenchmarkBacklogNeighbour measures a producer's p99 beside one client that resends, scans or
 // uploads a backlog. Run it with -benchtime 1x.
 func BenchmarkBacklogNeighbour(b *testing.B) {
 	b.Run("local", func(b *testing.B) {
-		c := startBacklogCluster(b, false)
-		b.Run("resends-alone", func(b *testing.B) {
-			time.Sleep(time.Second) // The log counts as idle after that.
-			c.runNeighbour(b, 10, c.resendInRandomOrder, func() { time.Sleep(3 * time.Second) })
-		})
+		c := startBacklogCluster(b, 2, false)
+		b.Run("resends-alone", c.measureResendsAlone)
 		b.Run("scans", c.compareLatency(16, c.scanOnLeader))
 		b.Run("resends", c.compareLatency(10, c.resendInRandomOrder))
 		b.Run("kafka-consumer", c.compareLatency(1, c.consumeWithKafka))
@@ -188,7 +190,16 @@ func BenchmarkBacklogNeighbour(b *testing.B) {
 		b.Run("slow-sender", c.compareLatency(256, c.sendSlowly))
 	})
 	b.Run("archived", func(b *testing.B) {
-		c := startBacklogCluster(b, true)
+		c := startBacklogCluster(b, 2, true)
+		b.Run("resends", c.compareLatency(10, c.resendEveryHundredth))
+	})
+	b.Run("local-8-threads", func(b *testing.B) {
+		c := startBacklogCluster(b, 8, false)
+		b.Run("resends-alone", c.measureResendsAlone)
+		b.Run("resends", c.compareLatency(10, c.resendInRandomOrder))
+	})
+	b.Run("archived-8-threads", func(b *testing.B) {
+		c := startBacklogCluster(b, 8, true)
 		b.Run("resends", c.compareLatency(10, c.resendEveryHundredth))
 	})
 }
