@@ -12,9 +12,19 @@ import (
 
 const treeTick = 2 * time.Millisecond
 
-// treeModel is five voters, thirty followers on six hosts and three gateways in virtual time. The
+// treeNetwork describes the followers' hosts.
+type treeNetwork struct {
+	hostCount int
+	// jitter bounds the random delay of a frame between hosts.
+	jitter time.Duration
+	// feedSetup is added to the handshake of a feed that replaces a parent.
+	feedSetup time.Duration
+}
+
+// treeModel is five voters, thirty followers and three gateways in virtual time. The
 // leader commits one batch in each tick, and failed members stay in every view.
 type treeModel struct {
+	treeNetwork
 	now      clock.Instant
 	random   *rand.Rand
 	topology Topology
@@ -59,11 +69,13 @@ type treeFrame struct {
 	hasBatches  bool
 }
 
-// startTree returns a model whose tree has formed.
-func startTree() *treeModel {
-	m := &treeModel{random: rand.New(rand.NewPCG(1, 0)), byName: map[string]*treeMember{}, commitTimes: []clock.Instant{0}}
+// startTree returns a model on six hosts whose tree has formed.
+func startTree() *treeModel { return startTreeOn(treeNetwork{hostCount: 6}, 1) }
+
+func startTreeOn(network treeNetwork, seed uint64) *treeModel {
+	m := &treeModel{treeNetwork: network, random: rand.New(rand.NewPCG(seed, 0)), byName: map[string]*treeMember{}, commitTimes: []clock.Instant{0}}
 	m.topology = Topology{Leader: "v00", Voters: buildEndpoints("v", 5), Followers: buildEndpoints("f", 30)}
-	assignHosts(m.topology.Followers, 6)
+	assignHosts(m.topology.Followers, network.hostCount)
 	for i := range m.topology.Voters {
 		m.topology.Voters[i].Address = m.topology.Voters[i].Name + ":7400"
 	}
@@ -128,7 +140,7 @@ func (m *treeModel) runFor(duration time.Duration) {
 func (m *treeModel) stepMember(member *treeMember) {
 	mustSelect := m.now >= member.selection.Deadline
 	for _, stream := range member.streams {
-		m.sendFrame(stream)
+		m.sendFrame(stream, member)
 		for ; !member.isPaused && len(stream.frames) > 0 && stream.frames[0].arrivalTime <= m.now; stream.frames = stream.frames[1:] {
 			frame := stream.frames[0]
 			if frame.hasBatches {
@@ -168,6 +180,9 @@ func (m *treeModel) applySelection(member *treeMember, selection Selection) {
 			})
 			if i == 1 {
 				m.candidateCount++
+				if selection.Parent.ID != 0 {
+					streams[len(streams)-1].sendTime = m.now.Add(2*treeTick + m.feedSetup)
+				}
 			}
 			if subscription.Source.Name == m.topology.Leader {
 				m.leaderRequestCount++
@@ -177,13 +192,16 @@ func (m *treeModel) applySelection(member *treeMember, selection Selection) {
 	member.selection, member.streams = selection, streams
 }
 
-func (m *treeModel) sendFrame(stream *treeStream) {
+func (m *treeModel) sendFrame(stream *treeStream, receiver *treeMember) {
 	source := stream.source
 	hasNews := source.TipIndex > stream.sentIndex
 	if source.isPaused || m.now < stream.sendTime || stream.isOpen && !hasNews && m.now < stream.noticeTime {
 		return
 	}
 	frame := treeFrame{arrivalTime: m.now.Add(treeTick + source.sendDelay), index: source.TipIndex, hasBatches: stream.isOpen && hasNews && !stream.isWatch}
+	if m.jitter > 0 && source.GetHost() != receiver.GetHost() {
+		frame.arrivalTime = frame.arrivalTime.Add(time.Duration(m.random.Int64N(int64(m.jitter))))
+	}
 	if m.random.Float64() < source.lossRate {
 		frame.arrivalTime = frame.arrivalTime.Add(200 * time.Millisecond)
 	}
