@@ -58,7 +58,7 @@ func (s *ParentSelector) findHedge(now clock.Instant) (source *alternative, requ
 	overdue := lagTarget{index: s.tipIndex, time: s.parent.frameTime.Add(IdleNoticeDelay)}
 	isLate := s.hasElapsed(now, s.getSilenceDeadline())
 	for _, watched := range s.alternatives {
-		if s.hasElapsed(now, watched.memberLag.getDeadline(s.getLagTimeout())) && (!isLate || watched.memberLag.pending.time < overdue.time) {
+		if s.hasElapsed(now, watched.memberLag.getDeadline(s.getLagTimeout(now))) && (!isLate || watched.memberLag.pending.time < overdue.time) {
 			overdue, isLate = watched.memberLag.pending, true
 		}
 	}
@@ -68,7 +68,7 @@ func (s *ParentSelector) findHedge(now clock.Instant) (source *alternative, requ
 		})
 	}
 	if source != nil {
-		if !s.hedgeBudget.TryHedge(&s.lagModel, now.Sub(overdue.time)-s.parent.allowance) && now.Sub(s.parent.frameTime) < failedSilence {
+		if !s.hedgeBudget.TryHedge(&s.lagModel, now.Sub(overdue.time)-s.getAllowance(now)) && now.Sub(s.parent.frameTime) < failedSilence {
 			s.deadline = min(s.deadline, now.Add(budgetInterval))
 			return nil, 0
 		}

@@ -20,7 +20,7 @@ const (
 
 	maxParentLag = 90 * time.Millisecond
 	// relayAllowance is added to the timeout for a parent that is a follower, so that it replaces
-	// its own bad parent before its children leave.
+	// its own bad parent before its children leave. It lapses if the parent's idle notice is late.
 	relayAllowance = 50 * time.Millisecond
 	// commitAllowance is added for an index from the leader, which the other voters learn later.
 	commitAllowance = 150 * time.Millisecond
@@ -133,7 +133,8 @@ func (s *ParentSelector) SelectSubscriptions(now clock.Instant, topology Topolog
 		}
 		s.ObserveFailure(now, s.candidate.ID)
 	}
-	commitDeadline := s.commitLag.getDeadline(s.getLagTimeout() + commitAllowance)
+	s.hasElapsed(now, s.getAllowanceDeadline()) // The lag timeouts shorten then.
+	commitDeadline := s.commitLag.getDeadline(s.getLagTimeout(now) + commitAllowance)
 	if progress.ConfirmTime < commitDeadline {
 		s.reconfirmTime = clock.Never
 	} else {
@@ -205,15 +206,36 @@ func (s *ParentSelector) findFirst(isMatch func(*alternative) bool) *alternative
 	return nil
 }
 
-func (s *ParentSelector) getLagTimeout() time.Duration {
-	return s.lagModel.GetTimeout() + s.parent.allowance
+// getAllowance returns 0 for a silent parent. One that waits for its own parent sends an idle notice.
+func (s *ParentSelector) getAllowance(now clock.Instant) time.Duration {
+	if now >= s.getAllowanceDeadline() {
+		return 0
+	}
+	return s.parent.allowance
+}
+
+func (s *ParentSelector) getLagTimeout(now clock.Instant) time.Duration {
+	return s.lagModel.GetTimeout() + s.getAllowance(now)
+}
+
+// getAllowanceDeadline is no later than getSilenceDeadline.
+func (s *ParentSelector) getAllowanceDeadline() clock.Instant {
+	if s.parent.allowance == 0 {
+		return s.getSilenceDeadline()
+	}
+	return s.getNoticeDeadline(s.lagModel.GetTimeout() / 2)
 }
 
 func (s *ParentSelector) getSilenceDeadline() clock.Instant {
+	return s.getNoticeDeadline(s.lagModel.GetTimeout())
+}
+
+// getNoticeDeadline returns when the parent's idle notice is late by delay, or clock.Never if it owes none.
+func (s *ParentSelector) getNoticeDeadline(delay time.Duration) clock.Instant {
 	if s.parent.ID == 0 || s.parent.isIdle {
 		return clock.Never
 	}
-	return s.parent.frameTime.Add(IdleNoticeDelay + s.getLagTimeout())
+	return s.parent.frameTime.Add(IdleNoticeDelay + delay)
 }
 
 // getCandidateDeadline allows for two connections: the feed, and the proof of its history.
@@ -258,7 +280,7 @@ func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex,
 	}
 	mustSelect = mustSelect || now >= s.getSilenceDeadline()
 	s.parent.frameTime, s.parent.isIdle = now, !hasBatches
-	return mustSelect || s.getSilenceDeadline() < s.deadline
+	return mustSelect || s.getAllowanceDeadline() < s.deadline
 }
 
 func (s *ParentSelector) observeReport(now clock.Instant, id uint64, sourceIndex event.Index) (mustSelect bool) {
@@ -274,7 +296,7 @@ func (s *ParentSelector) observeReport(now clock.Instant, id uint64, sourceIndex
 	if source.observeReport(now, sourceIndex); !isFirst && sourceIndex <= s.tipIndex && source.isPunctual {
 		s.lagModel.Observe(0)
 	}
-	lagDeadline := source.memberLag.getDeadline(s.getLagTimeout())
+	lagDeadline := source.memberLag.getDeadline(s.getLagTimeout(now))
 	return isFirst || source.isCurrent(now) != wasCurrent || s.candidate.ID == 0 && lagDeadline < s.deadline
 }
 
