@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -29,26 +30,33 @@ const (
 func (l *Log) ServeFeed(conn *transport.Conn) {
 	conn.SetReceiveDeadline(time.Now().Add(peerTimeout))
 	frame, err := conn.Receive()
-	var childTip event.Tip
-	if err == nil && frame.Kind == kindSubscribe {
-		childTip, _, err = decodeFeedFrame(frame)
+	conn.SetReceiveDeadline(time.Time{})
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer conn.Close()
+	if err == nil && frame.Kind == kindWatch {
+		ctx, cancel := context.WithCancel(conn.Context())
+		goroutines.Go(func() {
+			if l.reportPositions(ctx, conn); ctx.Err() == nil {
+				conn.Close()
+			}
+		})
+		frame, err = conn.Receive()
+		cancel()
+		goroutines.Wait()
 	}
-	if err != nil || frame.Kind != kindSubscribe && frame.Kind != kindWatch {
+	if err != nil || frame.Kind != kindSubscribe {
 		return
 	}
-	conn.SetReceiveDeadline(time.Time{})
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer conn.Close()
-	watcher.Go(func() {
+	childTip, _, err := decodeFeedFrame(frame)
+	if err != nil {
+		return
+	}
+	goroutines.Go(func() {
 		_, _ = conn.Receive() // The child sends nothing more, so this returns when it leaves.
 		conn.Close()
 	})
-	if frame.Kind == kindWatch {
-		err = l.reportPositions(conn)
-	} else {
-		err = l.streamFeed(conn, childTip.Index)
-	}
+	err = l.streamFeed(conn, childTip.Index)
 	l.config.Logger.Debug("feed ended", "child", conn.Peer().Name, "remaining_child_count", l.childCount.Load(), "error", err)
 }
 
@@ -59,18 +67,15 @@ func sendFeedFrame(conn *transport.Conn, kind transport.Kind, parts ...[]byte) e
 	return conn.WaitForQueue(conn.Context(), 0)
 }
 
-func (l *Log) reportPositions(conn *transport.Conn) error {
-	for {
-		if err := l.CheckDivergence(); err != nil {
-			return err
-		}
+// reportPositions returns when ctx ends, the connection fails or the log has diverged.
+func (l *Log) reportPositions(ctx context.Context, conn *transport.Conn) {
+	for ctx.Err() == nil && l.CheckDivergence() == nil {
 		tip := l.Tip()
-		if err := sendFeedFrame(conn, kindPosition, encodeTip(tip)); err != nil {
-			return err
+		if conn.Send(kindPosition, encodeTip(tip)) != nil || conn.WaitForQueue(ctx, 0) != nil {
+			return
 		}
-		notify.Sleep(conn.Context(), feedplan.ReportInterval)
-		if err := l.WaitForIndex(conn.Context(), tip.Index+1); err != nil {
-			return err
+		if notify.Sleep(ctx, feedplan.ReportInterval); l.WaitForIndex(ctx, tip.Index+1) != nil {
+			return
 		}
 	}
 }

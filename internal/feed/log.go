@@ -81,8 +81,8 @@ type Log struct {
 	foreignSources feedplan.ForeignSources
 	// changed, unless nil, is closed when the view next changes.
 	changed chan struct{}
-	// confirmTime is when the leader last answered a confirmation.
-	confirmTime clock.Instant
+	// confirmTime is when the leader last answered a confirmation, and confirmStartTime when that one began.
+	confirmTime, confirmStartTime clock.Instant
 	// isSubscribed is true while followParents runs.
 	isSubscribed bool
 	// waiterCount counts the readers that wait for new batches; the last one left at waiterExitTime.

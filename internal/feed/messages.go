@@ -13,6 +13,7 @@ import (
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
 // kindEvicted ends the stream. From wire.Version2 the child may send kindWatch instead, and then
 // gets only kindPosition: at once, and at most every feedplan.ReportInterval while the tip advances.
+// A later kindSubscribe converts that watch into a feed.
 //
 //	kindSubscribe  the child's tip
 //	kindWatch      no payload

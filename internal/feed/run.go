@@ -58,7 +58,7 @@ func (l *Log) followLog(ctx context.Context) {
 func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Tip, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	previous := l.Tip()
+	previous, startTime := l.Tip(), clock.Now()
 	tip, err := l.config.Confirmer.ConfirmCommit(ctx)
 	if err != nil {
 		return event.Tip{}, err
@@ -68,7 +68,7 @@ func (l *Log) confirmCommitBy(ctx context.Context, deadline time.Time) (event.Ti
 		return event.Tip{}, fmt.Errorf("this member has committed batch %d, but the leader's log ends at %d, so they hold different histories", previous.Index, tip.Index)
 	}
 	l.updateView(func(now clock.Instant) {
-		l.confirmTime = now
+		l.confirmTime, l.confirmStartTime = now, startTime
 		l.view.RecordConfirmedTip(now, tip)
 		if !l.isReceivingLocked() {
 			l.view.SkipToConfirmed(now)

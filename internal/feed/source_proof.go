@@ -161,6 +161,41 @@ func (l *Log) verifyParent(ctx context.Context, source service.Endpoint, sourceT
 	return err
 }
 
+// watchProof is the progress of proveWatch on one connection.
+type watchProof struct {
+	connectTime clock.Instant
+	// oldIndex, unless 0, covers everything that was committed before connectTime.
+	oldIndex event.Index
+	// pending is a report after oldIndex that this member has not reached.
+	pending  event.Tip
+	isProven bool
+}
+
+// proveWatch takes each report of a watch, and returns true once one has matched a batch that this
+// cluster committed after the connection was opened. A copy of the cluster that was running by then lacks
+// that batch, and no batch of that copy can follow it.
+func (l *Log) proveWatch(proof *watchProof, reported event.Tip) (isProven bool) {
+	if proof.isProven {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if proof.oldIndex == 0 && l.confirmStartTime > proof.connectTime {
+		proof.oldIndex = l.view.GetConfirmedTip().Index
+	}
+	if proof.oldIndex == 0 || reported.Index <= proof.oldIndex {
+		return false
+	}
+	if proof.pending.Index == 0 {
+		proof.pending = reported
+	}
+	if proof.pending.Index <= l.view.Tip().Index {
+		own, isKnown := l.view.FindTip(proof.pending.Index)
+		proof.isProven, proof.pending = isKnown && own.Checksum == proof.pending.Checksum, event.Tip{}
+	}
+	return proof.isProven
+}
+
 // confirmIndex returns a committed tip at or after index, which a source has stated to be committed.
 func (l *Log) confirmIndex(ctx context.Context, index event.Index) (event.Tip, error) {
 	if announced := l.config.GetLeadership().Commit; announced.Index >= index {

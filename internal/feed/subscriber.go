@@ -39,26 +39,36 @@ func (l *Log) followParents(ctx context.Context) {
 	var receivers sync.WaitGroup
 	defer receivers.Wait()
 	s := &subscriber{log: l, selector: feedplan.NewParentSelector()}
-	cancelByID := make(map[uint64]context.CancelFunc)
-	startReceiver := func(subscription feedplan.Subscription, receive receiveFunc) {
-		if subscription.ID != 0 && cancelByID[subscription.ID] == nil {
-			subscriptionCtx, cancel := context.WithCancel(ctx)
-			cancelByID[subscription.ID] = cancel
-			receivers.Go(func() { s.runSubscription(subscriptionCtx, subscription, receive) })
+	receiverByID := make(map[uint64]*receiver)
+	startReceiver := func(subscription feedplan.Subscription, isWatch bool) {
+		if subscription.ID != 0 && receiverByID[subscription.ID] == nil {
+			receiverCtx, cancel := context.WithCancel(ctx)
+			started := &receiver{cancel: cancel, subscription: subscription, isWatch: isWatch}
+			receiverByID[subscription.ID] = started
+			receivers.Go(func() { s.runReceiver(receiverCtx, started) })
 		}
 	}
 	for ctx.Err() == nil {
 		selection := s.selectParents()
-		open := append([]feedplan.Subscription{selection.Parent, selection.Candidate}, selection.Watches...)
-		for id, cancel := range cancelByID {
-			if !slices.ContainsFunc(open, func(subscription feedplan.Subscription) bool { return subscription.ID == id }) {
-				cancel()
-				delete(cancelByID, id)
+		if candidate := selection.Candidate; candidate.ID != 0 && receiverByID[candidate.ID] == nil {
+			for id, watching := range receiverByID {
+				if watching.convertToFeed(candidate, l.Tip()) {
+					receiverByID[candidate.ID] = watching
+					delete(receiverByID, id)
+					break
+				}
 			}
 		}
-		startReceiver(selection.Candidate, s.receiveFeed)
+		open := append([]feedplan.Subscription{selection.Parent, selection.Candidate}, selection.Watches...)
+		for id, running := range receiverByID {
+			if !slices.ContainsFunc(open, func(subscription feedplan.Subscription) bool { return subscription.ID == id }) {
+				running.cancel()
+				delete(receiverByID, id)
+			}
+		}
+		startReceiver(selection.Candidate, false)
 		for _, watch := range selection.Watches {
-			startReceiver(watch, s.receiveReports)
+			startReceiver(watch, true)
 		}
 		if selection.MustConfirm {
 			l.confirmSignal.Notify()
@@ -82,20 +92,24 @@ func (s *subscriber) selectParents() feedplan.Selection {
 	return s.selector.SelectSubscriptions(clock.Now(), topology, progress)
 }
 
-// receiveFunc serves one connection of a subscription, and returns nil if it needs another.
-type receiveFunc func(context.Context, *transport.Conn, feedplan.Subscription) error
-
-func (s *subscriber) runSubscription(ctx context.Context, subscription feedplan.Subscription, receive receiveFunc) {
+func (s *subscriber) runReceiver(ctx context.Context, r *receiver) {
 	var err error
 	for err == nil {
 		var conn *transport.Conn
+		subscription, isWatch := r.getSubscription()
 		if conn, err = dialSource(ctx, s.log.config.Dialer, subscription.Source.Address, transport.ChannelFeed); err == nil {
 			stopCancellation := context.AfterFunc(ctx, conn.Abort)
-			err = receive(ctx, conn, subscription)
+			if isWatch {
+				err = s.receiveReports(ctx, conn, r)
+			} else if err = conn.Send(kindSubscribe, encodeTip(s.log.Tip())); err == nil {
+				err = s.receiveFeed(ctx, conn, subscription, false)
+			}
+			r.setStandby(nil)
 			stopCancellation()
 			conn.Abort()
 		}
 	}
+	subscription, _ := r.getSubscription()
 	s.log.recordSourceResult(subscription.Source, err)
 	s.mutex.Lock()
 	s.selector.ObserveFailure(clock.Now(), subscription.ID)
@@ -114,8 +128,10 @@ func (s *subscriber) observeFrame(id uint64, sourceIndex event.Index, hasBatches
 	return mustSelect
 }
 
-// receiveReports serves a watch. Its positions need no proof: they only start a subscription, which has its own.
-func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, watch feedplan.Subscription) error {
+// receiveReports serves a watch, and the feed into which it may be converted. Its positions need no
+// proof: they only start a subscription, which has its own.
+func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r *receiver) error {
+	watch, _ := r.getSubscription()
 	if conn.Version() < wire.Version2 {
 		conn.Abort()
 		return s.pollPositions(ctx, watch)
@@ -123,6 +139,7 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, w
 	if err := conn.Send(kindWatch); err != nil {
 		return err
 	}
+	proof := watchProof{connectTime: clock.Now()}
 	for {
 		frame, err := conn.Receive()
 		if err != nil {
@@ -137,6 +154,14 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, w
 		}
 		if err != nil {
 			return err
+		}
+		// A feed starts with a position too, so the conversion is seen before any batch.
+		if subscription, isWatch := r.getSubscription(); !isWatch {
+			s.observeFrame(subscription.ID, tip.Index, false)
+			return s.receiveFeed(ctx, conn, subscription, true)
+		}
+		if s.log.proveWatch(&proof, tip) {
+			r.setStandby(conn)
 		}
 		s.observeFrame(watch.ID, tip.Index, false)
 	}
@@ -155,13 +180,9 @@ func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscript
 }
 
 // receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
-// the same source can continue.
-func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription) error {
-	l := s.log
-	if err := conn.Send(kindSubscribe, encodeTip(l.Tip())); err != nil {
-		return err
-	}
-	for isVerified := false; ; isVerified = true {
+// the same source can continue. Unless isVerified, the first frame needs a proof.
+func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription, isVerified bool) error {
+	for l := s.log; ; isVerified = true {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err

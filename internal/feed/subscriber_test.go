@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -130,4 +131,53 @@ func TestForeignHistoryIsNeverServed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProvenWatchBecomesFeedWithoutNewConnection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1<<20)
+	voters := slices.Clone(c.replicas)
+	follower := c.startMember(service.RoleFollower, "follower-1")
+	c.waitForChildCounts(voters, 0, 1, 0)
+	// The proof needs a confirmation that began after the watch was opened, and later batches.
+	c.waitUntil("the follower has confirmed four times", func() bool {
+		c.commitBatches(1, 1, 50)
+		return follower.confirmationCount.Load() >= 4 && len(c.listCommitted()) > 500
+	})
+	c.waitUntilCurrent(follower)
+	c.waitForChildCounts(voters, 0, 1, 0)
+	voters[0].isSilent.Store(true)
+	voters[2].isSilent.Store(true)
+	c.replicas = voters[2:]
+	c.commitBatches(1, 1, 50)
+	c.waitUntilCurrent(follower)
+	c.waitForChildCounts(voters, 0, 0, 1)
+}
+
+func TestWatchIsProvenOnlyByBatchCommittedAfterItsStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1<<20)
+	member := c.replicas[0]
+	confirmCommit := func() {
+		_, err := member.confirmCommitBy(c.ctx, time.Now().Add(testTimeout))
+		requireNoError(t, err)
+	}
+	c.commitBatches(1, 1, 50)
+	confirmCommit()
+	c.commitBatches(1, 1, 50)
+	proof := watchProof{connectTime: clock.Now()}
+	requireProven := func(description string, reported event.Tip, expected bool) {
+		t.Helper()
+		if isProven := member.proveWatch(&proof, reported); isProven != expected {
+			t.Fatalf("after %s isProven is %t, expected %t", description, isProven, expected)
+		}
+	}
+	requireProven("a batch that follows an earlier confirmation", c.getTip(), false)
+	confirmCommit()
+	requireProven("the confirmed batch", c.getTip(), false)
+	forked := buildBatch(t, c.getTip(), 7, 1, 50).Tip()
+	requireProven("a batch that the member lacks", forked, false)
+	c.commitBatches(1, 1, 50)
+	requireProven("a forked batch", forked, false)
+	requireProven("a new batch of the cluster", c.getTip(), true)
 }
