@@ -20,9 +20,6 @@ import (
 
 const pacedEventCount, pacedEventBytes = 2000, 500
 
-// idlePassesDuration exceeds five passes over the events at the highest rate of one thread.
-const idlePassesDuration = 50 * time.Millisecond
-
 // distantLog reports an end far beyond its events.
 type distantLog struct{ *servicetest.Log }
 
@@ -55,14 +52,27 @@ func newTestPacedReader(t *testing.T, commitDuration time.Duration) *PacedReader
 	return NewPacedReader(&distantLog{servicetest.FillLog(t, pacedEventCount/10, 10, pacedEventBytes)}, scheduler)
 }
 
+// computeIdleDelay returns the wait that passCount passes over the events cause at the rate of an idle log.
+func computeIdleDelay(t *testing.T, log PacedLog, passCount int) time.Duration {
+	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 100})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var scheduler background.Scheduler
+	step := background.Step{Class: background.ClassScan, ByteCount: passCount * pacedEventCount / 100 * page.CountUncompressedBytes()}
+	scheduler.ReserveTurn(step)
+	return scheduler.ReserveTurn(step).GetDelay()
+}
+
 func TestReplaysWaitForTheirTurn(t *testing.T) {
 	const tailCount = 4
 	for _, commitDuration := range []time.Duration{0, 45 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			reader, startTime := newTestPacedReader(t, commitDuration), time.Now()
+			maxDuration := max(commitDuration*4/3, computeIdleDelay(t, reader.log, tailCount+1))
 			checkDuration := func() {
-				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > commitDuration*4/3+idlePassesDuration {
-					t.Errorf("a pass took %s, expected about commitDuration %s", elapsed, commitDuration)
+				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > maxDuration {
+					t.Errorf("a pass took %s, expected %s to %s", elapsed, commitDuration, maxDuration)
 				}
 			}
 			var group sync.WaitGroup
