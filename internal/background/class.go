@@ -20,6 +20,8 @@ const (
 	ClassArchiveCheck
 	// ClassDeallocation frees the blocks of removed files.
 	ClassDeallocation
+	// ClassCheckpoint sends a checkpoint. The voter that requests it counts as a client.
+	ClassCheckpoint
 	// ClassScan reads old events for a voter's own clients. It counts uncompressed bytes.
 	ClassScan
 	// ClassResendSearch searches the request ID index for a resent backlog. It counts a page for each ID.
@@ -48,6 +50,7 @@ var rateRanges = [classCount]rateRange{
 	ClassArchiveUpload: {minRate: 16 * humanize.MiByte},
 	ClassArchiveCheck:  {minRate: 16 * humanize.MiByte},
 	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
+	ClassCheckpoint:    {minRate: 16 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
 	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},

@@ -153,7 +153,7 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
 			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex, retainSegments: c.history.retainSegments,
 		}
-		staged, err := download.copyCurrentCheckpoint(ctx)
+		staged, err := download.copyCurrentCheckpoint()
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"context"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -23,10 +21,6 @@ const (
 	// maxChunksInFlight overlaps the source's reads, the round trip and this voter's writes.
 	// The chunks queue for at most 8 ms on a link of 1 Gbit/s.
 	maxChunksInFlight = 4
-	// While commits are slow, a download has one chunk in flight, and pauses for
-	// slowCommitPauseFactor times the duration of each.
-	slowCommitPauseFactor = 4
-	maxChunkPause         = 100 * time.Millisecond
 )
 
 // checkpointDownload is the receiving end of one connection on transport.ChannelCheckpoint.
@@ -45,7 +39,7 @@ type checkpointDownload struct {
 
 // copyCurrentCheckpoint returns a complete copy. If the source removes segments during the first
 // pass, a second one adds the changed files of a newer checkpoint, which leaves less to replay.
-func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (staged *voterstore.CheckpointCopy, err error) {
+func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.CheckpointCopy, err error) {
 	var stagedBase event.Tip
 	for range maxPassCount {
 		reply, err := callSource(d.conn, frameOpen)
@@ -68,21 +62,20 @@ func (d *checkpointDownload) copyCurrentCheckpoint(ctx context.Context) (staged 
 		d.logger.Info("copying a checkpoint in place of archived events; the voter then reopens its data directory",
 			"source", d.conn.Peer().Name, "start_offset", checkpoint.Base.EndOffset, "remaining_bytes", remainingBytes)
 		stagedBase = checkpoint.Base
-		if err := d.copyChunks(ctx, staged, stagedBase); err != nil {
+		if err := d.copyChunks(staged, stagedBase); err != nil {
 			return nil, err
 		}
 	}
 	return staged, nil
 }
 
-func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.CheckpointCopy, base event.Tip) error {
+func (d *checkpointDownload) copyChunks(staged *voterstore.CheckpointCopy, base event.Tip) error {
 	getNextChunk, stop := iter.Pull(staged.ListMissingChunks(checkpointChunkBytes))
 	defer stop()
 	progress, startTime := service.CatchUpProgress{TargetEndOffset: base.EndOffset}, time.Now()
 	_, totalBytes := staged.GetNextPosition()
-	for inFlightCount, inFlightLimit := 0, 1; progress.CopiedBytes < totalBytes; inFlightCount-- {
-		requestTime := time.Now()
-		for ; inFlightCount < inFlightLimit; inFlightCount++ {
+	for inFlightCount := 0; progress.CopiedBytes < totalBytes; inFlightCount-- {
+		for ; inFlightCount < maxChunksInFlight; inFlightCount++ {
 			position, exists := getNextChunk()
 			if !exists {
 				break
@@ -95,7 +88,7 @@ func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.
 		if err != nil {
 			return err
 		}
-		isCommitSlow, chunk, summary := reply[0] != 0, reply[1:], d.getSummary()
+		chunk, summary := reply[1:], d.getSummary()
 		if err := staged.WriteChunk(chunk); err != nil {
 			return err
 		}
@@ -105,10 +98,6 @@ func (d *checkpointDownload) copyChunks(ctx context.Context, staged *voterstore.
 		progress.EndOffset, progress.BytesPerSecond = summary.Commit.EndOffset, float64(progress.CopiedBytes)/time.Since(startTime).Seconds()
 		progress.RemainingSeconds = float64(totalBytes-progress.CopiedBytes) / progress.BytesPerSecond
 		d.progress.Store(new(progress))
-		if inFlightLimit = min(inFlightLimit+1, maxChunksInFlight); isCommitSlow && summary.CatchUp != raft.CatchUpUrgent {
-			inFlightLimit = 1
-			notify.Sleep(ctx, min(slowCommitPauseFactor*time.Since(requestTime), maxChunkPause))
-		}
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (s *scriptedSource) requireDownload(t *testing.T) {
 		conn: conn, store: store, logger: slog.New(slog.DiscardHandler), discardIndex: func() {}, retainSegments: func(event.Index) error { return nil },
 		getSummary: func() raft.Summary { return raft.Summary{} }, progress: new(atomic.Pointer[service.CatchUpProgress]),
 	}
-	_, err = download.copyCurrentCheckpoint(t.Context())
+	_, err = download.copyCurrentCheckpoint()
 	segmenttest.RequireNoError(t, err)
 	for _, file := range s.checkpoints[min(len(s.checkpoints), maxPassCount)-1].Files {
 		var expected []byte

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,9 @@ import (
 //	kind        request                               reply
 //	frameRange  the receiver's end offset uvarint     base index uvarint | stored index uvarint | gap bytes uvarint | is catching up bool
 //	frameOpen   empty                                 voterstore.Checkpoint
-//	frameRead   file index uvarint | offset uvarint   is commit slow bool | the file's next checkpointChunkBytes, or its rest
+//	frameRead   file index uvarint | offset uvarint   must pause bool | the file's next checkpointChunkBytes, or its rest
+//
+// Only v0.1.0 sets or obeys "must pause". A later source delays its replies instead.
 const (
 	frameRange transport.Kind = iota + 1
 	frameOpen
@@ -50,7 +53,7 @@ func (t *tieredLog) serveCheckpoints(conn *transport.Conn) {
 		if err != nil {
 			return
 		}
-		reply, err := session.answerRequest(request)
+		reply, err := session.answerRequest(conn.Context(), request)
 		if err != nil {
 			t.consensus.logger.Warn("cannot serve a checkpoint", "receiver", conn.Peer().Name, "error", err)
 		}
@@ -60,7 +63,7 @@ func (t *tieredLog) serveCheckpoints(conn *transport.Conn) {
 	}
 }
 
-func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]byte, err error) {
+func (s *checkpointSession) answerRequest(ctx context.Context, request transport.Frame) (parts [][]byte, err error) {
 	var reply wire.Encoder
 	switch decoder := wire.NewDecoder(request.Payload); request.Kind {
 	case frameRange:
@@ -81,8 +84,12 @@ func (s *checkpointSession) answerRequest(request transport.Frame) (parts [][]by
 	case frameRead:
 		position := voterstore.CheckpointPosition{FileIndex: int(decoder.ReadUvarint()), Offset: int64(decoder.ReadUvarint())}
 		s.source.CloseFilesBefore(position.FileIndex)
+		// A quorum that waits for the receiver commits nothing, which lifts the rate.
+		if err := s.log.host.Scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassCheckpoint, ByteCount: checkpointChunkBytes}); err != nil {
+			return nil, err
+		}
 		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)
-		reply.PutBool(s.log.host.Scheduler.IsCommitSlow(background.ToleranceHigh))
+		reply.PutBool(false)
 		return [][]byte{reply.Buffer, chunk}, errors.Join(decoder.Finish(), err)
 	}
 	return nil, fmt.Errorf("%w: unexpected frame kind %d", wire.ErrMalformed, request.Kind)
