@@ -61,11 +61,22 @@ Rejected by reasoning:
 A marker now names the data directory's path, the cluster and the incarnation's number. One for another path, another cluster or an earlier
 incarnation proves nothing, and is no sign of loss. Comparing the state counter was the first attempt: a wiped disk starts that counter again.
 
-## Two failing seeds, not yet fixed
+## From evidence to proof
 
-At 0234f15, one of 100,000 seeds fails: `go test ./internal/sim -run '^TestSeeds$' -first-seed 60978 -seeds 1` reports that a majority may vote without a committed batch (P1).
-All three voters lose power. Before they recover, the only one that recorded the commit gets a forked or foreign directory with a higher term and no recorded commit, and is verified with it.
-That resembles the limit on copied directories in [docs/safety.md](../docs/safety.md#limits), but we have read only the trace.
+One of 100,000 seeds verified a fork after a power cut, and one fresh seed left a wiped voter asking for ever. Following them up found four defects.
 
-A run of fresh seeds found another in the same test, `-first-seed 90179755`. Of three voters, C is wiped twice, and is still asking 30 s after the faults end, waiting for A.
-A leads, and commits with B. A was rolled back three times earlier, and A and C each ran on a forked directory for a millisecond. We have not found the rule that blocks C.
+| Found by | Defect | Change |
+|---|---|---|
+| Seed 60978 at 0234f15 | A voter repeats the highest incarnation of itself that it was told of. The fork took that echo of its own vector for recognition. | A flag marks an incarnation that is not from the sender's disk. |
+| Seed 90179755 | A delayed fence of an abandoned incarnation reached only a recovering voter. That voter dropped the owner's reports, and the owner ignored its untrusted reply. | The reply marks an incarnation that was heard and not read from disk. |
+| Seeds with only power cuts and forks: 1 of 58,000 | A voter had fenced with all voters, and then copied from a fork that arrived afterwards, because that log was not behind its target. | Only a trusted peer may supply another log than the reported one. |
+| The audit, on real processes | A copy that ran with a bare majority leaves the other voters' incarnations unchanged. Too few peers were unrecognized, and an acknowledged append was lost. The simulator's forks had always run with all voters. | See below. |
+
+The first fix for the last one lowered the threshold when an unrecognized peer had a later incarnation. It passed the audit's schedule, and 2 of 66,000 seeds still verified a fork,
+both while a peer was writing its next incarnation. It also could not catch a copy at the same addresses, which we first judged indistinguishable from a rollback.
+
+That was the wrong question. The two need not be told apart, if the voter stops whenever it could be either. Every rule so far had looked for evidence *against* a directory.
+The present one requires proof *for* it, from the limit on lost disks ([docs/safety.md](../docs/safety.md#a-directory-from-a-copy-of-the-cluster)). It is rarely needed, because peers
+almost always hold a batch of the same term, and that alone is proof. The cost is an attestation after some double faults that used to recover by themselves.
+
+Not built: recording the commit position when the leader is idle. It would shorten the window in which no disk contradicts a fork, but not close it.

@@ -55,6 +55,8 @@ type provenance struct {
 	stored Vector
 	// isRecognized is true for a peer that has spoken under its incarnation in stored.
 	isRecognized [MaxVoters]bool
+	// isEmpty is true for a peer that started with an empty disk, until it is verified.
+	isEmpty [MaxVoters]bool
 	// isSettled is true once this process has been trusted, or has taken part in a fence.
 	isSettled bool
 	// selfStated has the highest incarnation that each peer has stated as its own, and isHeard whether it has spoken.
@@ -72,9 +74,9 @@ func (p *provenance) recordSender(message *Message) {
 // recognizeSender accepts only an incarnation that the sender's disk holds. A peer repeats the highest one that it
 // was told of, which may have come from this directory.
 func (p *provenance) recognizeSender(message *Message) {
-	if message.Vector[message.From] == p.stored[message.From] && !message.Flags.Has(FlagReportedIncarnation) {
-		p.isRecognized[message.From] = true
-	}
+	id := message.From
+	p.isRecognized[id] = p.isRecognized[id] || message.Vector[id] == p.stored[id] && !message.Flags.Has(FlagReportedIncarnation)
+	p.isEmpty[id] = message.Flags.Has(FlagProvisional) || p.isEmpty[id] && message.Flags.Has(FlagLostData)
 }
 
 // lacksCorroboration reports whether a voter with an empty disk ignores an untrusted sender. It has no incarnation to
@@ -91,14 +93,33 @@ func (r *Replica) lacksCorroboration(message *Message) bool {
 	return r.countPeers(func(id VoterID) bool { return p.isHeard[id] }) < r.majority || r.countPeers(isDenied) >= r.majority-1
 }
 
-// lacksProvenance reports whether a majority has both a log that this one could outrank, and incarnations that this directory
-// never saw. In a set of all voters, its log would then replace theirs.
+// supportsOwnLog reports whether this log is harmless if a peer's is of this cluster: it loses to that log, or extends it in the
+// same term. A copy of the cluster writes only in terms of its own elections.
+func (r *Replica) supportsOwnLog(id VoterID) bool {
+	peer, own := &r.contacts[id], r.log.getLast()
+	// HasDiverged has compared a commit position that is no longer in memory.
+	return yieldsTo(own, peer.last) || peer.last.Term == own.Term && r.log.contains(peer.last) ||
+		peer.commit.Term == own.Term && peer.commit.Index < r.log.base.Index
+}
+
+// lacksProvenance reports whether this directory may come from a copy of the cluster. In a set of all voters, its log would then
+// replace the others'. If it does, at most majority-2 peers have lost disks, so each of these is proof to the contrary:
+//
+//   - majority-1 peers support this log or are empty. One of them supports it with an intact disk.
+//   - Every peer is recognized or empty. A copy runs with a majority, and gives each of those a new incarnation.
+//
+// A peer that is not in contact counts as proof for now, because no set of all voters is complete without it.
 func (r *Replica) lacksProvenance() bool {
-	p, own := &r.provenance, r.log.getLast()
-	return !p.isSettled && !r.isTrusted() &&
-		r.countPeers(func(id VoterID) bool {
-			return r.isInContact(id) && !p.isRecognized[id] && !yieldsTo(own, r.contacts[id].last)
-		}) >= r.majority
+	p := &r.provenance
+	if p.isSettled || r.isTrusted() {
+		return false
+	}
+	isOutranked := func(id VoterID) bool { return r.isInContact(id) && !r.supportsOwnLog(id) }
+	isUnrecognized := func(id VoterID) bool { return r.isInContact(id) && !p.isRecognized[id] }
+	lacksSupport := r.countPeers(func(id VoterID) bool { return isOutranked(id) && !p.isEmpty[id] }) >= r.majority
+	// The second condition also keeps a copy from empty voters when too many disks are lost.
+	return lacksSupport && r.countPeers(func(id VoterID) bool { return isUnrecognized(id) && !p.isEmpty[id] }) > 0 ||
+		r.countPeers(func(id VoterID) bool { return isOutranked(id) && isUnrecognized(id) }) >= r.majority
 }
 
 // getDurableState returns the state to write.
@@ -125,8 +146,9 @@ func (r *Replica) isQuarantined(message *Message) bool {
 			conflictCount++
 		}
 	}
-	stored, stated := r.state.Vector[r.config.Self], message.Vector[r.config.Self]
-	isUnknownIncarnation := stored.Nonce != 0 && stored.isBefore(stated) && r.announced.isBefore(stated) && stated.Address != r.config.Address
+	// An incarnation that is still being written does not count: the sender cannot compare its own directory with it.
+	stated := message.Vector[r.config.Self]
+	isUnknownIncarnation := !r.wasProvisional() && r.announced.isBefore(stated) && stated.Address != r.config.Address
 	// One conflict is ordinary: a disk was lost after its incarnation had reached only a minority.
 	return !message.Flags.Has(FlagTrusted) && (isUnknownIncarnation || conflictCount > 1)
 }

@@ -249,8 +249,8 @@ func (r *Replica) finishFencing() {
 		return
 	}
 	replies, own := r.recovery.fenced, r.log.getLast()
-	target, ignoresOwnDisk := own, r.hasTrustedPeers(&replies)
-	if ignoresOwnDisk {
+	target := own
+	if r.hasTrustedPeers(&replies) {
 		r.discardReports(&replies, func(id VoterID) bool { return !replies[id].flags.Has(FlagTrusted) })
 		for _, id := range r.peerIDs {
 			r.state.Vector[id] = r.recovery.vouched[id]
@@ -266,8 +266,5 @@ func (r *Replica) finishFencing() {
 	r.enterTerm(term)
 	r.state.HasVoted, r.state.VotedFor = true, NoVoter
 	r.phase = PhaseRestoring
-	r.recovery.restore = restore{
-		target: target, termWritten: r.persistState(), cursor: own, sourceSeenAt: r.now,
-		isTargetTrusted: ignoresOwnDisk,
-	}
+	r.recovery.restore = restore{target: target, termWritten: r.persistState(), cursor: own, sourceSeenAt: r.now}
 }

@@ -10,8 +10,6 @@ import (
 type restore struct {
 	target      event.Tip
 	termWritten barrier
-	// isTargetTrusted is true if trusted peers alone gave the target. Others then supply no other log.
-	isTargetTrusted bool
 	// cursor is where the next copy request starts.
 	cursor       event.Tip
 	sourceSeenAt clock.Instant
@@ -26,9 +24,10 @@ func (r *Replica) finishRestore() {
 	}
 }
 
-// isSource reports whether this voter may copy from a peer with the given flags, whose log ends at last.
+// isSource reports whether this voter may copy from a peer with the given flags, whose log ends at last. Any other
+// log of an untrusted peer may come from a copy of the cluster, even if that peer reported the target a moment ago.
 func (s *restore) isSource(flags Flags, last event.Tip) bool {
-	return last == s.target || !last.IsBehind(s.target) && (flags.Has(FlagTrusted) || !s.isTargetTrusted)
+	return last == s.target || !last.IsBehind(s.target) && flags.Has(FlagTrusted)
 }
 
 // tickRestore copies from a peer while no leader supplies batches.

@@ -21,7 +21,8 @@ func (c *cluster) startFaults() *faultInjector {
 	for _, inject := range []func(){
 		f.killVoter, f.killMember, f.rebootVoter, f.rebootAllVoters, f.pauseHost, f.partitionHosts, f.cutLinks, f.degradeNetwork,
 		f.jumpClock, f.stallDisk, f.fillDisk, f.loseDisk, f.loseDisk, f.corruptDisk, f.accuseLeader, f.transferLeadership,
-		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap, f.slowDownLink, f.slowDownCPU,
+		f.duplicateVoter, f.moveVolumes, f.misplaceDirectory, f.attestIntactDisks, f.loseQuorumOverlap, f.misplaceDirectoryAfterPowerCut,
+		f.slowDownLink, f.slowDownCPU,
 	} {
 		for range drawElement(c.random, 0, 0, 1, 1, 4) {
 			enabled = append(enabled, inject)

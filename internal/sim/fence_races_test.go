@@ -115,3 +115,28 @@ func TestMarkerDoesNotCoverStateThatAnotherHostWrote(t *testing.T) {
 		s.expectTrue(!s.c.isVerified(), "C must recover")
 	})
 }
+
+// Only C and E receive the fence, and neither can recover without the report of D, which ignores untrusted voters.
+func TestRecoveringVotersReportAnAbandonedFenceToItsOwner(t *testing.T) {
+	runScript(t, func(s *script) {
+		fences := s.holdMessages(raft.KindFence, s.d, anyVoter)
+		s.d.rebootHost()
+		s.waitUntil("D sends a fence", func() bool { return len(fences.collected) > 0 })
+		fences.stopCollecting()
+		s.d.restartWiped()
+		s.waitForVerification(s.d)
+		s.runFor(observationPeriod)
+		abandoned := *fences.collected[0].Message
+		abandoned.Vector[s.d.id].Nonce = ^raft.Nonce(0) // It wins the tie with the present incarnation.
+
+		replies := s.holdMessages(raft.KindAskReply, s.d, anyVoter)
+		applyToEach((*voter).restartWiped, s.c, s.e)
+		for _, receiver := range []*voter{s.c, s.e} {
+			s.waitUntil(receiver.name+" asks", func() bool { return receiver.summary.Phase == raft.PhaseAsking })
+			abandoned.To = receiver.id
+			receiver.receiveMessage(s.d, &abandoned)
+		}
+		replies.stopCollecting()
+		s.waitForVerification(s.c, s.e, s.d)
+	})
+}

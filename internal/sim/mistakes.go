@@ -3,6 +3,8 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -30,10 +32,10 @@ func (v *voter) moveVolume(isReturning bool) {
 	v.address, d.runtime, d.bootCount, d.hasMarker = next.address, next.runtime, next.bootCount, false
 }
 
-// buildForkedDirectory returns a copy of data after it ran in a copy of the cluster, where every voter took a
+// buildForkedDirectory returns a copy of data after it ran in a copy of the cluster, where every voter but absentVoters took a
 // new incarnation and a leader wrote batchCount batches. With one batch, the directory knows of no further commit.
 // An empty data gives the directory of another cluster.
-func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int) *vfs.Memory {
+func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVoters ...*voter) *vfs.Memory {
 	c, config := v.cluster, v.getStoreConfig()
 	config.FS, config.RuntimeFS = data.Clone(), vfs.NewMemory()
 	forked := config.FS.(*vfs.Memory)
@@ -49,8 +51,10 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int) *vfs.Memo
 	}
 	state.IsEstablished, state.HasLostData, state.IsSuperseded = true, false, false
 	state.Term += drawElement[event.Term](c.random, 1, 5)
-	for id := range c.voterCount {
-		state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + 1, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
+	for id, copied := range c.voters {
+		if !slices.Contains(absentVoters, copied) {
+			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + 1, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
+		}
 	}
 	write := raft.DiskWrite{Sequence: 1, State: &state}
 	for commitIndex := image.Committed.Index; len(write.Batches) < batchCount; commitIndex = last.Index {
@@ -113,12 +117,27 @@ func (f *faultInjector) misplaceDirectory() {
 	}
 	target.kill()
 	source := drawElement(f.random, vfs.NewMemory(), target.disk.data, drawElement(f.random, append(target.disk.images, target.disk.data)...))
-	target.misplaceDirectory(target.buildForkedDirectory(source, drawElement(f.random, 1, 1, 3, 50)))
+	var absentVoters []*voter
+	for range drawElement(f.random, 0, f.getMajority()-1) {
+		if absent := drawElement(f.random, f.voters...); absent != target {
+			absentVoters = append(absentVoters, absent)
+		}
+	}
+	target.misplaceDirectory(target.buildForkedDirectory(source, drawElement(f.random, 1, 1, 3, 50), absentVoters...))
 	f.scheduleUnlessStopped(0, target.start)
 	f.scheduleUndo(func() {
 		target.restoreOwnDirectory()
 		target.start()
 	})
+}
+
+// misplaceDirectoryAfterPowerCut gives a voter a forked directory while no voter is trusted, and the others' recoveries are
+// at different steps. Independent faults rarely coincide in this way.
+func (f *faultInjector) misplaceDirectoryAfterPowerCut() {
+	f.rebootAllVoters()
+	for _, inject := range []func(){f.stallDisk, f.killVoter, f.killVoter, f.misplaceDirectory} {
+		f.scheduleUnlessStopped(f.drawDuration(0, drawElement(f.random, 150*time.Millisecond, time.Second)), inject)
+	}
 }
 
 // duplicateVoter starts a second machine under a voter's name, with an empty disk or a copy, and sometimes with

@@ -314,3 +314,69 @@ func TestEmptyVoterKeepsNoIncarnationOfAForkBesideRebootedVoters(t *testing.T) {
 		})
 	}
 }
+
+// C has the same address as in the copy, so it takes its disk for an old image, and repeats the incarnation that the fork states.
+// So does D, and the copy ran without A and B.
+func TestForkIsNotRecognizedByAnEchoOfItsOwnVector(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, moved := range []*voter{s.c, s.d, s.e} {
+			moved.address = fmt.Sprint("copy-", moved.id)
+			moved.rebootHost()
+			s.waitForVerification(moved)
+		}
+		s.waitForConvergence()
+		s.e.kill()
+		forked := s.e.buildForkedDirectory(s.e.disk.data, 3, s.a, s.b)
+		s.commitAppend("after-the-copy")
+		applyToEach((*voter).cutPower, s.voters...)
+		s.e.misplaceDirectory(forked)
+		s.startAll()
+		s.expectNoElection()
+	})
+}
+
+// The copy ran without A and B, so its directory has their present incarnations. No disk records the last commit.
+func TestForkOfABareMajorityDoesNotOutrankRebootedVoters(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		forked := s.e.buildForkedDirectory(s.e.disk.data, 3, s.a, s.b)
+		s.e.start()
+		for range 2 {
+			for _, rebooted := range []*voter{s.c, s.d, s.e} {
+				rebooted.rebootHost()
+				s.waitForVerification(rebooted)
+			}
+		}
+		s.commitAppend("after-the-copy")
+		applyToEach((*voter).cutPower, s.voters...)
+		s.e.misplaceDirectory(forked)
+		s.startAll()
+		s.expectNoElection()
+		s.expectObstacle(s.e, raft.ObstacleTakeover)
+	})
+}
+
+// D takes its target from a set of all voters. Only then does E get the fork.
+func TestVoterDoesNotRestoreFromAForkThatArrivesAfterItsFence(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		forked := s.e.buildForkedDirectory(s.e.disk.data, 1)
+		s.e.start()
+		s.holdMessages(raft.KindAppend, s.a, s.c, s.d)
+		s.commitAppend("after-the-copy")
+		s.allowCandidates()
+		s.holdMatching(func(sent envelope) bool {
+			return sent.Kind == raft.KindCopy && sent.sender.disk.setAside == nil && sent.receiver.disk.setAside == nil
+		})
+		s.c.disk.isCatchUpStalled, s.d.disk.isCatchUpStalled = true, true
+		applyToEach((*voter).cutPower, s.voters...)
+		s.startAll()
+		s.waitUntil("C and D restore", func() bool {
+			return s.c.summary.Phase == raft.PhaseRestoring && s.d.summary.Phase == raft.PhaseRestoring
+		})
+		s.e.misplaceDirectory(forked)
+		s.e.start()
+		s.runFor(observationPeriod)
+		s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")
+	})
+}
