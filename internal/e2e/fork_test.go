@@ -203,6 +203,9 @@ func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 		return err
 	}
 	requireNoError(t, appendAndRead("first"))
+	finder := connectClient(t, client.Config{Servers: servers, DisableDiscovery: true})
+	_, err := finder.Append(t.Context(), "first", client.Event{Data: []byte("first")})
+	requireNoError(t, err)
 	requireNoError(t, pair.own.Terminate("gateway-1"))
 	requireNoError(t, appendAndRead("second"))
 	requireNoError(t, pair.own.Terminate("voter-1"))
@@ -211,7 +214,7 @@ func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 	if err := appendAndRead("third"); !errors.Is(err, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("an append with only the fork reachable returned %v, expected a refusal with ErrHistoryMismatch", err)
 	}
-	if _, err := producer.FindRequest(t.Context(), "second"); !errors.Is(err, client.ErrHistoryMismatch) {
+	if _, err := finder.FindRequest(t.Context(), "first"); !errors.Is(err, client.ErrHistoryMismatch) {
 		t.Fatalf("a lookup with only the fork reachable returned %v, expected ErrHistoryMismatch", err)
 	}
 }
