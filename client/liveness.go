@@ -18,6 +18,8 @@ const (
 	minSlowSampleCount = 3
 	slowRoundTrip      = 150 * time.Millisecond
 	comparisonInterval = 5 * time.Minute
+	// reportComparisonInterval is the least time between comparisons of gateways that report themselves slow.
+	reportComparisonInterval = 30 * time.Second
 )
 
 var (
@@ -42,8 +44,8 @@ const (
 // moveAllowance limits the comparisons of a session and of those that replace it.
 type moveAllowance struct {
 	budget phi.HedgeBudget
-	// slowComparisonAt is the earliest time of a comparison for slowRoundTrip.
-	slowComparisonAt clock.Instant
+	// slowComparisonAt is the earliest time of a comparison for slowRoundTrip, and reportComparisonAt for isReportedSlow.
+	slowComparisonAt, reportComparisonAt clock.Instant
 }
 
 // liveness judges one server by pings, which the server answers itself. A late call starts a
@@ -54,7 +56,9 @@ type liveness struct {
 	roundTrips      phi.Model
 	lastRoundTrip   time.Duration
 	slowSampleCount int
-	allowance       moveAllowance
+	// isReportedSlow is true if the reply to the last ping said that the gateway's path to the leader is slow.
+	isReportedSlow bool
+	allowance      moveAllowance
 
 	// silentSince is the last evidence of the server, or the start of the calls if that is later.
 	silentSince clock.Instant
@@ -102,8 +106,12 @@ func (l *liveness) recordRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// takeSlowComparison reports whether to compare a server that answers, but always slowly.
+// takeSlowComparison reports whether to compare a server that answers, but always slowly or with isReportedSlow.
 func (l *liveness) takeSlowComparison(now clock.Instant) bool {
+	if l.isReportedSlow && now >= l.allowance.reportComparisonAt {
+		l.allowance.reportComparisonAt = now.Add(reportComparisonInterval)
+		return true
+	}
 	if l.slowSampleCount < minSlowSampleCount || now < l.allowance.slowComparisonAt {
 		return false
 	}

@@ -160,6 +160,15 @@ func TestServerThatWasAlwaysSlowIsComparedOnceInEachInterval(t *testing.T) {
 	}
 }
 
+func TestGatewayThatReportsItselfSlowIsComparedOnceInEachInterval(t *testing.T) {
+	s := newSimulatedSession(newRoundTrips(time.Millisecond, 0))
+	s.isReportedSlow = true
+	const leaderDelay = 120 * time.Millisecond
+	if s.runCalls(int(5*reportComparisonInterval/2/leaderDelay), 0, leaderDelay); s.comparisonCount != 3 {
+		t.Errorf("there were %d comparisons in 2.5 intervals, expected 3", s.comparisonCount)
+	}
+}
+
 func TestOwnPauseIsNoSilence(t *testing.T) {
 	s := newSimulatedSession(newRoundTrips(time.Millisecond, 0))
 	s.startWaiting(s.now)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,14 +12,20 @@ import (
 )
 
 const (
-	// A server that answers is replaced only if confirmationPingCount pings in a row take over
-	// 1.5 times the round trip of the other server, plus minRoundTripGain.
-	confirmationPingCount = 2
-	minRoundTripGain      = 30 * time.Millisecond
+	// A server that answers is replaced only if confirmationCount requests in a row take over
+	// 1.5 times as long as on the other server, plus minRoundTripGain.
+	confirmationCount = 2
+	minRoundTripGain  = 30 * time.Millisecond
 	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
 	handshakeRoundTripCount = 4
 	// maxComparisonWidth is connectionRace.maxWidth for a comparison.
 	maxComparisonWidth = 4
+)
+
+var (
+	pingRequest = native.Request{Kind: native.KindPing}
+	// leaderProbe is a request that passes through the leader and changes nothing.
+	leaderProbe = native.Request{Kind: native.KindFind, RequestID: "quorlog/probe"}
 )
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower.
@@ -91,23 +98,39 @@ func isSilent(suspect *session) bool {
 
 // canBeSlower reports whether suspect is in use, and some other server could satisfy isSlower.
 func canBeSlower(suspect *session) bool {
-	return suspect.isUsable() && (isSilent(suspect) || suspect.getLiveness().lastRoundTrip > minRoundTripGain)
+	state := suspect.getLiveness()
+	return suspect.isUsable() && (isSilent(suspect) || state.lastRoundTrip > minRoundTripGain || state.isReportedSlow)
 }
 
-// isSlower reports whether suspect is still silent after a whole handshake with other, or answers
-// measurably later. One late ping proves nothing, because a lost segment also causes that.
+// isSlower reports whether suspect is still silent after other has answered, or answers measurably later.
 func isSlower(ctx context.Context, suspect, other *session) bool {
 	if isSilent(suspect) || !suspect.isUsable() {
 		return true
 	}
-	limit := other.getLiveness().lastRoundTrip*3/2 + minRoundTripGain
-	if suspect.getLiveness().lastRoundTrip <= limit || other.role != suspect.role {
+	if other.role != suspect.role {
 		return false
 	}
-	for range confirmationPingCount {
-		pingCtx, cancel := context.WithTimeout(ctx, limit)
-		_, err := suspect.roundTrip(pingCtx, native.Request{Kind: native.KindPing})
-		if cancel(); err == nil {
+	state, limit := suspect.getLiveness(), getSlowLimit(other.getLiveness().lastRoundTrip)
+	if state.lastRoundTrip > limit && exceedsLimit(suspect, pingRequest, limit) {
+		return true
+	}
+	if !state.isReportedSlow {
+		return false
+	}
+	// The report alone is no reason: a gateway that is far from the leader may be the nearest to this client.
+	startTime := time.Now()
+	_, err := other.roundTrip(ctx, leaderProbe)
+	return (err == nil || errors.Is(err, ErrNotFound)) && exceedsLimit(suspect, leaderProbe, getSlowLimit(time.Since(startTime)))
+}
+
+func getSlowLimit(otherRoundTrip time.Duration) time.Duration {
+	return otherRoundTrip*3/2 + minRoundTripGain
+}
+
+// exceedsLimit repeats request, because one late reply may be due to a lost segment.
+func exceedsLimit(suspect *session, request native.Request, limit time.Duration) bool {
+	for range confirmationCount {
+		if suspect.answersWithin(request, limit) {
 			return false
 		}
 	}

@@ -203,3 +203,53 @@ func (f pausingFinder) FindRequest(ctx context.Context, requestID string) (event
 	f.link.Load().isPaused.Store(true)
 	return f.Log.FindRequest(ctx, requestID)
 }
+
+// lateFinder answers each lookup after delay.
+type lateFinder struct {
+	*servicetest.Log
+	delay time.Duration
+}
+
+func (f lateFinder) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	time.Sleep(f.delay)
+	return f.Log.FindRequest(ctx, requestID)
+}
+
+// newDistantBackend returns a gateway that answers pings at once, and needs leaderDelay to reach log.
+func newDistantBackend(log *servicetest.Log, leaderDelay time.Duration, slowEvidence string) service.Backend {
+	backend := replaceAppender(log, func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		time.AfterFunc(leaderDelay, func() { log.Append(request, deadline, callback) })
+	})
+	backend.RequestFinder = lateFinder{log, leaderDelay}
+	backend.GetGatewayHealth = func() service.GatewayHealth { return service.GatewayHealth{SlowEvidence: slowEvidence} }
+	return backend
+}
+
+func TestGatewayWithASlowPathToTheLeader(t *testing.T) {
+	const leaderDelay = 600 * time.Millisecond
+	for name, test := range map[string]struct {
+		slowEvidence      string
+		otherLeaderDelay  time.Duration
+		expectedMoveCount int64
+	}{
+		"is replaced by a faster one":       {"late echoes", 0, 1},
+		"is kept if the other is no faster": {"late echoes", leaderDelay, 0},
+		"is kept without its report":        {"", 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log := servicetest.NewLog()
+			other := startServer(t, newDistantBackend(log, test.otherLeaderDelay, ""))
+			cluster := connectThrough(t, startServer(t, advertiseServer(newDistantBackend(log, leaderDelay, test.slowEvidence), other)).address)
+			expected := []string{"first", "a", "b", "c", "d", "e"}
+			for _, requestID := range expected[1:] {
+				_, err := cluster.Append(t.Context(), requestID, scan)
+				expectError(t, err, nil)
+			}
+			expectRequestIDs(t, log, expected...)
+			if statistics := cluster.GetStatistics(); statistics.MoveCount != test.expectedMoveCount || test.slowEvidence != "" && statistics.DialCount < 2 {
+				t.Errorf("the statistics are %+v, expected %d moves, and a comparison after a report", statistics, test.expectedMoveCount)
+			}
+		})
+	}
+}

@@ -146,6 +146,21 @@ func (s *session) roundTrip(ctx context.Context, request native.Request) (native
 	}
 }
 
+// answersWithin sends request, and reports whether any reply, also a Problem, arrives within limit.
+func (s *session) answersWithin(request native.Request, limit time.Duration) bool {
+	results := make(chan error, 2) // The handler may also get errSessionReplaced.
+	request.Timeout = service.DefaultTimeout
+	if s.startCall(&request, func(_ native.Reply, err error) { results <- err }) != nil {
+		return false
+	}
+	select {
+	case err := <-results:
+		return !errors.Is(err, ErrUnreachable)
+	case <-time.After(limit):
+		return false
+	}
+}
+
 func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, document any) error {
 	return s.requestDocument(ctx, native.Request{Kind: kind}, document)
 }
@@ -177,6 +192,7 @@ func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply.ID == s.watchdog.pingID {
+		s.watchdog.isReportedSlow = errors.Is(reply.Err(), ErrLagging)
 		return nil, s.finishPingLocked()
 	}
 	call, exists := s.calls[reply.ID]

@@ -53,8 +53,13 @@ func vanishMembers(members selector) step {
 
 // delayOutgoing holds each packet that a member sends to another host or to a client.
 func delayOutgoing(delay time.Duration) fault {
-	return fault{name: fmt.Sprintf("send %v late", delay), keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
-		peers := r.listIPs(selectMembersAndClients(r))
+	return delayPackets(fmt.Sprintf("send %v late", delay), selectMembersAndClients, delay)
+}
+
+// delayPackets holds each packet that a member sends to one of receivers on another host.
+func delayPackets(name string, receivers selector, delay time.Duration) fault {
+	return fault{name: name, keepsMembersAlive: true, getConditions: func(r *run, names []string) (conditions netfault.Conditions) {
+		peers := r.listIPs(receivers(r))
 		for _, address := range r.listIPs(names) {
 			others := slices.DeleteFunc(slices.Clone(peers), func(peer netip.Addr) bool { return peer == address })
 			conditions.Delays = append(conditions.Delays, netfault.Delay{Sources: []netip.Addr{address}, Destinations: others, Latency: netfault.Latency{Minimum: delay}})

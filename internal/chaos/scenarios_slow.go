@@ -47,6 +47,16 @@ var gatewayFaultScenarios = []Scenario{
 		usesClients: true,
 		steps:       []step{delayGateways(firstGateway)},
 	},
+	{
+		Name:        "gateway-uplink-late",
+		Description: "One gateway sends 300 ms late to other members, and promptly to its clients.",
+		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureRecovery, 8000)},
+		usesClients: true,
+		steps: []step{
+			injectFault(delayPackets("send late to members", selectAllMembers, gatewayDelay), firstGateway),
+			measureRecovery(firstGateway, gatewayDelay, sleepFor(2*observationDuration)),
+		},
+	},
 	newHostScenario("gateway-host-paused", "A host's gateways and follower are paused for 5.5 s.", gatewayFaultWait,
 		injectFor(5500*time.Millisecond, pause, firstHost), sleepFor(settlingDuration)),
 	newHostScenario("gateway-host-vanishes", "A host's gateways and follower die, and no packet reports it.", gatewayFaultWait,

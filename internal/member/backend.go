@@ -25,6 +25,9 @@ func (h *Host) newBackend(role Role) service.Backend {
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
 	}
+	if h.Config.Role == service.RoleGateway {
+		backend.GetGatewayHealth = h.Uplink.GetHealth
+	}
 	if role.Recoverer == nil {
 		backend.Recoverer = adapter
 	}

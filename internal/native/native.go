@@ -34,7 +34,7 @@ const (
 	KindMembers                                  // KindDocument: []service.Member
 	KindDiscover                                 // KindDocument: Discovery
 	KindAttest                                   // KindDone
-	KindPing                                     // KindDone
+	KindPing                                     // KindDone, or problem.Lagging from a slow gateway
 	KindElections                                // KindDocument: service.ElectionReport
 	KindElectionEvents                           // KindDocument: []service.ElectionEvent
 	KindTransfer                                 // KindDocument: the new leader's name

@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -101,8 +102,19 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		}
 		c.sendReply(&native.Reply{Kind: native.KindDone, ID: request.ID})
 	case native.KindPing:
-		c.sendReply(&native.Reply{Kind: native.KindDone, ID: request.ID})
+		c.answerPing(request.ID)
 	}
+}
+
+// answerPing reports a slow path to the leader, which a client cannot otherwise distinguish from a slow leader.
+func (c *connection) answerPing(id native.CorrelationID) {
+	if getHealth := c.server.backend.GetGatewayHealth; getHealth != nil {
+		if evidence := getHealth().SlowEvidence; evidence != "" {
+			c.sendError(id, problem.Errorf(problem.Lagging, "%s: %s; use another gateway", service.SlowGatewayWarning, evidence), problem.Lagging)
+			return
+		}
+	}
+	c.sendReply(&native.Reply{Kind: native.KindDone, ID: id})
 }
 
 func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Link, deadline time.Time) {

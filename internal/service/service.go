@@ -25,6 +25,8 @@ type Backend struct {
 	Recoverer
 	LeadershipTransferrer
 	HistoryGuard HistoryGuard
+	// GetGatewayHealth is nil except on a gateway.
+	GetGatewayHealth func() GatewayHealth
 	// Authenticator is nil on a member without credentials.
 	Authenticator *auth.Authenticator
 }
