@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -174,7 +173,6 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 	}
 	var failure error
 	candidates, hedgeDelay := race.candidates, race.hedgeDelay
-	requestPermit := sync.OnceValue(func() <-chan struct{} { return requestHedgePermit(ctx, s.hedgeSlots) })
 	// permit is not nil while a hedge is due and has yet to start.
 	var permit <-chan struct{}
 	for startedCount, failedCount, timeoutCount := 0, 0, 0; failedCount < len(candidates); {
@@ -206,7 +204,7 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 		case <-hedge:
 			race.recordFailure(candidates[startedCount-1].address)
 			if startedCount < len(candidates) {
-				permit = requestPermit()
+				permit = requestHedgePermit(ctx, hedgeDelay, s.measureSchedulingDelay)
 			}
 		case <-permit:
 			hedgeDelay, permit = 2*hedgeDelay, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,7 +14,7 @@ import (
 
 // connectClients runs connectToFirst in clientCount clients until just before connectTimeout.
 // Only the second of their candidates answers, and only if isSecondReachable.
-func connectClients(t *testing.T, clientCount int, isSecondReachable bool) (attemptCount, connectedCount int) {
+func connectClients(t *testing.T, clientCount int, schedulingDelay time.Duration, isSecondReachable bool) (attemptCount, connectedCount int) {
 	var attempts, connections atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		candidates := make([]server, maxDiscoveredServers)
@@ -25,10 +27,10 @@ func connectClients(t *testing.T, clientCount int, isSecondReachable bool) (atte
 			<-t.Context().Done()
 			return nil, ErrUnreachable
 		}
-		slots := make(chan struct{}, maxHedgingCount)
+		measureDelay := func() time.Duration { return schedulingDelay }
 		for range clientCount {
 			go func() {
-				if _, err := (&serverSet{ctx: t.Context(), hedgeSlots: slots}).connectToFirst(t.Context(), candidates, open); err == nil {
+				if _, err := (&serverSet{ctx: t.Context(), measureSchedulingDelay: measureDelay}).connectToFirst(t.Context(), candidates, open); err == nil {
 					connections.Add(1)
 				}
 			}()
@@ -40,26 +42,53 @@ func connectClients(t *testing.T, clientCount int, isSecondReachable bool) (atte
 }
 
 func TestSlowHandshakesStartFewOthers(t *testing.T) {
-	for clientCount, expectedCount := range map[int]int{1: 5, 1500: 1500 + 4*maxHedgingCount} {
-		if attemptCount, connectedCount := connectClients(t, clientCount, false); attemptCount != expectedCount || connectedCount != 0 {
-			t.Errorf("%d clients made %d attempts and %d connections, expected %d and 0", clientCount, attemptCount, connectedCount, expectedCount)
+	// 1,500 handshakes on one CPU make a runnable goroutine wait for about 500 ms.
+	for schedulingDelay, expectedCount := range map[time.Duration]int{0: 5 * 1500, 100 * time.Millisecond: 3 * 1500, 500 * time.Millisecond: 1500} {
+		if attemptCount, connectedCount := connectClients(t, 1500, schedulingDelay, false); attemptCount != expectedCount || connectedCount != 0 {
+			t.Errorf("with a scheduling delay of %s, 1500 clients made %d attempts and %d connections, expected %d and 0", schedulingDelay, attemptCount, connectedCount, expectedCount)
 		}
 	}
 }
 
 func TestAllClientsLeaveASilentServerBeforeItsTimeout(t *testing.T) {
-	if attemptCount, connectedCount := connectClients(t, 1500, true); attemptCount != 3000 || connectedCount != 1500 {
-		t.Errorf("1500 clients made %d attempts and %d connections, expected 3000 and 1500", attemptCount, connectedCount)
+	for _, schedulingDelay := range []time.Duration{0, 200 * time.Millisecond} {
+		if attemptCount, connectedCount := connectClients(t, 1500, schedulingDelay, true); attemptCount != 3000 || connectedCount != 1500 {
+			t.Errorf("with a scheduling delay of %s, 1500 clients made %d attempts and %d connections, expected 3000 and 1500", schedulingDelay, attemptCount, connectedCount)
+		}
 	}
 }
 
-func TestSilentServerRanksLastWithoutAHedgeSlot(t *testing.T) {
+func TestSchedulingDelayIncludesRunnableGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const goroutineCount, runTime = 200, time.Millisecond
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for range goroutineCount {
+		workers.Go(func() {
+			for startTime := time.Now(); time.Since(startTime) < runTime; {
+				runtime.KeepAlive(startTime)
+			}
+		})
+	}
+	// The scheduler may resume the caller ahead of the others, so a single delay has no lower bound.
+	var finished atomic.Bool
+	go func() {
+		workers.Wait()
+		finished.Store(true)
+	}()
+	var longestDelay time.Duration
+	for !finished.Load() {
+		longestDelay = max(longestDelay, measureSchedulingDelay())
+	}
+	if longestDelay < runTime {
+		t.Errorf("the longest scheduling delay is %s, expected at least %s", longestDelay, runTime)
+	}
+}
+
+func TestSilentServerRanksLastWithoutAHedgePermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		servers := newServerSet(t.Context(), Config{Servers: []string{"silent", "second"}})
-		if servers.hedgeSlots != hedgeSlots {
-			t.Error("newServerSet does not use the process's hedgeSlots")
-		}
-		servers.hedgeSlots = make(chan struct{})
+		servers.measureSchedulingDelay = func() time.Duration { return time.Hour }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := servers.connectToFirst(ctx, servers.listCandidates(""), func(context.Context, string) (*session, error) {

@@ -1,24 +1,35 @@
 package client
 
-import "context"
+import (
+	"context"
+	"runtime"
+	"time"
 
-const maxHedgingCount = 64
+	"github.com/quorlog/quorlog/internal/notify"
+)
 
-// hedgeSlots is shared by all clients of the process. When thousands reconnect at once, their handshakes
-// wait for the same CPUs. If each of them hedged, all would reach connectTimeout, and start again.
-var hedgeSlots = make(chan struct{}, maxHedgingCount)
+// handshakeWakeupCount is how often a connection attempt waits for a CPU, with a margin.
+const handshakeWakeupCount = 4 * handshakeRoundTripCount
 
-// requestHedgePermit returns a channel that is closed once the caller holds one of slots, which it does until ctx ends.
-func requestHedgePermit(ctx context.Context, slots chan struct{}) <-chan struct{} {
+// measureSchedulingDelay returns how long a runnable goroutine of this process now waits for a CPU.
+func measureSchedulingDelay() time.Duration {
+	startTime := time.Now()
+	runtime.Gosched()
+	return time.Since(startTime)
+}
+
+// requestHedgePermit returns a channel that is closed once this process's own scheduling delay no longer
+// explains that an attempt has run for hedgeDelay. When thousands of its clients reconnect at once, their
+// handshakes wait for the same CPUs. If each of them hedged, all would reach connectTimeout, and start again.
+func requestHedgePermit(ctx context.Context, hedgeDelay time.Duration, measureDelay func() time.Duration) <-chan struct{} {
 	permit := make(chan struct{})
 	go func() {
-		select {
-		case slots <- struct{}{}:
-			close(permit)
-			<-ctx.Done()
-			<-slots
-		case <-ctx.Done():
+		for startTime := time.Now().Add(-hedgeDelay); handshakeWakeupCount*measureDelay() > time.Since(startTime); {
+			if !notify.Sleep(ctx, hedgeDelay) {
+				return
+			}
 		}
+		close(permit)
 	}()
 	return permit
 }

@@ -60,10 +60,10 @@ func (s *server) getRank(preferredRole Role) int {
 // serverSet knows the members that a client can use, and connects to them.
 type serverSet struct {
 	// ctx ends when the client is closed.
-	ctx              context.Context
-	silenceTimeout   time.Duration
-	disableDiscovery bool
-	hedgeSlots       chan struct{}
+	ctx                    context.Context
+	silenceTimeout         time.Duration
+	disableDiscovery       bool
+	measureSchedulingDelay func() time.Duration
 	// identity pins the ID of the first cluster that the client exchanges data with.
 	identity transport.Identity
 	resolver transport.Resolver
@@ -82,7 +82,7 @@ type serverSet struct {
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
-	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, hedgeSlots: hedgeSlots}
+	set := &serverSet{ctx: ctx, silenceTimeout: config.SilenceTimeout, disableDiscovery: config.DisableDiscovery, measureSchedulingDelay: measureSchedulingDelay}
 	for _, address := range config.Servers {
 		if set.findLocked(address) == nil {
 			set.servers = append(set.servers, server{address: address, isConfigured: true})
