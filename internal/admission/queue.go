@@ -1,7 +1,7 @@
 // Package admission decides when a member sends an append to the leader, and when it refuses one.
 //
-//	client -> its sender's window -> the member's queue -> the member's window -> leader
-//	          (bytes)                (refuses late ones)   (arrival time)         (marks replies)
+//	client -> its sender's window -> the member's queue -> the member's window   -> leader
+//	          (blocks a flood)       (refuses late ones)   (arrival time, bytes)    (marks replies)
 //
 // A full window only delays an append, so it may be wrong. Only a long wait causes a refusal, and
 // a refused append was never sent. The appends of one sender keep their order.
@@ -10,6 +10,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,10 @@ const (
 // Queue holds a member's appends from their arrival to their result. The zero value is empty. It is
 // not safe for concurrent use.
 type Queue[Value any] struct {
+	// SenderWindowBytes bounds what one client puts in front of the others' appends, and 0 selects 2 MiB.
+	// A client that exceeds it is blocked, and yields to all that do not.
+	SenderWindowBytes int
+
 	senders senderTable[Value]
 	// blockedSenders are those with an entry in stageBlocked, and blockedIndex selects the last that was served.
 	blockedSenders []*sender[Value]
@@ -58,7 +63,7 @@ func (q *Queue[Value]) Add(now clock.Instant, e *Entry[Value], value Value, requ
 	if q.queuedCount == 0 {
 		q.lastScanAt = now
 	}
-	if s := e.sender; s != nil && (s.windowBytes >= senderWindowBytes || s.blocked.first != nil) {
+	if s := e.sender; s != nil && (s.windowBytes >= q.getSenderWindowBytes() || s.blocked.first != nil) {
 		q.moveEntry(e, stageBlocked)
 	} else {
 		q.moveEntry(e, stageWaiting)
@@ -130,7 +135,7 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 func (q *Queue[Value]) serveBlockedSenders(now clock.Instant, apply func(Value, Decision)) {
 	for skippedCount := 0; skippedCount < len(q.blockedSenders) && q.window.inFlightBytes < q.window.limitBytes; {
 		q.blockedIndex = (q.blockedIndex + 1) % len(q.blockedSenders)
-		if s := q.blockedSenders[q.blockedIndex]; s.windowBytes >= senderWindowBytes {
+		if s := q.blockedSenders[q.blockedIndex]; s.windowBytes >= q.getSenderWindowBytes() {
 			skippedCount++
 		} else {
 			skippedCount, s.blocked.first.queuedAt, s.blocked.first.isSurplus = 0, now, true
@@ -163,6 +168,10 @@ func (q *Queue[Value]) GetSenderBytes(id SenderID) int {
 
 // TrimCapacity releases the memory of a past backlog.
 func (q *Queue[Value]) TrimCapacity() { q.senders.trimCapacity() }
+
+func (q *Queue[Value]) getSenderWindowBytes() int {
+	return cmp.Or(q.SenderWindowBytes, defaultSenderWindowBytes)
+}
 
 func (q *Queue[Value]) isInWindow(now clock.Instant, e *Entry[Value]) bool {
 	oldest := q.inFlight.first

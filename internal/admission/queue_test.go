@@ -67,7 +67,7 @@ func TestFloodDelaysAndRefusesOnlyItsSender(t *testing.T) {
 	member := new(testMember)
 	for range 2000 {
 		member.addAppends(flooder, 3*answeredPerStep, modelAppendBytes)
-		if member.addAppends(other, 1, modelAppendBytes).entry.IsQueued() || len(member.sent) > senderWindowBytes/modelAppendBytes+answeredPerStep {
+		if member.addAppends(other, 1, modelAppendBytes).entry.IsQueued() || len(member.sent) > defaultSenderWindowBytes/modelAppendBytes+answeredPerStep {
 			t.Fatalf("at %s, another sender's append is queued, or follows %d in flight", member.now.Sub(0), len(member.sent))
 		}
 		for member.advanceTime(time.Millisecond); member.addedCount-len(member.refused)-len(member.sent)-member.queuedCount < int(member.now.Sub(0).Milliseconds())*answeredPerStep; {

@@ -3,9 +3,8 @@ package admission
 import "github.com/quorlog/quorlog/internal/capacity"
 
 const (
-	// senderWindowBytes bounds what one client puts in front of the others' appends. It equals the default
-	// window of a client.Producer. A client that exceeds it is blocked, and yields to all that do not.
-	senderWindowBytes = 2 << 20
+	// defaultSenderWindowBytes equals the default window of a client.Producer.
+	defaultSenderWindowBytes = 2 << 20
 	// minSenderBytes of a blocked client keep their turn, so that it does not starve.
 	minSenderBytes = 16 << 10
 )

@@ -7,11 +7,32 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
 )
+
+// compareAppendingNeighbours uses voters with two threads. These neighbours need no old events.
+func compareAppendingNeighbours(gatewayFlags ...string) func(*testing.B) {
+	return func(b *testing.B) {
+		config := planCluster(b, localcluster.Config{VoterCount: 5, GatewayCount: 2, WrapCommand: func(member localcluster.Member) []string {
+			if member.Role == service.RoleVoter {
+				return append(member.Command, "--threads", "2")
+			}
+			return append(member.Command, gatewayFlags...)
+		}})
+		c := &backlogCluster{kafkaCluster: connectToKafka(startPlannedCluster(b, config)), events: loadgen.GenerateEventData(4*quietRate, 500)}
+		b.Run("slow-sender", c.compareLatency(256, c.sendSlowly))
+		b.Run("flood", c.compareLatency(1, c.sendFlood))
+		b.Run("kafka-producer", c.compareLatency(1, c.produceWithKafka))
+		b.Run("large-appends", c.compareLatency(1, c.sendLargeAppends))
+	}
+}
 
 // sendWithoutPause appends events repeatedly, with eight times the default window.
 func (c *backlogCluster) sendWithoutPause(ctx context.Context, events []client.Event) {

@@ -184,11 +184,9 @@ func BenchmarkBacklogNeighbour(b *testing.B) {
 		b.Run("scans", c.compareLatency(16, c.scanOnLeader))
 		b.Run("resends", c.compareLatency(10, c.resendInRandomOrder))
 		b.Run("kafka-consumer", c.compareLatency(1, c.consumeWithKafka))
-		b.Run("kafka-producer", c.compareLatency(1, c.produceWithKafka))
-		b.Run("flood", c.compareLatency(1, c.sendFlood))
-		b.Run("large-appends", c.compareLatency(1, c.sendLargeAppends))
-		b.Run("slow-sender", c.compareLatency(256, c.sendSlowly))
 	})
+	b.Run("appends", compareAppendingNeighbours())
+	b.Run("appends-small-window", compareAppendingNeighbours("--client-window", "128KiB"))
 	b.Run("archived", func(b *testing.B) {
 		c := startBacklogCluster(b, 2, true)
 		b.Run("resends", c.compareLatency(10, c.resendEveryHundredth))

@@ -42,3 +42,17 @@ func TestOneConnectionLeavesMemoryForAnother(t *testing.T) {
 	h.requireResult("second", problem.Overloaded)
 	h.requirePending("other")
 }
+
+func TestClientWindowDelaysOnlyItsClient(t *testing.T) {
+	const windowBytes = 64 << 10
+	h := newConnectedHarness(t)
+	h.pending.queue = New[string](Config{ClientWindowBytes: windowBytes}, h.now).pending.queue
+	for index, requestID := range []string{"first", "second", "other"} {
+		operation := makeAppend(requestID)
+		operation.Append.ConnectionID, operation.Append.Payload = uint32(1+index/2), make([]byte, windowBytes)
+		h.Submit(h.now, operation, h.now.Add(time.Second), requestID)
+	}
+	h.collectEffects()
+	h.answerCopy(h.requireSends("a", "first", "other")[0], "")
+	h.requireSends("a", "second")
+}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/admission"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -35,6 +36,8 @@ const (
 type Config struct {
 	// MaxPendingBytes bounds the operations without a result. 0 means DefaultMaxPendingBytes.
 	MaxPendingBytes int
+	// ClientWindowBytes is admission.Queue.SenderWindowBytes.
+	ClientWindowBytes int
 	// Seed must differ in every process. It keeps CopyIDs distinct across restarts, and spreads
 	// indirect routes over the voters.
 	Seed uint64
@@ -96,7 +99,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 	return &Forwarder[Token]{
 		config:        config,
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
-		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}},
+		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}, queue: admission.Queue[*attempt[Token]]{SenderWindowBytes: config.ClientWindowBytes}},
 		relay:         noRelayLink,
 		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),

@@ -52,6 +52,8 @@ type Config struct {
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.
 	RelayMode uplink.RelayMode
+	// ClientWindowBytes bounds the appends of one client on their way to the leader. 0 selects the default.
+	ClientWindowBytes int64
 
 	// Archive is zero unless a voter has an archive.
 	Archive archive.Options

@@ -76,13 +76,14 @@ func Open(config Config) (*Host, error) {
 	}
 	h.Membership = membership.New(gossip)
 	uplinkConfig := uplink.ClientConfig{
-		Dialer:          h.Dialer,
-		IsVoter:         config.Role == service.RoleVoter,
-		ListVoters:      func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
-		ListGateways:    func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
-		RelayMode:       config.RelayMode,
-		MaxPendingBytes: int(config.Memory.PendingBytes),
-		Logger:          config.Logger,
+		Dialer:            h.Dialer,
+		IsVoter:           config.Role == service.RoleVoter,
+		ListVoters:        func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		ListGateways:      func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
+		RelayMode:         config.RelayMode,
+		MaxPendingBytes:   int(config.Memory.PendingBytes),
+		ClientWindowBytes: int(config.ClientWindowBytes),
+		Logger:            config.Logger,
 	}
 	if config.Role == service.RoleGateway {
 		uplinkConfig.ReportSlowness = h.reportSlowness

@@ -128,6 +128,17 @@ func TestOverloadCausesRefusalsAndNoElection(t *testing.T) {
 	}
 }
 
+// The rate keeps more appends in the leader than the shortest queue that can count as an overload.
+func TestEquallyLateVotersCauseNoRefusal(t *testing.T) {
+	t.Parallel()
+	experiment := Experiment{FaultName: "all-voters-late-and-noisy", AppendsPerSecond: 20_000, WarmUp: time.Second / 2, Duration: 4 * time.Second}
+	for _, measured := range runExperiment(t, experiment, 1, 4) {
+		if measured.RetryCount > 0 || measured.LeaderChangeCount > 0 {
+			t.Errorf("measured %+v, expected no retry and no leader change", measured)
+		}
+	}
+}
+
 func TestGossipListsAKilledAndAVanishedMemberAsDead(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.runFor(observationPeriod)

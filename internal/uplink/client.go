@@ -35,10 +35,11 @@ type ClientConfig struct {
 	ListGateways func() []service.Endpoint
 	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
 	ReportSlowness func(evidence string)
-	// MaxPendingBytes is as in forward.Config.
-	MaxPendingBytes int
-	RelayMode       RelayMode
-	Logger          *slog.Logger
+	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.
+	MaxPendingBytes   int
+	ClientWindowBytes int
+	RelayMode         RelayMode
+	Logger            *slog.Logger
 }
 
 // Client is a member's path to the leader. It implements service.Appender,
@@ -85,11 +86,12 @@ func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
 func NewClient(config ClientConfig) *Client {
 	receiptKey := generateReceiptKey()
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes)
+	forwarderConfig := forward.Config{MaxPendingBytes: config.MaxPendingBytes, ClientWindowBytes: config.ClientWindowBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}
 	return &Client{
 		config:        config,
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
-		forwarder:     forward.New[completion](forward.Config{MaxPendingBytes: config.MaxPendingBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}, clock.Now()),
+		forwarder:     forward.New[completion](forwarderConfig, clock.Now()),
 		links:         map[string]*voterLink{},
 		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
