@@ -34,6 +34,8 @@ type Scenario struct {
 	minRate int
 	// overloadsCluster means that the steps raise the load until the cluster falls behind.
 	overloadsCluster bool
+	// saturatesMachine means that the steps' own generators leave this process short of CPU time.
+	saturatesMachine bool
 	// logsViews has every member log each change of its member list, and not only its own accusations.
 	logsViews bool
 	// joinsGateways leaves five in six gateways to startDeferredMembers.
@@ -80,9 +82,11 @@ func (s Scenario) allowFsyncFaults() Scenario {
 	return s
 }
 
-// interceptsFsync is false for most loads of Go clients. An intercepted call waits for a goroutine of this
+// interceptsFsync is false for most loads of Go clients, and for a storm. An intercepted call waits for a goroutine of this
 // process, so the clients' runnable goroutines would delay every commit, and each delay would add more of them.
-func (s Scenario) interceptsFsync() bool { return !s.usesClients || s.hasFsyncFaults }
+func (s Scenario) interceptsFsync() bool {
+	return !s.usesClients && !s.saturatesMachine || s.hasFsyncFaults
+}
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {

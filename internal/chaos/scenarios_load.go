@@ -40,10 +40,11 @@ var overloadTargets = []Target{
 
 var loadScenarios = []Scenario{
 	{
-		Name:        "reconnect-storm",
-		Description: "Connections rise elevenfold at once, and the rate triples for 10 s.",
-		Targets:     []Target{noFailedAppend, noElection, targetAtMost(figureBacklog, 5000)},
-		steps:       []step{markInterval("reconnect storm", applyStorm), sleepFor(5 * time.Second), measureBacklog, measurePeakMemory},
+		Name:             "reconnect-storm",
+		Description:      "Connections rise elevenfold at once, and the rate triples for 10 s.",
+		Targets:          []Target{noFailedAppend, noElection, targetAtMost(figureBacklog, 5000)},
+		saturatesMachine: true,
+		steps:            []step{markInterval("reconnect storm", applyStorm), sleepFor(5 * time.Second), measureBacklog, measurePeakMemory},
 	},
 	{
 		Name:             "overload-gateways",
