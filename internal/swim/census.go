@@ -33,6 +33,10 @@ const (
 	// Up to reachabilityCheckCount silent members are also tried through relays and over TCP. If
 	// decisiveIndirectAnswers answer only that way, a path has failed rather than the members.
 	reachabilityCheckCount, decisiveIndirectAnswers = 4, 2
+	// Failed members never answer. If one member answered after lateAnswerDelay for each maxSilentPerLateAnswer
+	// that are still silent, those are only the slowest of a starved host.
+	lateAnswerDelay        = 500 * time.Millisecond
+	maxSilentPerLateAnswer = 4
 
 	// censusRequest is the target of a ping whose sender's sample has shown a mass failure.
 	// Version 1 ignores that field.
@@ -61,6 +65,7 @@ type census struct {
 	pingTarget string
 	// indirectlyHeard has the members that answered through a relay or over TCP while they were silent.
 	indirectlyHeard []*member
+	lateAnswerCount int
 
 	lastRequester          *member
 	lastRequestedAt        clock.Instant
@@ -70,6 +75,7 @@ type census struct {
 
 func (c *census) startStage(now clock.Instant, stage censusStage, pingTarget string) {
 	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.sample = stage, now, 0, pingTarget, nil, nil
+	c.lateAnswerCount = 0
 }
 
 // discardSilence follows a pause of this node. Each silent member then gets two more pings.
@@ -122,10 +128,21 @@ func (n *Node) hasFailedSubjects() bool {
 	return hasFailure && count >= 2
 }
 
+// mayStartCensus is false among starved nodes, because the censuses of a starved host's members would starve them further.
+func (n *Node) mayStartCensus() bool { return n.now >= n.census.nextCensus && !n.isStarvationCommon() }
+
+// observeCensusAnswer precedes the update of sender.heardAt. The sequence of a census's ping is its send time.
+func (n *Node) observeCensusAnswer(sender *member, ack *packet) {
+	c, sendTime := &n.census, clock.Instant(ack.sequence)
+	if c.stage == stageCensus && !n.hasAnsweredCensus(sender) && sendTime >= c.startedAt && n.now.Sub(sendTime) >= lateAnswerDelay {
+		c.lateAnswerCount++
+	}
+}
+
 func (n *Node) handleCensusRequest(requester *member) {
 	c := &n.census
 	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(censusRequestLifetime) && c.lastRequester != nil &&
-		c.stage != stageCensus && n.now >= c.nextCensus {
+		c.stage != stageCensus && n.mayStartCensus() {
 		c.startStage(n.now, stageCensus, "")
 	}
 	c.lastRequester, c.lastRequestedAt = requester, n.now
@@ -133,7 +150,7 @@ func (n *Node) handleCensusRequest(requester *member) {
 
 func (n *Node) advanceCensus() {
 	c := &n.census
-	if c.stage == stageIdle && n.now >= max(c.nextSample, c.nextCensus) && n.hasFailedSubjects() {
+	if c.stage == stageIdle && n.now >= c.nextSample && n.mayStartCensus() && n.hasFailedSubjects() {
 		c.startStage(n.now, stageSample, "")
 		c.sample = n.livePeers.sampleMembers(n.random, sampleSize, nil)
 	}
@@ -167,8 +184,9 @@ func (n *Node) advanceFullCensus() {
 	// Until all pings are sent, packet loss also makes a member answer only indirectly.
 	isDue := c.elapsedRounds >= censusVerdictRounds && !n.hasBacklog
 	isPathBroken := isDue && len(n.listSilent(c.indirectlyHeard)) >= decisiveIndirectAnswers
+	isStarvation := n.isStarvationCommon() || c.lateAnswerCount >= minSilentCount && c.lateAnswerCount*maxSilentPerLateAnswer >= len(silent)
 	switch {
-	case len(silent) == 0 || isIsolated || isPathBroken || !n.isMassFailure(len(silent), minCensusSilentPercent):
+	case len(silent) == 0 || isIsolated || isPathBroken || isStarvation || !n.isMassFailure(len(silent), minCensusSilentPercent):
 		if n.now > c.nextCensus.Add(censusBackoff.Max) {
 			c.delay = 0
 		}
@@ -189,7 +207,7 @@ func (n *Node) advanceFullCensus() {
 		}
 		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool {
 			return int((m.nameHash^n.self.nameHash)%censusStartRounds) != c.elapsedRounds%censusPingRounds
-		}), packet{kind: kindPing, target: c.pingTarget})
+		}), packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
 	}
 }
 

@@ -1,6 +1,7 @@
 package swim
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -21,6 +22,13 @@ const (
 	// recoveryRounds is how long a member must run after a pause before it ends its grace period.
 	// Until then, its silence cannot be told from the wait for its next time slice.
 	recoveryRounds = 5
+	// probeLead is how long before the end of a grace period the observers start to probe, so that their
+	// verdict is due at its end. Earlier accusations would only cost every member two more records of gossip.
+	probeLead = 3 * time.Second
+	// A node is starved while minPausedTickCount of its last 8 ticks were later than maxHarmlessPause.
+	minPausedTickCount = 2
+	// minLaggingSubjectCount lagging subjects suggest that a whole host is starved.
+	minLaggingSubjectCount = 2
 )
 
 var gracePeriods = [packetKindCount]time.Duration{kindBacklogHeartbeat: backlogGracePeriod, kindPauseHeartbeat: pauseGracePeriod}
@@ -29,9 +37,23 @@ var gracePeriods = [packetKindCount]time.Duration{kindBacklogHeartbeat: backlogG
 // death verdict by a timeout, because the refutation may be among them.
 func (n *Node) SetBacklog(hasBacklog bool) { n.hasBacklog = hasBacklog }
 
+// isStarved reports whether this node keeps waiting for a CPU. Its next wait may be far longer than the last.
+func (n *Node) isStarved() bool { return bits.OnesCount8(n.pausedTicks) >= minPausedTickCount }
+
+// isStarvationCommon reports whether a ping to a random member would probably be answered or read too late.
+func (n *Node) isStarvationCommon() bool {
+	laggingCount := 0
+	for _, s := range n.subjects {
+		if n.now < s.graceEnd.Add(-backlogGracePeriod) {
+			laggingCount++
+		}
+	}
+	return n.isStarved() || laggingCount >= minLaggingSubjectCount
+}
+
 func (n *Node) getHeartbeatKind() packetKind {
 	switch {
-	case n.remainingRecoveryRounds > 0:
+	case n.remainingRecoveryRounds > 0 || n.isStarved():
 		return kindPauseHeartbeat
 	case n.hasBacklog:
 		return kindBacklogHeartbeat
@@ -42,7 +64,7 @@ func (n *Node) getHeartbeatKind() packetKind {
 // advanceRecovery sends an extra heartbeat, whose kind ends the long grace period.
 func (n *Node) advanceRecovery() {
 	if n.remainingRecoveryRounds > 0 {
-		if n.remainingRecoveryRounds--; n.remainingRecoveryRounds == 0 {
+		if n.remainingRecoveryRounds--; n.remainingRecoveryRounds == 0 && !n.isStarved() {
 			n.sendHeartbeats()
 		}
 	}

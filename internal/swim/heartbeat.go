@@ -53,7 +53,9 @@ type subject struct {
 
 func (s *subject) getTimeout() time.Duration { return tickInterval + s.lateness.GetTimeout() }
 
-func (s *subject) getDeadline() clock.Instant { return s.silenceStart.Add(s.getTimeout()) }
+func (s *subject) getDeadline() clock.Instant {
+	return max(s.silenceStart.Add(s.getTimeout()), s.graceEnd.Add(-probeLead))
+}
 
 func (s *subject) getPhi(now clock.Instant) float64 {
 	return s.lateness.GetPhi(now.Sub(s.silenceStart) - tickInterval)

@@ -99,6 +99,8 @@ type Node struct {
 	lastPauseEnd clock.Instant
 	// remainingRecoveryRounds is positive while the heartbeats report a pause.
 	remainingRecoveryRounds int
+	// pausedTicks has a set bit for each recent tick that was later than maxHarmlessPause. The newest is the lowest.
+	pausedTicks uint8
 	// tcpOnlyProbeCount counts the probes that no relay answered but TCP did, since the last ack.
 	tcpOnlyProbeCount int
 	// churnEnd is when the last suspicion or refutation should have reached every member.
@@ -197,6 +199,9 @@ func (n *Node) discardSilence() {
 
 func (n *Node) runTick() {
 	pause := clock.MeasurePause(n.now, n.nextTick)
+	if n.pausedTicks <<= 1; pause > maxHarmlessPause {
+		n.pausedTicks |= 1
+	}
 	if n.selfCheck.observeTick(pause > 0); pause >= tickInterval {
 		// The round that is overdue from before the pause does not count.
 		n.remainingRecoveryRounds = recoveryRounds + 1
@@ -204,9 +209,11 @@ func (n *Node) runTick() {
 	n.nextTick = n.now.Add(tickInterval - n.now.Sub(n.nextTick)%tickInterval)
 	n.tickCount++
 	n.sendHeartbeats()
-	if n.runSelfCheck() {
+	switch needsSamples := n.runSelfCheck(); {
+	case n.isStarvationCommon():
+	case needsSamples:
 		n.startRandomProbes(extraProbesPerTick)
-	} else if n.tickCount%randomProbeTicks == 0 {
+	case n.tickCount%randomProbeTicks == 0:
 		n.startRandomProbes(1)
 	}
 	n.renewReports()

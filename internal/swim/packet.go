@@ -36,7 +36,7 @@ const (
 	kindAccusation
 	// kindBacklogHeartbeat is the heartbeat of a sender that may have unread packets.
 	kindBacklogHeartbeat
-	// kindPauseHeartbeat is the heartbeat of a sender that has just skipped one because of a pause.
+	// kindPauseHeartbeat is the heartbeat of a sender that is starved, or has just skipped one because of a pause.
 	kindPauseHeartbeat
 	// kindGrace has the rest of the grace period of target, in nanoseconds, as its sequence.
 	kindGrace

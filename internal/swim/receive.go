@@ -37,6 +37,9 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 		correction = []record{sender.exportRecord(now)}
 	}
 	if sender != nil && sender.processID == p.sender.processID {
+		if p.kind == kindAck {
+			n.observeCensusAnswer(sender, &p)
+		}
 		sender.heardAt = now
 		if s := n.findSubject(sender.Name); s != nil {
 			n.clearUDPBlock(sender, &s.tcpOnlyProbeCount)

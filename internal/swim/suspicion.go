@@ -137,7 +137,16 @@ func (n *Node) advanceSuspicions() {
 		if !s.isCurrent() {
 			return true
 		}
-		if s.elapsedRounds >= s.getTimeoutRounds(possibleAccuserCount) && n.now >= n.getGraceEnd(s) && !n.hasBacklog {
+		timeoutRounds := s.getTimeoutRounds(possibleAccuserCount)
+		if n.isStarvationCommon() {
+			// Starved observers forward their grace periods too late, so a failed probe alone proves nothing.
+			if s.cause == reasonProbeFailed {
+				return false
+			}
+			// The accused may have had no time slice in which to ask for a grace period.
+			timeoutRounds = max(timeoutRounds, maxSuspicionRounds)
+		}
+		if s.elapsedRounds >= timeoutRounds && n.now >= n.getGraceEnd(s) && !n.hasBacklog {
 			verdict := s.target.record
 			verdict.state = stateDead
 			n.queue.push(n.mergeRecord(verdict, sourceLocal))

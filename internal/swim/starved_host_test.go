@@ -1,0 +1,77 @@
+package swim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// starveHost lets each of processes handle at most 8 inputs once in each wait, until duration has passed.
+func (w *network) starveHost(processes []*process, duration time.Duration, drawWait func(p *process, elapsed time.Duration) time.Duration) {
+	const maxInputCount = 8
+	start := w.now
+	for _, p := range processes {
+		w.pauseProcess(p, duration)
+		var runSlice func()
+		runSlice = func() {
+			if elapsed := w.now.Sub(start); elapsed < duration {
+				w.runTimeSlice(p, maxInputCount)
+				w.scheduleEvent(drawWait(p, elapsed), runSlice)
+			}
+		}
+		w.scheduleEvent(drawWait(p, 0), runSlice)
+	}
+}
+
+// This is the scenario overload-gateways: the waits of nearly all members grow, and some are much longer than the rest.
+func TestStarvedHostCausesNoDeathAndNoFloodOfPackets(t *testing.T) {
+	t.Parallel()
+	for _, rampDuration := range []time.Duration{4 * time.Second, 10 * time.Second} {
+		t.Run(fmt.Sprint(rampDuration), func(t *testing.T) {
+			const duration, maxWait = 30 * time.Second, 2 * time.Second
+			w := newCluster(t, maxRaceProcesses)
+			w.starveHost(w.processes[10:], duration, func(p *process, elapsed time.Duration) time.Duration {
+				if elapsed > rampDuration && w.random.IntN(20) == 0 {
+					return 3 * maxWait
+				}
+				limit := maxWait / 10 * (1 + 9*min(elapsed, rampDuration)/rampDuration)
+				return limit/2 + time.Duration(w.random.Int64N(int64(limit/2)))
+			})
+			if rate := w.measurePacketRate(duration + time.Millisecond); rate > 10 {
+				t.Errorf("%.1f packets per member and second, expected at most 10", rate)
+			}
+			w.runUntil("views converge", 15*time.Second, w.isConverged)
+		})
+	}
+}
+
+func TestCensusEndsWhenManyAnswersAreLate(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, maxRaceProcesses)
+	// Heartbeats stay on time, so only the census can reach a verdict. A third answer after its end.
+	taker := w.processes[0]
+	w.adjustDatagram = func(from, to *process) (time.Duration, float64) {
+		if to != taker || taker.findSubject(from.self.Name) != nil {
+			return 0, 0
+		}
+		return time.Duration(from.index%3) * 2 * time.Second, 0
+	}
+	w.deliverInput(taker, func() { taker.census.startStage(w.now, stageCensus, "") })
+	w.runUntil("the census ends", 3*time.Second, func() bool { return !w.hasRunningCensus() })
+	w.runFor(5 * time.Second)
+}
+
+func TestStarvedMemberThatGoesSilentIsDeclaredDead(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, maxRaceProcesses)
+	target := w.processes[10]
+	for range minPausedTickCount {
+		w.runFor(target.nextTick.Sub(w.now) - time.Millisecond)
+		w.pauseProcess(target, 2*maxHarmlessPause)
+		w.runFor(2 * maxHarmlessPause)
+	}
+	w.silenceProcess(target)
+	w.runFor(pauseGracePeriod - time.Second)
+	w.mayListDead = func(_, listed *process) bool { return listed == target }
+	w.runUntilListed(2*time.Second, 0.99, stateDead, target)
+}
