@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/rawtimer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/swim"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -46,17 +47,22 @@ func (c Config) getProfile() swim.Profile {
 
 // Service is a member's view of the cluster. It is safe for concurrent use.
 //
-// One goroutine receives packets, runs the timers and performs all effects. Its only timer is
-// the socket's read deadline, so a packet or a tick costs one wake-up.
+// One goroutine receives packets, runs the timers and performs all effects. It always waits in a read of
+// the socket, which its only timer interrupts, so a packet or a tick costs one wake-up.
 type Service struct {
 	config Config
-	// mutex guards node and the socket's read deadline. It is never held during I/O or a callback.
+	// mutex guards node, isInterrupted and the socket's read deadline. It is never held during I/O or a callback.
 	mutex sync.Mutex
 	node  *swim.Node
+	// isInterrupted is true while the read deadline is in the past.
+	isInterrupted bool
 
 	packetWarning, exchangeWarning throttledWarning
 
 	// The fields below belong to Run.
+	timer *rawtimer.Timer
+	// timerDeadline is the deadline of the node for which timer is set.
+	timerDeadline clock.Instant
 	// envelopes is nil without credentials.
 	envelopes    *envelopeCodec
 	subscribers  []func(service.Member)
@@ -161,8 +167,14 @@ func (s *Service) runLoop(ctx context.Context) error {
 	if err = errors.Join(err, s.config.Validate()); err != nil {
 		return err
 	}
+	interrupt := func() { s.updateNode(func(clock.Instant) {}) }
+	if s.timer, err = rawtimer.New(interrupt); err != nil {
+		return err
+	}
+	defer s.timer.Close()
+	interrupt()
 	sender := newSender(socket, s.config.Dialer.GetResolver(), &s.goroutines, s.config.Logger)
-	defer context.AfterFunc(ctx, func() { s.updateNode(func(clock.Instant) {}) })()
+	defer context.AfterFunc(ctx, interrupt)()
 	for {
 		s.performEffects(ctx, sender, s.advanceNode(socket.hasBacklog))
 		// This check follows advanceNode, which may overwrite the wake-up for the end of ctx.
@@ -216,9 +228,16 @@ func (s *Service) advanceNode(hasBacklog bool) swim.Effects {
 	s.node.SetClusterID(s.config.Dialer.Identity.ClusterID())
 	s.node.SetFeatureLevel(s.config.Dialer.Identity.FeatureLevel())
 	s.node.SetBacklog(hasBacklog)
-	now := time.Now()
-	effects := s.node.Advance(clock.FromTime(now))
-	s.setWakeTime(now.Add(s.node.Deadline().Sub(clock.FromTime(now))))
+	now := clock.Now()
+	effects := s.node.Advance(now)
+	if deadline := s.node.Deadline(); deadline != s.timerDeadline || s.isInterrupted {
+		s.timerDeadline = deadline
+		s.timer.Reset(deadline.Sub(now))
+	}
+	if s.isInterrupted {
+		s.isInterrupted = false
+		s.setReadDeadline(time.Time{})
+	}
 	return effects
 }
 
@@ -228,11 +247,12 @@ func (s *Service) updateNode(update func(now clock.Instant)) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	update(clock.FromTime(now))
-	s.setWakeTime(now)
+	s.isInterrupted = true
+	s.setReadDeadline(now)
 }
 
-func (s *Service) setWakeTime(wakeTime time.Time) {
-	_ = s.config.Socket.SetReadDeadline(wakeTime) // Fails only on a closed socket, which the loop reports.
+func (s *Service) setReadDeadline(deadline time.Time) {
+	_ = s.config.Socket.SetReadDeadline(deadline) // Fails only on a closed socket, which the loop reports.
 }
 
 func (s *Service) performEffects(ctx context.Context, sender *sender, effects swim.Effects) {

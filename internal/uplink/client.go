@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/rawtimer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowgateway"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -65,8 +66,8 @@ type Client struct {
 	verdict      slowgateway.Verdict
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
-	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer.
-	timer         *time.Timer
+	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.
+	timer         *rawtimer.Timer
 	timerDeadline clock.Instant
 	lastSendAt    clock.Instant
 }
@@ -95,7 +96,6 @@ func NewClient(config ClientConfig) *Client {
 		links:         map[string]*voterLink{},
 		stated:        statedAddresses{suggested: map[string]string{}},
 		relay:         relayLink{targetChanged: notify.NewSignal()},
-		timer:         time.NewTimer(0),
 		leaderSeenAt:  clock.Now(),
 	}
 }
@@ -105,6 +105,15 @@ func (c *Client) SetLog(log CommittedLog) { c.log = log }
 
 // Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
 func (c *Client) Run(ctx context.Context) {
+	timer, err := rawtimer.New(c.handleTimer)
+	if err != nil {
+		c.config.Logger.Error("the uplink stopped", "error", err)
+		c.Close()
+		return
+	}
+	defer timer.Close()
+	c.applyInput(func(clock.Instant) { c.timer, c.timerDeadline = timer, clock.Never })
+	timer.Reset(0)
 	var links sync.WaitGroup
 	defer links.Wait()
 	links.Go(func() { c.maintainRelayLink(ctx) })
@@ -113,17 +122,19 @@ func (c *Client) Run(ctx context.Context) {
 		select {
 		case <-c.votersChanged:
 			c.updateLinks(ctx, &links)
-		case <-c.timer.C:
-			c.applyInput(func(now clock.Instant) {
-				c.timerDeadline = clock.Never
-				c.forwarder.ProbeKernels(now, c.getKernelSilence)
-				c.forwarder.Tick(now)
-			})
 		case <-ctx.Done():
 			c.Close()
 			return
 		}
 	}
+}
+
+func (c *Client) handleTimer() {
+	c.applyInput(func(now clock.Instant) {
+		c.timerDeadline = clock.Never
+		c.forwarder.ProbeKernels(now, c.getKernelSilence)
+		c.forwarder.Tick(now)
+	})
 }
 
 // Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
@@ -179,7 +190,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	input(now)
 	c.queueEffects(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
-	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline {
+	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline && c.timer != nil {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline.Sub(now))
 	}
