@@ -29,20 +29,19 @@ type testServer struct {
 	stop func()
 }
 
-// stoppableListener closes the connections that it accepts once ctx has ended.
-type stoppableListener struct {
-	net.Listener
-	ctx context.Context
-}
-
-func (l stoppableListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil || l.ctx.Err() == nil {
-			return conn, err
+// holdPort keeps the port of listener bound, and closes the connections that it accepts once ctx has ended.
+func holdPort(ctx context.Context, t testing.TB, listener net.Listener) {
+	file, err := listener.(*net.TCPListener).File()
+	expectError(t, err, nil)
+	defer file.Close()
+	duplicate, err := net.FileListener(file)
+	expectError(t, err, nil)
+	t.Cleanup(func() { duplicate.Close() })
+	context.AfterFunc(ctx, func() {
+		for conn, err := duplicate.Accept(); err == nil; conn, err = duplicate.Accept() {
+			conn.Close()
 		}
-		conn.Close()
-	}
+	})
 }
 
 func openListener(t testing.TB) net.Listener {
@@ -60,24 +59,17 @@ func startClusterServer(t testing.TB, clusterID event.ClusterID, backend service
 	identity := new(transport.Identity)
 	expectError(t, identity.AdoptClusterID(clusterID), nil)
 	ctx, cancel := context.WithCancel(t.Context())
-	listener := stoppableListener{openListener(t), ctx}
+	listener := openListener(t)
+	holdPort(ctx, t, listener)
 	api := nativeapi.NewServer(backend, slog.New(slog.DiscardHandler))
-	var handlers sync.RWMutex
-	serveConn := func(conn *transport.Conn) {
-		handlers.RLock()
-		defer handlers.RUnlock()
-		defer context.AfterFunc(ctx, conn.Close)()
-		api.ServeConn(conn)
-	}
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		transport.Serve(t.Context(), listener, identity, transport.Handlers{transport.ChannelClient: serveConn})
+		transport.Serve(ctx, listener, identity, transport.Handlers{transport.ChannelClient: api.ServeConn})
 	})
 	t.Cleanup(serving.Wait)
 	return testServer{listener.Addr().String(), func() {
 		cancel()
-		handlers.Lock()
-		defer handlers.Unlock()
+		serving.Wait()
 	}}
 }
 

@@ -74,3 +74,27 @@ func SendPacket(descriptor uintptr, destination netip.AddrPort, payload []byte) 
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&payload[0])), uintptr(len(payload)), 0, uintptr(address), addressBytes)
 }
+
+// streamOptions are those that package net sets on a TCP connection.
+var streamOptions = [...]struct {
+	level, name uintptr
+	value       int32
+}{
+	{unix.IPPROTO_TCP, unix.TCP_NODELAY, 1},
+	{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 15},
+	{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 15},
+	{unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 9},
+	{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
+}
+
+// AcceptStream returns the non-blocking descriptor of a new TCP connection, or syscall.EAGAIN if none is pending.
+func AcceptStream(listener uintptr) (int, syscall.Errno) {
+	descriptor, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	for _, option := range streamOptions {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, option.level, option.name, uintptr(unsafe.Pointer(&option.value)), unsafe.Sizeof(option.value), 0)
+	}
+	return int(descriptor), 0
+}

@@ -37,7 +37,10 @@ func (a *admission) admitPeer(conn *Conn) error {
 	}
 	// The handshake needs a large stack, which the next one can reuse only if this goroutine does not keep it.
 	handshakeResult := make(chan error)
-	go func() { handshakeResult <- a.acceptTLS(conn) }()
+	go func() {
+		growStack(0)
+		handshakeResult <- a.acceptTLS(conn)
+	}()
 	if err := <-handshakeResult; err != nil {
 		return err
 	}
@@ -56,6 +59,15 @@ func (a *admission) admitPeer(conn *Conn) error {
 	conn.grant, err = security.Authenticator.Authenticate(token)
 	conn.ctx = auth.WithGrant(conn.ctx, conn.grant)
 	return err
+}
+
+// growStack gives a new goroutine the stack of a handshake at once. The runtime would otherwise
+// double it three times, and copy dozens of frames each time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 func (a *admission) acceptTLS(conn *Conn) error {

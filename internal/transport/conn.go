@@ -14,7 +14,7 @@ import (
 // Conn is a framed connection. Any goroutine may send or close; one at a time may receive.
 // An idle Conn runs no goroutine, and on Linux holds no receive buffer.
 type Conn struct {
-	socket *net.TCPConn
+	socket tcpSocket
 	raw    syscall.RawConn
 	peer   Hello
 	ctx    context.Context
@@ -32,7 +32,14 @@ type Conn struct {
 	platform platformState
 }
 
-func newConn(socket *net.TCPConn) (*Conn, error) {
+// tcpSocket is a *net.TCPConn, except on the accepting side.
+type tcpSocket interface {
+	net.Conn
+	syscall.Conn
+	SetLinger(seconds int) error
+}
+
+func newConn(socket tcpSocket) (*Conn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		_ = socket.Close()

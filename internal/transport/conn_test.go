@@ -54,7 +54,7 @@ func receiveStream(t testing.TB, stream []byte, writeBytes int) (frames []Frame,
 		for remaining := stream; len(remaining) > 0; remaining = remaining[min(writeBytes, len(remaining)):] {
 			_, _ = local.socket.Write(remaining[:min(writeBytes, len(remaining))])
 		}
-		_ = local.socket.CloseWrite()
+		_ = local.socket.(*net.TCPConn).CloseWrite()
 	}()
 	for {
 		frame, err := remote.Receive()
@@ -78,7 +78,7 @@ func TestConcurrentSendersKeepOrderAndContent(t *testing.T) {
 		return parts
 	}
 	local, remote := newConnPair(t)
-	requireError(t, local.socket.SetWriteBuffer(128<<10), nil)
+	requireError(t, local.socket.(*net.TCPConn).SetWriteBuffer(128<<10), nil)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	for sender := range Kind(senderCount) {

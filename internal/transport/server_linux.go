@@ -17,9 +17,13 @@ type Handler func(conn *Conn)
 // Handlers maps each channel that a member serves to its handler.
 type Handlers map[Channel]Handler
 
-// Serve accepts connections on a TCP listener until ctx ends or the listener is closed. It then
-// closes the listener and all connections, and waits for their handlers.
-func Serve(ctx context.Context, listener net.Listener, identity *Identity, handlers Handlers) {
+// Serve takes over a *net.TCPListener, and accepts connections until ctx ends. It then
+// closes the port and all connections, and waits for their handlers.
+func Serve(ctx context.Context, tcpListener net.Listener, identity *Identity, handlers Handlers) {
+	listener, err := newRawListener(tcpListener.(*net.TCPListener))
+	if err != nil {
+		return
+	}
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -27,28 +31,28 @@ func Serve(ctx context.Context, listener net.Listener, identity *Identity, handl
 	// Accept can fail before Close has released the port, so Serve waits for Close too.
 	goroutines.Go(func() {
 		<-ctx.Done()
-		_ = listener.Close()
+		_ = listener.file.Close()
 	})
 	admission := newAdmission(identity)
 	for {
-		socket, err := AcceptConn(listener)
+		socket, err := listener.acceptSocket()
 		if err != nil {
 			return
 		}
-		accepted := reserveDescriptor(socket.(*net.TCPConn))
+		accepted := reserveDescriptor(socket)
 		goroutines.Go(func() { accepted.serveConn(ctx, admission, handlers) })
 	}
 }
 
 // acceptedSocket counts as a client's connection until its handshake names another channel.
 type acceptedSocket struct {
-	socket     *net.TCPConn
+	socket     tcpSocket
 	descriptor budget.Reservation
 	// mayServeClient is false if the socket was accepted only because it may be a member's.
 	mayServeClient bool
 }
 
-func reserveDescriptor(socket *net.TCPConn) *acceptedSocket {
+func reserveDescriptor(socket tcpSocket) *acceptedSocket {
 	accepted := &acceptedSocket{socket: socket, descriptor: budget.ClientDescriptors.NewReservation(nil)}
 	if accepted.mayServeClient = accepted.descriptor.Resize(1); !accepted.mayServeClient {
 		accepted.descriptor = budget.HandshakeDescriptors.NewReservation(func() { socket.Close() })

@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,7 +21,7 @@ const (
 type platformState struct{ writtenBytes, receivedBytes atomic.Uint64 }
 
 func (c *Conn) initializePlatform() {
-	_ = c.socket.SetWriteBuffer(sendBufferBytes) // Fails only on a closed socket.
+	_ = c.socket.(*net.TCPConn).SetWriteBuffer(sendBufferBytes) // Fails only on a closed socket.
 }
 
 func (c *Conn) readSocket() error {
