@@ -49,9 +49,13 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 type byteSize int64
 
 func (s *byteSize) Set(text string) error {
+	return s.parseSize(text, humanize.MiByte, "1MiB, such as 512MiB or 20GB")
+}
+
+func (s *byteSize) parseSize(text string, minBytes uint64, hint string) error {
 	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount < humanize.MiByte || byteCount > math.MaxInt64 {
-		return errors.New("use a size of at least 1MiB, such as 512MiB or 20GB")
+	if err != nil || byteCount < minBytes || byteCount > math.MaxInt64 {
+		return errors.New("use a size of at least " + hint)
 	}
 	*s = byteSize(byteCount)
 	return nil
@@ -65,6 +69,13 @@ func (s *byteSize) String() string {
 }
 
 func (*byteSize) Type() string { return "size" }
+
+// windowSize is a byteSize with a lower minimum.
+type windowSize struct{ *byteSize }
+
+func (s windowSize) Set(text string) error {
+	return s.parseSize(text, 16*humanize.KiByte, "16KiB, such as 128KiB")
+}
 
 // choice is a flag value from a fixed set.
 type choice struct {

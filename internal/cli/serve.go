@@ -87,7 +87,7 @@ func newServeCommand() *cobra.Command {
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
 	// 128KiB at least halves other producers' p99 beside a flood. It is not the default because it also divides one client's highest
 	// rate by two to four; set it where latency matters more than the upload of backlogs. See journal/admission.md.
-	flags.Var((*byteSize)(&config.ClientWindowBytes), "client-window", "appends of one client that may be on their way to the leader (default 2MiB)")
+	flags.Var(windowSize{(*byteSize)(&config.ClientWindowBytes)}, "client-window", "appends of one client that may be on their way to the leader (default 2MiB)")
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
 	// old cluster could then skip events; turn it on once none is left. See journal/restore.md.
