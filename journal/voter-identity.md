@@ -79,4 +79,7 @@ That was the wrong question. The two need not be told apart, if the voter stops 
 The present one requires proof *for* it, from the limit on lost disks ([docs/safety.md](../docs/safety.md#a-directory-from-a-copy-of-the-cluster)). It is rarely needed, because peers
 almost always hold a batch of the same term, and that alone is proof. The cost is an attestation after some double faults that used to recover by themselves.
 
+The next audit read that a cluster and its copy build the same first batch if both elect the same term from the same log: the nonce in its timestamp was raised to the previous
+batch's time. A peer whose log ended there supported the fork. That timestamp is now the previous one plus up to 2 ms of the nonce.
+
 Not built: recording the commit position when the leader is idle. It would shorten the window in which no disk contradicts a fork, but not close it.

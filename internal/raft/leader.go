@@ -32,6 +32,9 @@ type leading struct {
 	fanOut     fanOut
 }
 
+// maxFirstBatchNanoseconds bounds how far an election advances the log's time. It is a prime, because every nonce is odd.
+const maxFirstBatchNanoseconds = 1_999_993
+
 func (r *Replica) becomeLeader() {
 	r.election = election{}
 	r.leading = &leading{firstIndex: r.log.getLastIndex() + 1, unblockedAt: r.now, transfer: transfer{fitAt: r.now}}
@@ -43,13 +46,19 @@ func (r *Replica) becomeLeader() {
 		r.leading.samples[age] = r.takeSample()
 	}
 	r.addNotice(NoticeElected, NoVoter)
-	// The nonce's low bits in place of a time make the checksum chains of different clusters differ.
-	first := event.Draft{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: event.Timestamp(uint32(r.nonce))}
-	if r.log.getLastIndex() == 0 {
-		first.FeatureLevel = r.initialFeatureLevel
-	}
-	r.Propose(r.now, first.Encode(event.CodecNone).ChainTo(r.log.getLast()))
+	r.Propose(r.now, r.buildFirstBatch())
 	r.broadcastHeartbeat()
+}
+
+// buildFirstBatch returns the empty batch that starts a term. Its timestamp has bits of the nonce, so that the checksum
+// chains of two clusters differ, and so do those of a cluster and its copy from their next elections on.
+func (r *Replica) buildFirstBatch() event.Batch {
+	last := r.log.getLast()
+	first := event.Draft{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: last.Timestamp + event.Timestamp(r.nonce%maxFirstBatchNanoseconds)}
+	if last.Index == 0 {
+		first.Timestamp, first.FeatureLevel = event.Timestamp(uint32(r.nonce)), r.initialFeatureLevel
+	}
+	return first.Encode(event.CodecNone).ChainTo(last)
 }
 
 // SetInitialFeatureLevel sets the level of the log's first batch, in case this voter builds it.
