@@ -1,9 +1,12 @@
 package admission
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/clock"
 )
 
 // The floods claim the highest priority. They share 64 of the 600 members with the other clients, which never retry.
@@ -79,5 +82,51 @@ func TestHeldAppendsMarkNoReply(t *testing.T) {
 		if marker.ObserveReply(member.now, time.Second, false) || marker.ObserveReply(member.now, time.Millisecond, true) {
 			t.Fatalf("a reply is marked at %s", member.now.Sub(0))
 		}
+	}
+}
+
+// Replication that adapts to a longer round trip raises the commit's duration in small steps.
+func TestGraduallyLaterVotersMarkNoReply(t *testing.T) {
+	t.Parallel()
+	model := new(leaderModel)
+	for ; model.commitLatency < 2*targetDelay; model.commitLatency += 2 * time.Millisecond {
+		model.applyLoad(20*time.Millisecond, 70, 200)
+	}
+	if model.applyLoad(time.Second, 70, 200); model.marker.markedUntil.Load() != 0 {
+		t.Errorf("replies were marked at a commit latency of at most %s", model.commitLatency)
+	}
+}
+
+// newOverloadedMember has one append in flight, and a window of no more.
+func newOverloadedMember() *testMember {
+	member := &testMember{now: clock.Instant(time.Second)}
+	member.addAppends(0, 1, modelAppendBytes)
+	member.shedder.lastReplyAt, member.shedder.overloadedUntil, member.window.markedUntil = member.now, clock.Never, clock.Never
+	return member
+}
+
+func TestNoAttemptNumberWaitsLongerThanTheHighestPriority(t *testing.T) {
+	member, queued := newOverloadedMember(), new(testAppend)
+	member.Add(member.now, &queued.entry, queued, Request{ByteCount: modelAppendBytes, AttemptNumber: math.MaxUint32})
+	startTime := member.now
+	for ; queued.entry.IsQueued(); member.advanceTime(scanInterval) {
+		member.shedder.lastReplyAt = member.now
+	}
+	if wait := member.now.Sub(startTime); len(member.refused) != 1 || wait != 800*time.Millisecond {
+		t.Errorf("%d appends were refused after %s, expected 1 after 800ms", len(member.refused), wait)
+	}
+}
+
+func TestAppendsForALeaderThatIsBehindLeaveTogether(t *testing.T) {
+	member := newOverloadedMember()
+	member.window.limitBytes, member.window.lastLatency = math.MaxInt, targetDelay
+	for range scanInterval / time.Millisecond {
+		if member.addAppends(0, 1, modelAppendBytes); len(member.sent) != 1 {
+			t.Fatalf("an append was sent alone at %s", member.now.Sub(0))
+		}
+		member.advanceTime(time.Millisecond)
+	}
+	if member.queuedCount > 0 || len(member.refused) > 0 {
+		t.Errorf("%d appends are queued and %d refused after %s, expected 0", member.queuedCount, len(member.refused), scanInterval)
 	}
 }

@@ -25,9 +25,9 @@ type Marker struct {
 // have just committed. Calls must not overlap.
 //
 // A slower disk raises that time in a step, and a commit waits for at most two syncs. A gradual rise
-// is a queue of batches.
+// beyond targetDelay is a queue of batches.
 func (m *Marker) ObserveCommitDuration(duration time.Duration) {
-	m.diskLatency.Store(min(int64(duration), max(m.diskLatency.Load(), 2*int64(duration-m.commitDuration))))
+	m.diskLatency.Store(min(int64(duration), max(m.diskLatency.Load(), 2*int64(duration-m.commitDuration), int64(targetDelay))))
 	m.commitDuration = duration
 }
 

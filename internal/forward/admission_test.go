@@ -56,3 +56,39 @@ func TestClientWindowDelaysOnlyItsClient(t *testing.T) {
 	h.answerCopy(h.requireSends("a", "first", "other")[0], "")
 	h.requireSends("a", "second")
 }
+
+func TestOnlyAMarkedReplyDelaysLaterAppends(t *testing.T) {
+	for _, isMarked := range []bool{false, true} {
+		h := newConnectedHarness(t)
+		h.submitAppends("timely")
+		h.answerCopy(h.requireSends("a", "timely")[0], "")
+		h.submitAppends("late")
+		late := h.requireSends("a", "late")[0]
+		h.advanceTime(300 * time.Millisecond)
+		h.ReceiveReply(h.now, "a", Reply{ID: late.Request.ID, Outcome: makeOutcome(""), IsMarked: isMarked})
+		if h.submitAppends("first", "second"); isMarked {
+			h.requireSends("a", "first")
+		} else {
+			h.requireSends("a", "first", "second")
+		}
+	}
+}
+
+// An overtaken append leaves its client's window, which the next append of that client shows.
+func TestOnlyAStoredAppendOvertakesEarlierOnes(t *testing.T) {
+	duplicate := makeOutcome("")
+	duplicate.Receipt.Duplicate = true
+	for name, outcome := range map[string]Outcome{"stored": makeOutcome(""), "duplicate": duplicate, "refused": makeOutcome(problem.Overloaded)} {
+		h := newConnectedHarness(t)
+		for _, requestID := range []string{"held", "blocked"} {
+			operation := makeAppend(requestID)
+			operation.Append.ConnectionID, operation.Append.Payload = 1, make([]byte, 2<<20)
+			h.Submit(h.now, operation, h.now.Add(time.Second), requestID)
+		}
+		h.submitAppends("other")
+		h.ReceiveReply(h.now, "a", Reply{ID: h.requireSends("a", "held", "other")[1].Request.ID, Outcome: outcome})
+		if h.collectEffects(); (len(h.sends) > 0) != (name == "stored") {
+			t.Errorf("%d appends were sent after a %s one", len(h.sends), name)
+		}
+	}
+}

@@ -28,11 +28,10 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 		}
 		switch frame.Kind {
 		case kindReply, kindMarkedReply:
-			reply, err := decodeReply(frame.Payload)
+			reply, err := decodeReplyFrame(frame)
 			if err != nil {
 				return err
 			}
-			reply.IsMarked = frame.Kind == kindMarkedReply
 			if replies = append(replies, reply); !conn.HasBufferedFrame() || len(replies) == maxReplyGroupCount {
 				c.applyInput(deliverReplies)
 			}
@@ -123,4 +122,10 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 		leader.redialNow.Notify()
 	}
 	return nil
+}
+
+func decodeReplyFrame(frame transport.Frame) (forward.Reply, error) {
+	reply, err := decodeReply(frame.Payload)
+	reply.IsMarked = frame.Kind == kindMarkedReply
+	return reply, err
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/quorlog/quorlog/internal/admission"
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // fillBacklog returns the number of arrivals that made a backlog.
@@ -35,5 +37,15 @@ func TestAnsweredAppendLeavesTheMarkersQueue(t *testing.T) {
 	cluster.startGateway(t.Context())
 	if length := fillBacklog(new(admission.Marker)) - fillBacklog(&cluster.voters["a"].server.marker); length != 0 {
 		t.Errorf("the queue's length is %d, expected 0", length)
+	}
+}
+
+func TestKindOfAReplyCarriesItsMark(t *testing.T) {
+	var encoder wire.Encoder
+	encodeReply(&encoder, forward.Reply{})
+	for kind, expected := range map[transport.Kind]bool{kindReply: false, kindMarkedReply: true} {
+		if reply, err := decodeReplyFrame(transport.Frame{Kind: kind, Payload: encoder.Buffer}); err != nil || reply.IsMarked != expected {
+			t.Errorf("a reply of kind %d has IsMarked %t and error %v, expected %t", kind, reply.IsMarked, err, expected)
+		}
 	}
 }
