@@ -28,6 +28,8 @@ const (
 	ClassResendSearch
 	// ClassResendRead reads the old batches that confirm request IDs.
 	ClassResendRead
+	// ClassResendReply answers a resent backlog. It counts as ClassResendSearch does.
+	ClassResendReply
 	classCount
 )
 
@@ -38,6 +40,9 @@ type rateRange struct {
 	// isForClients marks work whose amount clients choose. Its rates are for each thread. It yields
 	// first: it gains only above normalSpeed, and other work only up to it.
 	isForClients bool
+	// isFixed keeps clients' work at minRate. It marks work that queues before the sequencer, where
+	// commit latency does not show it.
+	isFixed bool
 	// isUnlimitedWhenIdle lifts the rate while no events commit. Other work then has its highest
 	// rate, which leaves enough CPU for the next append.
 	isUnlimitedWhenIdle bool
@@ -52,13 +57,17 @@ var rateRanges = [classCount]rateRange{
 	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
 	ClassCheckpoint:    {minRate: 16 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
-	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
+	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
 	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
+	ClassResendReply:   {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
 }
 
 // computeRate returns the class's bytes a second at speed.
 func (c Class) computeRate(speed float64) float64 {
 	rates := rateRanges[c]
+	if rates.isFixed {
+		speed = minSpeed
+	}
 	if rates.isForClients {
 		return rates.minRate * max(speed/normalSpeed, 1) * float64(runtime.GOMAXPROCS(0))
 	}

@@ -144,7 +144,7 @@ func (t Turn) GetDelay() time.Duration {
 	now := clock.Now()
 	current, rate := s.updateAccountLocked(now, t.step)
 	delay := time.Duration(max(t.precedingBytes-current.paidBytes, 0) / rate * float64(time.Second))
-	if delay > 0 && rateRanges[t.step.Class].isForClients {
+	if rates := rateRanges[t.step.Class]; delay > 0 && rates.isForClients && !rates.isFixed {
 		s.controller.observeClientWait(now, min(delay, recheckInterval))
 	}
 	return delay

@@ -40,6 +40,7 @@ type lookupPool struct {
 	indexer *indexer
 	jobs    chan lookupJob
 	resends *resendQueue
+	results *resultQueue
 	// The queues are separate, so that an outage of the archive delays no local read, and pacing
 	// delays no read from memory, which answers the resends after a failover.
 	recentJobs, localJobs, archiveJobs batchQueue
@@ -47,8 +48,8 @@ type lookupPool struct {
 
 func newLookupPool(indexer *indexer) *lookupPool {
 	return &lookupPool{
-		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), recentJobs: batchQueue{wakeup: notify.NewSignal()},
-		localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
+		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), results: newResultQueue(),
+		recentJobs: batchQueue{wakeup: notify.NewSignal()}, localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
 	}
 }
 
@@ -73,6 +74,9 @@ func (p *lookupPool) serveResends(ctx context.Context) {
 		if jobs := p.resends.takeJobs(); len(jobs) == 0 {
 			notify.Wait(ctx, p.resends.wakeup)
 		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendSearch, ByteCount: len(jobs) * searchBytes}) == nil {
+			for index := range jobs {
+				p.results.interceptResult(&jobs[index])
+			}
 			workers.Go(func() error {
 				for _, job := range jobs {
 					p.runJob(job)
@@ -82,6 +86,19 @@ func (p *lookupPool) serveResends(ctx context.Context) {
 		}
 	}
 	_ = workers.Wait() // No worker fails.
+}
+
+// serveResults passes the results of serveResends to the sequencer, as the scheduler allows.
+func (p *lookupPool) serveResults(ctx context.Context) {
+	for ctx.Err() == nil {
+		if results := p.results.takeResults(); len(results) == 0 {
+			notify.Wait(ctx, p.results.wakeup)
+		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendReply, ByteCount: len(results) * searchBytes}) == nil {
+			for _, queued := range results {
+				queued.deliver(queued.result, queued.err)
+			}
+		}
+	}
 }
 
 func (p *lookupPool) serveJobs(ctx context.Context) {

@@ -131,6 +131,7 @@ func (p *Pipeline) Run(ctx context.Context) error {
 	group.Go(func() { p.indexer.followLog(ctx) })
 	group.Go(func() { p.indexer.maintainIndex(ctx) })
 	group.Go(func() { p.lookups.serveResends(ctx) })
+	group.Go(func() { p.lookups.serveResults(ctx) })
 	for _, queue := range []*batchQueue{&p.lookups.recentJobs, &p.lookups.localJobs, &p.lookups.archiveJobs} {
 		group.Go(func() { p.lookups.serveBatchJobs(ctx, queue) })
 	}
