@@ -56,7 +56,8 @@ func (l *Log) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch
 
 // ReadForLookup is ReadBatchAt that also returns the successors with events before end, up to
 // feedplan.ChunkBytes. It tries the archive only once, so that an outage causes a quick refusal.
-func (l *Log) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
+// The batches are valid until release, which is optional.
+func (l *Log) ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error) {
 	query, retryTimeout := feedplan.NewQuery(feedplan.AtOffset(from), feedplan.ChunkBytes), noTimeout
 	if query.EndOffset = end; l.IsArchived(from) {
 		retryTimeout = 0
@@ -64,7 +65,9 @@ func (l *Log) ReadForLookup(ctx context.Context, from, end event.Offset) ([]even
 		// The Store reads MaxBytes whatever EndOffset is.
 		query.MaxBytes = min(query.MaxBytes, int(end-from)*compressedEventBytes)
 	}
-	return l.readQuery(ctx, historyRequest{Query: query, priority: feedplan.PriorityUrgent}, retryTimeout)
+	buffer := new(readBuffer)
+	batches, err = l.readQuery(ctx, historyRequest{Query: query, priority: feedplan.PriorityUrgent, buffer: buffer}, retryTimeout)
+	return batches, buffer.release, err
 }
 
 // ReadRecentBatches is ReadBatches from memory only: it skips the batches that have left it.
@@ -120,7 +123,7 @@ func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	local := l.startStoreRead(ctx, request.Query)
+	local := l.startStoreReadInto(ctx, request.buffer, request.Query)
 	if !l.store.isStalled() {
 		select {
 		case batches := <-local:

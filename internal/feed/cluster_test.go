@@ -55,7 +55,7 @@ func (s *memoryStore) appendBatches(batches []event.Batch) {
 	s.batches = append(s.batches, batches...)
 }
 
-func (s *memoryStore) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+func (s *memoryStore) ReadInto(_ []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
 	s.stallMutex.RLock()
 	defer s.stallMutex.RUnlock()
 	time.Sleep(time.Duration(s.readDelay.Load()))

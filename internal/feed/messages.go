@@ -100,6 +100,8 @@ type historyRequest struct {
 	anchor event.Tip
 	// isForProof marks a request that is part of another source's proof, and must not start a third.
 	isForProof bool
+	// buffer, unless nil, is for the read of this member's own Store.
+	buffer *readBuffer
 }
 
 func (r historyRequest) encode() []byte {

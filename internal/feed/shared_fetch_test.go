@@ -36,7 +36,7 @@ func newSharedFetchFixture(t *testing.T, batchCount int) *sharedFetchFixture {
 		if f.fetchCount.Add(1); !notify.Sleep(ctx, sourceLatency) {
 			return nil, ctx.Err()
 		}
-		return f.store.ReadAt(request.Start.IsReachedBy, request.Through, request.MaxBytes)
+		return f.store.ReadInto(nil, request.Start.IsReachedBy, request.Through, request.MaxBytes)
 	}
 	return f
 }

@@ -23,9 +23,9 @@ const (
 // Store is a member's batches on disk, as in segment.Log and segment.Cache. It is safe for
 // concurrent use. After any error the Log reads from other members; its owner reports damage.
 type Store interface {
-	// ReadAt returns the first batch whose tip satisfies isReached, and any number of its successors
-	// within through and maxBytes. They are verified.
-	ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error)
+	// ReadInto returns the first batch whose tip satisfies isReached, and any number of its successors
+	// within through and maxBytes. They are verified, and may alias buffer, which may be nil.
+	ReadInto(buffer []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error)
 }
 
 // storeReader reads a Store on goroutines of its own, so that callers can leave a stalled read.
@@ -43,9 +43,20 @@ func newStoreReader(store Store, logger *slog.Logger) *storeReader {
 
 // startStoreRead delivers one value: the selected batches, or nil if the Store cannot supply them.
 func (l *Log) startStoreRead(ctx context.Context, query feedplan.Query) <-chan []event.Batch {
+	return l.startStoreReadInto(ctx, nil, query)
+}
+
+func (l *Log) startStoreReadInto(ctx context.Context, buffer *readBuffer, query feedplan.Query) <-chan []event.Batch {
 	result := make(chan []event.Batch, 1)
 	if storedIndex := event.Index(l.storedIndex.Load()); l.config.Store != nil && storedIndex > 0 {
-		go func() { result <- l.store.readBatches(ctx, query, storedIndex) }()
+		memory := buffer.beginRead()
+		go func() {
+			batches := l.store.readBatches(ctx, memory, query, storedIndex)
+			if memory != nil {
+				buffer.endRead()
+			}
+			result <- batches
+		}()
 	} else {
 		result <- nil
 	}
@@ -54,13 +65,13 @@ func (l *Log) startStoreRead(ctx context.Context, query feedplan.Query) <-chan [
 
 func (r *storeReader) isStalled() bool { return r.stalledCount.Load() > 0 }
 
-func (r *storeReader) readBatches(ctx context.Context, query feedplan.Query, storedIndex event.Index) []event.Batch {
+func (r *storeReader) readBatches(ctx context.Context, buffer []byte, query feedplan.Query, storedIndex event.Index) []event.Batch {
 	if r.slots.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer r.slots.Release(1)
 	stallTimer := time.AfterFunc(storeStallTimeout, func() { r.stalledCount.Add(1) })
-	batches, err := r.executeQuery(query, storedIndex)
+	batches, err := r.executeQuery(buffer, query, storedIndex)
 	if !stallTimer.Stop() {
 		r.stalledCount.Add(-1)
 	}
@@ -71,8 +82,8 @@ func (r *storeReader) readBatches(ctx context.Context, query feedplan.Query, sto
 	return batches
 }
 
-func (r *storeReader) executeQuery(query feedplan.Query, storedIndex event.Index) (batches []event.Batch, err error) {
-	if batches, err = r.store.ReadAt(query.Start.IsReachedBy, min(query.Through, storedIndex), query.MaxBytes); err != nil {
+func (r *storeReader) executeQuery(buffer []byte, query feedplan.Query, storedIndex event.Index) (batches []event.Batch, err error) {
+	if batches, err = r.store.ReadInto(buffer, query.Start.IsReachedBy, min(query.Through, storedIndex), query.MaxBytes); err != nil {
 		return nil, err
 	}
 	// Above storedIndex a former leader's Store may hold batches that never committed.

@@ -57,12 +57,11 @@ func (p *lookupPool) isArchived(offset event.Offset) bool {
 	return hasArchive && log.IsArchived(offset)
 }
 
-func (p *lookupPool) readBatches(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
-	batches, err := p.indexer.log.ReadForLookup(ctx, from, end)
-	if err != nil {
-		return nil, fmt.Errorf("read the log at offset %d: %w", from, err)
+func (p *lookupPool) readBatches(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error) {
+	if batches, release, err = p.indexer.log.ReadForLookup(ctx, from, end); err != nil {
+		return nil, nil, fmt.Errorf("read the log at offset %d: %w", from, err)
 	}
-	return batches, nil
+	return batches, release, nil
 }
 
 // runJob completes job, or passes it to the batch workers.
@@ -123,12 +122,13 @@ func (p *lookupPool) runBatchJobs(ctx context.Context, queue *batchQueue, jobs [
 	defer cancel()
 	var readErr error
 	for slices.SortFunc(jobs, compareOffsets); len(jobs) > 0 && batchBytes < maxStepBytes; {
-		var batches []event.Batch
-		if batches, readErr = p.readBatches(ctx, jobs[0].offset, jobs[len(jobs)-1].offset+1); readErr != nil {
+		batches, release, err := p.readBatches(ctx, jobs[0].offset, jobs[len(jobs)-1].offset+1)
+		if readErr = err; readErr != nil {
 			break
 		}
 		jobs = append(jobs, queue.takeJobsInRange(batches[0].FirstOffset(), feedplan.GetLastTip(batches).EndOffset)...)
 		jobs, batchBytes = p.completeJobs(ctx, batches, jobs), batchBytes+feedplan.CountBytes(batches)
+		release()
 	}
 	for _, job := range jobs {
 		err := readErr
@@ -187,7 +187,7 @@ func (p *lookupPool) lookUpWithReads(ctx context.Context, requestID string, fetc
 		if !isRequired {
 			return result, err
 		}
-		batches, err := p.readBatches(ctx, required.offset, required.offset+1)
+		batches, _, err := p.readBatches(ctx, required.offset, required.offset+1)
 		if err != nil {
 			return dedup.Result{}, err
 		}

@@ -25,10 +25,10 @@ func (*archivedVoter) IsArchived(offset event.Offset) bool { return offset < arc
 
 func (v *archivedVoter) IsHistory(offset event.Offset) bool { return v.IsArchived(offset) }
 
-func (v *archivedVoter) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error) {
+func (v *archivedVoter) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, func(), error) {
 	if v.IsArchived(from) {
 		if <-v.outageEnd; v.isDown.Load() {
-			return nil, errors.New("the archive is down")
+			return nil, nil, errors.New("the archive is down")
 		}
 	}
 	return v.fakeVoter.ReadForLookup(ctx, from, end)

@@ -29,8 +29,8 @@ func (l channelLog) ReadBatches(ctx context.Context, _ event.Index, _ int) ([]ev
 
 func (channelLog) IsHistory(event.Offset) bool { return false }
 
-func (channelLog) ReadForLookup(context.Context, event.Offset, event.Offset) ([]event.Batch, error) {
-	return nil, errors.ErrUnsupported
+func (channelLog) ReadForLookup(context.Context, event.Offset, event.Offset) ([]event.Batch, func(), error) {
+	return nil, nil, errors.ErrUnsupported
 }
 
 // BenchmarkAppend sends new 522-byte appends from 64 goroutines to a log that commits at once.

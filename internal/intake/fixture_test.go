@@ -101,19 +101,26 @@ func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (b
 
 func (v *fakeVoter) IsHistory(event.Offset) bool { return false }
 
-func (v *fakeVoter) ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, err error) {
+// ReadForLookup returns copies, which release overwrites.
+func (v *fakeVoter) ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error) {
 	v.runLocked(func() {
 		if committed := v.batches[:v.committed.Index]; !v.isReadBlocked {
 			findBatch := func(offset event.Offset) int {
 				return sort.Search(len(committed), func(i int) bool { return committed[i].EndOffset() > offset })
 			}
-			batches = committed[findBatch(from) : findBatch(end-1)+1]
+			for _, batch := range committed[findBatch(from) : findBatch(end-1)+1] {
+				batches = append(batches, append(event.Batch(nil), batch...))
+			}
 		}
 	})
 	if batches == nil {
 		<-ctx.Done()
 	}
-	return batches, ctx.Err()
+	return batches, func() {
+		for _, batch := range batches {
+			clear(batch)
+		}
+	}, ctx.Err()
 }
 
 // commitLocked replaces any uncommitted batches.

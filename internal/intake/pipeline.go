@@ -45,8 +45,8 @@ type Log interface {
 	// ReadBatches waits until from is committed, and returns at least that batch.
 	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
 	// ReadForLookup returns the batch that holds the committed event at from, and any number of its
-	// successors with events before end.
-	ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, error)
+	// successors with events before end. They are valid until release, which is optional.
+	ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error)
 	// IsHistory reports, without I/O, whether the event at offset has left memory.
 	IsHistory(offset event.Offset) bool
 }

@@ -178,7 +178,7 @@ func TestConcurrentChainsAreStoredOnceAndInOrderThroughFailovers(t *testing.T) {
 }
 
 func (v *fakeVoter) getRequestIDAt(offset event.Offset) string {
-	batches, _ := v.ReadForLookup(v.t.Context(), offset, offset+1)
+	batches, _, _ := v.ReadForLookup(v.t.Context(), offset, offset+1)
 	for stored := range batches[0].Directory() {
 		if stored.Offset == offset {
 			return string(stored.RequestID)

@@ -28,6 +28,8 @@ type fileReader struct {
 	// isCache stops scanners at the first bad bytes. A Cache has no secret salt, so a search
 	// for the next record could find one forged inside an event.
 	isCache bool
+	// spareBuffer, if it is long enough, replaces the new buffer of one readRange.
+	spareBuffer []byte
 }
 
 func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, error) {
@@ -61,7 +63,12 @@ func (r *fileReader) readRange(position, length int64) ([]byte, error) {
 		return nil, nil
 	}
 	start := vfs.RoundDownToBlock(position)
-	buffer := vfs.NewAlignedBuffer(int(vfs.RoundUpToBlock(position+length) - start))
+	var buffer []byte
+	if bufferLength := int(vfs.RoundUpToBlock(position+length) - start); bufferLength <= len(r.spareBuffer) {
+		buffer, r.spareBuffer = r.spareBuffer[:bufferLength], nil
+	} else {
+		buffer = vfs.NewAlignedBuffer(bufferLength)
+	}
 	if err := r.fillBuffer(buffer, start); err != nil {
 		return nil, err
 	}
@@ -70,7 +77,8 @@ func (r *fileReader) readRange(position, length int64) ([]byte, error) {
 
 // fillBuffer reads whole blocks.
 func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
-	_, err := r.file.ReadAt(buffer, position)
+	byteCount, err := r.file.ReadAt(buffer, position)
+	clear(buffer[byteCount:])
 	if err == nil || errors.Is(err, io.EOF) {
 		return nil
 	}

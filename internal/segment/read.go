@@ -16,6 +16,8 @@ type query struct {
 	isReached target
 	through   event.Index
 	maxBytes  int
+	// buffer may be nil.
+	buffer []byte
 }
 
 // Read returns verified consecutive batches that start at from and end at or before through.
@@ -31,7 +33,12 @@ func (c *catalog) Read(from, through event.Index, maxBytes int) ([]event.Batch, 
 // ReadAt is Read from the log's first batch whose tip satisfies isReached, even if it is after
 // through. It returns ErrNotStored unless the stored batches prove which batch that is.
 func (c *catalog) ReadAt(isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
-	_, batches, err := c.runQuery(query{isReached: isReached, through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes)})
+	return c.ReadInto(nil, isReached, through, maxBytes)
+}
+
+// ReadInto is ReadAt whose batches may alias buffer, which is nil or from vfs.NewAlignedBuffer.
+func (c *catalog) ReadInto(buffer []byte, isReached func(event.Tip) bool, through event.Index, maxBytes int) ([]event.Batch, error) {
+	_, batches, err := c.runQuery(query{isReached: isReached, through: through, maxBytes: min(max(maxBytes, 0), maxReadBytes), buffer: buffer})
 	return batches, err
 }
 
@@ -82,6 +89,7 @@ func querySegment(reader *fileReader, segment *view, request query) (first recor
 	start, afterFirst := segment.index.findBounds(request.isReached)
 	_, afterLast := segment.index.findBounds(newIndexTarget(request.through))
 	readEnd := max(afterFirst.position, min(afterFirst.position+int64(request.maxBytes), afterLast.position))
+	reader.spareBuffer = request.buffer
 	records := scanner{reader: reader, position: start.position, limit: segment.index.end.position}
 	if err := records.fillWindow(minRecordBytes, readEnd-start.position); err != nil {
 		return record{}, nil, Range{}, err
