@@ -89,7 +89,11 @@ func (p *lookupPool) runJob(job lookupJob) {
 // serveBatchJobs starts the reads of queue one after another, so that a new job of another chain waits for only one turn.
 func (p *lookupPool) serveBatchJobs(ctx context.Context, queue *batchQueue) {
 	var workers errgroup.Group
-	workers.SetLimit(batchWorkerCount)
+	if queue == &p.localJobs {
+		workers.SetLimit(getDiskWorkerCount())
+	} else {
+		workers.SetLimit(batchWorkerCount)
+	}
 	scheduler, step, isPaced := p.indexer.scheduler, background.Step{Class: background.ClassResendRead, ByteCount: minReadBytes}, queue != &p.recentJobs
 	for ctx.Err() == nil {
 		jobs := queue.takeNextBucket()

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,6 +54,10 @@ func newLookupPool(indexer *indexer) *lookupPool {
 	}
 }
 
+// getDiskWorkerCount bounds the searches, and the local reads, of resent backlogs. A read of the disk holds
+// one of the runtime's threads until that is handed over, and each step of a commit waits behind the ready workers.
+func getDiskWorkerCount() int { return min(4*runtime.GOMAXPROCS(0), batchWorkerCount) }
+
 // addJob never blocks. Unless it fails or the Pipeline stops, a worker calls job.complete.
 func (p *lookupPool) addJob(job lookupJob) error {
 	if p.resends.deferJob(job) {
@@ -69,7 +74,7 @@ func (p *lookupPool) addJob(job lookupJob) error {
 // serveResends searches the index for resent backlogs, as the scheduler allows.
 func (p *lookupPool) serveResends(ctx context.Context) {
 	var workers errgroup.Group
-	workers.SetLimit(batchWorkerCount)
+	workers.SetLimit(getDiskWorkerCount())
 	for ctx.Err() == nil {
 		if jobs := p.resends.takeJobs(); len(jobs) == 0 {
 			notify.Wait(ctx, p.resends.wakeup)
@@ -105,7 +110,10 @@ func (p *lookupPool) serveJobs(ctx context.Context) {
 	for {
 		select {
 		case job := <-p.jobs:
-			p.runJob(job)
+			// The job's chain may have been recognized since addJob.
+			if !p.resends.deferJob(job) {
+				p.runJob(job)
+			}
 		case <-ctx.Done():
 			return
 		}
