@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
@@ -67,6 +68,14 @@ func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priorit
 // fetchChunk returns at least one batch, or an error after it has tried each source once.
 func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (exchange, error) {
 	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
+	if request.priority != feedplan.PriorityUrgent {
+		// A reply has a whole batch, however small MaxBytes is.
+		reservation := f.gate.requestPermit(request, max(request.MaxBytes, feedplan.MinWindowBytes))
+		defer reservation.release()
+		if !notify.Wait(ctx, reservation.granted) {
+			return exchange{}, ctx.Err()
+		}
+	}
 	startTime := time.Now()
 	result, err := f.askSources(ctx, f.rankSources(), request)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -102,15 +101,13 @@ func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory mem
 }
 
 func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memory memoryResult) error {
-	turn := l.config.Scheduler.ReserveTurn(background.Step{Class: background.ClassCheckpoint, ByteCount: request.MaxBytes})
-	for delay := turn.GetDelay(); delay > 0; delay = turn.GetDelay() {
-		if time.Sleep(min(delay, feedplan.PendingInterval)); delay > feedplan.PendingInterval {
-			if err := conn.Send(kindQueued); err != nil {
-				return err
-			}
-		}
+	reservation := l.sendGate.requestPermit(request, request.MaxBytes)
+	defer reservation.release()
+	if err := awaitPermit(conn, reservation); err != nil {
+		return err
 	}
 	grantTime := time.Now()
+	defer time.AfterFunc(permitTimeout, reservation.release).Stop()
 	reply := l.buildReply(l.readForPeer(conn, request.Query, memory))
 	if reply.batches == nil {
 		return conn.Send(kindReply, reply.encode()...)

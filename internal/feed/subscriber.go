@@ -161,7 +161,7 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 			return s.receiveFeed(ctx, conn, subscription, true)
 		}
 		if s.log.proveWatch(&proof, tip) {
-			r.setStandby(nil)
+			r.setStandby(conn)
 		}
 		s.observeFrame(watch.ID, tip.Index, false)
 	}

@@ -208,7 +208,7 @@ func (s *ParentSelector) findFirst(isMatch func(*alternative) bool) *alternative
 
 // getAllowance returns 0 for a silent parent. One that waits for its own parent sends an idle notice.
 func (s *ParentSelector) getAllowance(now clock.Instant) time.Duration {
-	if now == clock.Never {
+	if now >= s.getAllowanceDeadline() {
 		return 0
 	}
 	return s.parent.allowance
@@ -227,7 +227,7 @@ func (s *ParentSelector) getAllowanceDeadline() clock.Instant {
 }
 
 func (s *ParentSelector) getSilenceDeadline() clock.Instant {
-	return s.getNoticeDeadline(s.lagModel.GetTimeout() + s.parent.allowance)
+	return s.getNoticeDeadline(s.lagModel.GetTimeout())
 }
 
 // getNoticeDeadline returns when the parent's idle notice is late by delay, or clock.Never if it owes none.

@@ -21,7 +21,7 @@ const (
 	totalCacheMiB        = 4096
 	totalFollowerTailMiB = 1024
 	// totalCacheMiBPerSecond leaves the shared disk to the voters.
-	totalCacheMiBPerSecond = 128 << 10
+	totalCacheMiBPerSecond = 128
 )
 
 // VoterLimits imitates voters on small machines. A field that is 0 sets no limit.
