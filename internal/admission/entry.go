@@ -13,6 +13,7 @@ const (
 	stageInFlight
 	// stageHeld was sent before an append that has been stored. The leader stores appends in the order
 	// of their arrival, so this one waits for a predecessor or a lookup, and occupies no window.
+	// The appends of a sender that resends a backlog wait for lookups too.
 	stageHeld
 )
 
@@ -28,7 +29,7 @@ type Request struct {
 // Reply describes the leader's answer to an append.
 type Reply struct {
 	// IsNewlyStored is false for a problem or a duplicate, which can overtake the leader's queue.
-	IsNewlyStored bool
+	IsNewlyStored, IsDuplicate bool
 	// IsMarked is the result of Marker.ObserveReply.
 	IsMarked bool
 }

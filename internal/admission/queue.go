@@ -75,6 +75,7 @@ func (q *Queue[Value]) Remove(e *Entry[Value]) { q.moveEntry(e, stageAbsent) }
 
 // ObserveReply precedes the Remove of an append that the leader has answered.
 func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Reply) {
+	defer q.countDuplicates(e.sender, reply.IsDuplicate)
 	if e.stage != stageInFlight {
 		return
 	}
@@ -96,6 +97,31 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 			q.moveEntry(q.inFlight.first, stageHeld)
 		}
 	}
+}
+
+// countDuplicates releases the windows of a sender that resends. No stored append would show that
+// its appends are held, and lookups share their reads only while many wait.
+func (q *Queue[Value]) countDuplicates(s *sender[Value], isDuplicate bool) {
+	if s == nil {
+		return
+	}
+	if s.duplicateCount++; !isDuplicate {
+		s.duplicateCount = 0
+	}
+	if s.duplicateCount != minResendCount || !q.isResending(s) {
+		return
+	}
+	for e := q.inFlight.first; e != nil; {
+		current := e
+		if e = e.next; current.sender == s {
+			q.moveEntry(current, stageHeld)
+		}
+	}
+}
+
+// isResending is false for a flood, which could otherwise put any number of new appends behind a few duplicates.
+func (q *Queue[Value]) isResending(s *sender[Value]) bool {
+	return s != nil && s.duplicateCount >= minResendCount && s.byteCount <= 2*q.getSenderWindowBytes()
 }
 
 // Dispatch passes every append whose wait ends at now to apply, which may call Remove. It must follow
@@ -196,7 +222,11 @@ func (q *Queue[Value]) selectProbe() *Entry[Value] {
 }
 
 func (q *Queue[Value]) sendEntry(now clock.Instant, e *Entry[Value], apply func(Value, Decision)) {
-	q.moveEntry(e, stageInFlight)
+	if q.isResending(e.sender) {
+		q.moveEntry(e, stageHeld)
+	} else {
+		q.moveEntry(e, stageInFlight)
+	}
 	e.sentAt, e.loadAtSend, q.lastSendAt = now, q.window.load, now
 	apply(e.value, Send)
 }

@@ -110,6 +110,28 @@ func TestHeldAppendsBlockNeitherOthersNorTheirPredecessor(t *testing.T) {
 	}
 }
 
+func TestResentBacklogsOccupyNoWindowUntilAnAppendIsNew(t *testing.T) {
+	const senderCount, appendBytes = 10, 1 << 10
+	member := new(testMember)
+	for range 1000 {
+		for sender := range SenderID(senderCount) {
+			member.addAppends(1+sender, 1, appendBytes)
+		}
+	}
+	for _, answered := range member.sent[:minResendCount*senderCount] {
+		member.ObserveReply(member.now, &answered.entry, Reply{IsDuplicate: true, IsMarked: true})
+		member.Remove(&answered.entry)
+	}
+	member.sent = member.sent[minResendCount*senderCount:]
+	if member.dispatchAppends(); member.queuedCount > 0 || member.window.inFlightBytes > 0 {
+		t.Fatalf("%d resends are queued and %d bytes in flight, expected 0", member.queuedCount, member.window.inFlightBytes)
+	}
+	member.answerAppend(0)
+	if member.addAppends(1, 1, appendBytes); member.window.inFlightBytes != appendBytes {
+		t.Errorf("after a new append, %d bytes are in flight, expected %d", member.window.inFlightBytes, appendBytes)
+	}
+}
+
 func TestRandomInputsKeepEachSendersOrderAndLeaveNoState(t *testing.T) {
 	for seed := range uint64(50) {
 		member, random := new(testMember), rand.New(rand.NewPCG(seed, 0))

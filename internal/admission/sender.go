@@ -7,6 +7,8 @@ const (
 	defaultSenderWindowBytes = 2 << 20
 	// minSenderBytes of a blocked client keep their turn, so that it does not starve.
 	minSenderBytes = 16 << 10
+	// minResendCount duplicates in a row show that a client resends a backlog.
+	minResendCount = 4
 )
 
 // SenderID identifies a client's connection or chain.
@@ -19,7 +21,9 @@ type sender[Value any] struct {
 	byteCount, windowBytes int
 	// sentCount covers stageInFlight and stageHeld.
 	sentCount int
-	blocked   entryList[Value]
+	// duplicateCount is the number of its latest replies that were duplicates.
+	duplicateCount int
+	blocked        entryList[Value]
 }
 
 // senderTable reuses its records, because most clients are idle between two appends.
@@ -42,7 +46,7 @@ func (t *senderTable[Value]) ensureSender(id SenderID) *sender[Value] {
 	if t.byID == nil {
 		t.byID = map[SenderID]*sender[Value]{}
 	}
-	found.id, t.byID[id] = id, found
+	found.id, found.duplicateCount, t.byID[id] = id, 0, found
 	t.peakCount = max(t.peakCount, len(t.byID))
 	return found
 }

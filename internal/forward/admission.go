@@ -74,6 +74,6 @@ func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
 // observeProgress passes a reply to the queue, unless it shows only that no leader serves appends.
 func (f *Forwarder[Token]) observeProgress(now clock.Instant, a *attempt[Token], reply *Reply) {
 	if p := reply.Problem; p == nil || p.Code != problem.NotLeader && p.Code != problem.NoQuorum && p.Code != problem.OutcomeUnknown {
-		f.pending.queue.ObserveReply(now, &a.entry, admission.Reply{IsNewlyStored: reply.IsNewlyStored(), IsMarked: reply.IsMarked})
+		f.pending.queue.ObserveReply(now, &a.entry, admission.Reply{IsNewlyStored: reply.IsNewlyStored(), IsDuplicate: reply.Receipt.Duplicate, IsMarked: reply.IsMarked})
 	}
 }
