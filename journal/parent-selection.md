@@ -49,6 +49,34 @@ forgot the probation when the source left the ranking, which happens in every pa
 
 Single runs of real processes at 3,000 appends a second, on a busy machine, added 79 ms of lag for `follower-parent-paused`, 56 for `-late`, 40 for `-killed` and 101 for `-vanishes`.
 
+## A standby on the watch's connection
+
+On [separate machines](faults-on-separate-machines.md) 6 of 15 faults of a follower added more than 200 ms, and up to 485, most often when a host with two followers was paused.
+
+- **Wrong guess: that the parent and its replacement fail together.** The watches are on other hosts, and the model gives the same lag whether one follower or its whole host is paused.
+- **Wrong guess: that the follower's confirmations went through a relay on the paused host.** Only appends use relays.
+- **The cause was the time to start the second feed**, which the model had as one round trip. We count eleven: four for TCP, TLS, the greeting and the subscription, two for the leader's confirmation,
+  and five for another connection that [proves the source](source-proofs.md). Beyond 200 ms the candidate also passes its deadline, and everything starts again.
+  With those round trips the model reproduces both sizes of the misses. We have no trace from the separate machines, where the paused host's clients also reconnect at that moment.
+
+Two changes followed.
+
+1. **A proven watch is converted into the feed**, by one frame on its connection. A watch is proven once it has reported a batch that this member also has, and that was committed after the connection was opened.
+   A copy of the cluster that was running by then lacks that batch, and none of its own can follow it. That takes up to a second of commits; until then, and with v0.1.0, the second feed starts as before.
+2. **A silent parent gets no extra 50 ms.** A parent that waits for its own sends an idle notice, so the extra time lapses when that notice is late. A voter's fault still moves only its own children.
+
+The model has 15 hosts with two followers each. Cells are the added lag in ms, as the median and the worst of ten seeds.
+
+| Fault, jitter of each frame | Before | Change 2 alone | Change 1 alone | Both (kept) |
+|---|---|---|---|---|
+| A host is paused, 4 ms | 190 (202) | 156 (160) | 110 (122) | 76 (80) |
+| A host is paused, 20 ms | 548 (556) | 510 (520) | 106 (110) | 72 (80) |
+| A voter is paused, 4 ms | 142 (150) | 142 (150) | 60 (72) | 60 (72) |
+| A voter is paused, 20 ms | 488 (504) | 492 (500) | 50 (62) | 50 (62) |
+
+`quorlog-chaos run --secure --rate 3000 follower-host-paused` has the same hosts as real processes, and delays of 2 to 6 ms each way. In three alternating runs on a quiet machine it added 219, 254 and 249 ms
+with "Experiment: replace the history window, the cache limit and the standby", and 81, 80 and 78 ms with both changes. Three runs of each on a shared machine had 218 (250) and 81 (81).
+
 ## History requests
 
 The next source was asked after a fixed 200 ms. Now one model has the time to a source's first frame (50 to 150 ms), and one the longest gap after it (150 to 400 ms).
@@ -61,6 +89,7 @@ with 3.09 in a fifth run. Both miss 1.5 there, and the noise hides any differenc
 
 ## What remains
 
+- A second feed that loses its race has used up the standby, and the new watch needs up to a second for its proof.
 - While a parent is out, each alternative sends one more copy than the tree allows.
 - A leader that loses packets delays each voter at different times. That looks like a slow parent, and only the budget and the probation limit the moves.
 - On a link that needs longer than the timeout for one large batch, the second feed shares that link until the batch has arrived.
