@@ -15,6 +15,7 @@ const (
 	// figureHedged is the share of the Go clients' appends that got a second copy.
 	figureHedged = "hedged_percent"
 	figureMoves  = "client_move_count"
+	figureDials  = "client_dial_count"
 	// figureRecovery is the time until the last append that a late gateway's producers waited the delay for.
 	figureRecovery = "producer_move_ms"
 	// figureAddedLag is the rise of the worst lag, at the readers of the followers without a fault.
@@ -80,7 +81,7 @@ func measureLag(prefix string, faultyMembers selector, steps ...step) step {
 	})
 }
 
-// countClientActions adds figureHedged and figureMoves, if the whole load of steps comes from Go clients.
+// countClientActions adds figureHedged, figureMoves and figureDials, if the whole load of steps comes from Go clients.
 func countClientActions(steps step) step {
 	return func(r *run) error {
 		if !r.usesClients() {
@@ -91,6 +92,7 @@ func countClientActions(steps step) step {
 		err := steps(r)
 		if after, end := load.SumClientCounts(), clock.Now(); load == r.load {
 			r.result.Figures[figureMoves] = Figure(after.MoveCount - before.MoveCount)
+			r.result.Figures[figureDials] = Figure(after.DialCount - before.DialCount)
 			r.addMeasurement(func(observed *observations) {
 				waits := observed.timeline.MeasureWaits(r.getElapsed(start), r.getElapsed(end))
 				r.result.Figures[figureHedged] = 100 * Figure(after.HedgeCount-before.HedgeCount) / Figure(waits.AppendCount)
