@@ -18,6 +18,11 @@ const (
 	minSlowSampleCount = 3
 	slowRoundTrip      = 150 * time.Millisecond
 	comparisonInterval = 5 * time.Minute
+	// minSlowedSampleCount replaces minSlowSampleCount for a server that has been fast. Its ping timeout has
+	// judged the onset, and an overload of all gateways must not make every client dial.
+	minSlowedSampleCount = 60
+	// comparisonMemory is how long after a comparison the next needs twice the silence, also of a later ping.
+	comparisonMemory = 2 * time.Second
 	// reportComparisonInterval is the least time between comparisons of gateways that report themselves slow.
 	reportComparisonInterval = 30 * time.Second
 )
@@ -56,6 +61,7 @@ type liveness struct {
 	roundTrips      phi.Model
 	lastRoundTrip   time.Duration
 	slowSampleCount int
+	hasBeenFast     bool
 	// isReportedSlow is true if the reply to the last ping said that the gateway's path to the leader is slow.
 	isReportedSlow bool
 	allowance      moveAllowance
@@ -67,8 +73,9 @@ type liveness struct {
 	pingedAt, periodicPingAt clock.Instant
 	isPingOutstanding        bool
 	hasPingedSinceReply      bool
-	// comparedSilence is how long the outstanding ping had waited at the last comparison, or 0.
+	// comparedSilence is how long a ping had waited at the last comparison, which was at comparedAt.
 	comparedSilence time.Duration
+	comparedAt      clock.Instant
 }
 
 func newLiveness(silenceTimeout time.Duration) liveness {
@@ -86,6 +93,9 @@ func (l *liveness) startWaiting(now clock.Instant) (needsSample bool) {
 }
 
 func (l *liveness) recordPing(now clock.Instant) {
+	if now.Sub(l.comparedAt) >= comparisonMemory {
+		l.comparedSilence = 0
+	}
 	l.pingedAt, l.periodicPingAt, l.isPingOutstanding = now, now.Add(l.silenceTimeout/pingsPerSilenceTimeout), true
 }
 
@@ -95,14 +105,14 @@ func (l *liveness) recordPingReply(now clock.Instant, isQueued bool) {
 		l.recordRoundTrip(now.Sub(l.pingedAt))
 	}
 	l.allowance.budget.RecordRequest()
-	l.silentSince, l.isPingOutstanding, l.comparedSilence = now, false, 0
+	l.silentSince, l.isPingOutstanding = now, false
 }
 
 func (l *liveness) recordRoundTrip(roundTrip time.Duration) {
 	l.roundTrips.Observe(roundTrip)
 	l.lastRoundTrip = max(roundTrip, 1)
 	if l.slowSampleCount++; roundTrip <= slowRoundTrip {
-		l.slowSampleCount = 0
+		l.slowSampleCount, l.hasBeenFast = 0, true
 	}
 }
 
@@ -112,7 +122,7 @@ func (l *liveness) takeSlowComparison(now clock.Instant) bool {
 		l.allowance.reportComparisonAt = now.Add(reportComparisonInterval)
 		return true
 	}
-	if l.slowSampleCount < minSlowSampleCount || now < l.allowance.slowComparisonAt {
+	if l.slowSampleCount < minSlowSampleCount || l.hasBeenFast && l.slowSampleCount < minSlowedSampleCount || now < l.allowance.slowComparisonAt {
 		return false
 	}
 	l.allowance.slowComparisonAt = now.Add(comparisonInterval)
@@ -154,7 +164,7 @@ func (l *liveness) getNextCheckTime(now clock.Instant) clock.Instant {
 	if !l.isPingOutstanding {
 		return l.getNextPingTime()
 	}
-	wait := l.getPingTimeout() - l.getPingSilence(now)
+	wait := max(l.getPingTimeout(), 2*l.comparedSilence) - l.getPingSilence(now)
 	if wait <= 0 {
 		wait = l.pingDelay
 	}
@@ -172,8 +182,8 @@ func (l *liveness) takeAction(now clock.Instant, canCompare bool) livenessAction
 			l.pingDelay, l.hasPingedSinceReply = l.pingDelays.GetDelay(l.pingDelay), true
 		}
 		return actionPing
-	case canCompare && silence > 2*l.comparedSilence && l.allowance.budget.TryHedge(&l.roundTrips, silence-mean):
-		l.comparedSilence = silence
+	case canCompare && silence >= 2*l.comparedSilence && l.allowance.budget.TryHedge(&l.roundTrips, silence-mean):
+		l.comparedSilence, l.comparedAt = silence, now
 		return actionCompare
 	}
 	return actionWait

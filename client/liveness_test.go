@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,6 +151,20 @@ func TestComparisonsStayWithinTheHedgeBudget(t *testing.T) {
 	}
 }
 
+func TestRepeatedLatePingsCauseFewComparisons(t *testing.T) {
+	s := newSimulatedSession(newRoundTrips(time.Millisecond, 0))
+	for range 1000 {
+		s.recordRoundTrip(time.Millisecond)
+	}
+	s.getRoundTrip = newRoundTrips(110*time.Millisecond, 0)
+	if s.runCalls(5, 0, 200*time.Millisecond); s.comparisonCount != 1 {
+		t.Errorf("pings of under twice the timeout caused %d comparisons, expected 1", s.comparisonCount)
+	}
+	if delay := s.measureDetection(); delay == 0 || delay > 600*time.Millisecond {
+		t.Errorf("detection took %s, expected at most 600ms", delay)
+	}
+}
+
 func TestServerThatWasAlwaysSlowIsComparedOnceInEachInterval(t *testing.T) {
 	s := newSimulatedSession(newRoundTrips(300*time.Millisecond, 0))
 	if s.runCalls(4, 0, 300*time.Millisecond); s.comparisonCount != 1 {
@@ -157,6 +172,17 @@ func TestServerThatWasAlwaysSlowIsComparedOnceInEachInterval(t *testing.T) {
 	}
 	if s.runCalls(100, comparisonInterval/80, 0); s.comparisonCount != 2 {
 		t.Errorf("there were %d comparisons after one more interval, expected 2", s.comparisonCount)
+	}
+}
+
+func TestServerThatHasBeenFastIsComparedOnlyAfterLastingSlowness(t *testing.T) {
+	l := newLiveness(DefaultSilenceTimeout)
+	l.recordRoundTrip(time.Millisecond)
+	for sampleCount := 1; sampleCount <= minSlowedSampleCount; sampleCount++ {
+		l.recordRoundTrip(2 * slowRoundTrip)
+		if isDue := l.takeSlowComparison(0); isDue != (sampleCount == minSlowedSampleCount) {
+			t.Errorf("takeSlowComparison returned %t after %d slow samples, expected true only after %d", isDue, sampleCount, minSlowedSampleCount)
+		}
 	}
 }
 
@@ -191,5 +217,14 @@ func TestCandidatesOnASilentHostRankBehindOtherGateways(t *testing.T) {
 		if expected := []string{"127.0.0.2:1", "127.0.0.1:2", "127.0.0.3:1", "127.0.0.1:1"}[i]; candidate.address != expected {
 			t.Errorf("candidate %d is %s, expected %s", i, candidate.address, expected)
 		}
+	}
+}
+
+func TestEachHealthyHostIsTriedBeforeAnyIsRepeated(t *testing.T) {
+	candidates := []server{{address: "a:1"}, {address: "a:2"}, {address: "b:1"}, {address: "a:3"}, {address: "c:1"}, {address: "d:1", isLastChoice: true}}
+	deferRepeatedHosts(candidates)
+	expected := []string{"a:1", "b:1", "c:1", "a:2", "a:3", "d:1"}
+	if !slices.EqualFunc(candidates, expected, func(known server, address string) bool { return known.address == address }) {
+		t.Errorf("the candidates are %v, expected the addresses %v", candidates, expected)
 	}
 }

@@ -20,6 +20,9 @@ const (
 	handshakeRoundTripCount = 4
 	// maxComparisonWidth is connectionRace.maxWidth for a comparison.
 	maxComparisonWidth = 4
+	// minComparisonHedgeDelay exceeds a handshake with a gateway that has thousands of moving clients to
+	// accept. A hedge there only adds a handshake, and a host that is down needs none: its connect times out.
+	minComparisonHedgeDelay = 500 * time.Millisecond
 )
 
 var (
@@ -104,13 +107,14 @@ func canBeSlower(suspect *session) bool {
 
 // isSlower reports whether suspect is still silent after other has answered, or answers measurably later.
 func isSlower(ctx context.Context, suspect, other *session) bool {
-	if isSilent(suspect) || !suspect.isUsable() {
+	// During an overload every ping is late, and one may have timed out that is no later than the reply of other.
+	state, limit := suspect.getLiveness(), getSlowLimit(other.getLiveness().lastRoundTrip)
+	if state.getPingSilence(clock.Now()) >= max(state.getPingTimeout(), limit) || !suspect.isUsable() {
 		return true
 	}
 	if other.role != suspect.role {
 		return false
 	}
-	state, limit := suspect.getLiveness(), getSlowLimit(other.getLiveness().lastRoundTrip)
 	if state.lastRoundTrip > limit && exceedsLimit(suspect, pingRequest, limit) {
 		return true
 	}
@@ -151,13 +155,14 @@ func (s *serverSet) connectToAlternative(ctx context.Context, suspect *session, 
 	if len(candidates) == 0 {
 		return nil, ErrUnreachable
 	}
+	deferRepeatedHosts(candidates)
 	roundTrips := suspect.getLiveness().roundTrips
 	timeout, mean := roundTrips.GetTimeout(), roundTrips.GetMean()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return s.raceConnections(ctx, connectionRace{
 		candidates: candidates,
-		hedgeDelay: timeout + handshakeRoundTripCount*mean,
+		hedgeDelay: max(timeout+handshakeRoundTripCount*mean, minComparisonHedgeDelay),
 		maxWidth:   maxComparisonWidth,
 		open: func(ctx context.Context, address string) (*session, error) {
 			if !canBeSlower(suspect) {

@@ -143,6 +143,19 @@ func promoteFollower(candidates []server, silentHosts []string) {
 	}
 }
 
+// deferRepeatedHosts puts one healthy candidate of each host before the second of any, so that a host that is down costs one connect timeout.
+func deferRepeatedHosts(candidates []server) {
+	if index := slices.IndexFunc(candidates, func(known server) bool { return known.isLastChoice || !known.failureTime.IsZero() }); index >= 0 {
+		candidates = candidates[:index]
+	}
+	firstAddresses := map[string]string{}
+	for _, known := range slices.Backward(candidates) {
+		firstAddresses[getHost(known.address)] = known.address
+	}
+	isRepeated := func(known server) bool { return firstAddresses[getHost(known.address)] != known.address }
+	slices.SortStableFunc(candidates, func(a, b server) int { return compareBools(isRepeated(a), isRepeated(b)) })
+}
+
 // compareBools orders false before true.
 func compareBools(a, b bool) int {
 	switch {

@@ -94,3 +94,21 @@ func TestComparisonOfARecoveredSessionDoesNotDial(t *testing.T) {
 		t.Errorf("connectToAlternative returned %v after %d dials, expected context.Canceled and 0", err, dialCount)
 	}
 }
+
+func TestTimedOutPingIsJudgedByTheOtherRoundTrip(t *testing.T) {
+	mayReply := make(chan struct{})
+	defer close(mayReply)
+	for otherRoundTrip, expected := range map[time.Duration]bool{time.Millisecond: true, time.Hour: false} {
+		suspect, other := dialUnreadSession(t, mayReply), new(session)
+		suspect.watchdog.recordRoundTrip(time.Millisecond)
+		other.watchdog.liveness = newLiveness(time.Hour)
+		other.watchdog.recordRoundTrip(otherRoundTrip)
+		suspect.queuePingLocked(clock.Now())
+		for suspect.conn.Flush(); !isSilent(suspect); {
+			time.Sleep(time.Millisecond)
+		}
+		if actual := isSlower(t.Context(), suspect, other); actual != expected {
+			t.Errorf("with another round trip of %s, isSlower returned %t, expected %t", otherRoundTrip, actual, expected)
+		}
+	}
+}
