@@ -25,9 +25,7 @@ const (
 	minSampleSilentPercent, minCensusSilentPercent = 20, 15
 
 	// The first pings are spread over censusStartRounds, so that they do not overflow sockets.
-	censusStartRounds = 12
-	// Of two members, one pings the other censusReplyRounds earlier, and that ping makes the other's unnecessary.
-	censusReplyRounds = 2
+	censusStartRounds = 8
 	censusPingRounds  = 13
 	// At censusSuspectRounds, each silent member has missed two pings.
 	censusSuspectRounds = censusStartRounds + censusPingRounds + 3
@@ -208,18 +206,9 @@ func (n *Node) advanceFullCensus() {
 			n.checkReachability(silent)
 		}
 		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool {
-			return n.getCensusRound(m) != c.elapsedRounds%censusPingRounds
+			return int((m.nameHash^n.self.nameHash)%censusStartRounds) != c.elapsedRounds%censusPingRounds
 		}), packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
 	}
-}
-
-// getCensusRound returns the round of the first ping to m.
-func (n *Node) getCensusRound(m *member) int {
-	round := int((m.nameHash ^ n.self.nameHash) % (censusStartRounds - censusReplyRounds))
-	if m.nameHash < n.self.nameHash {
-		round += censusReplyRounds
-	}
-	return round
 }
 
 func (n *Node) hasAnsweredCensus(m *member) bool { return m.heardAt >= n.census.startedAt }
