@@ -30,6 +30,8 @@ const (
 	ObstacleForeignDirectory
 	// ObstacleUnconfirmedLog means that this voter's log is ahead of a trusted majority's.
 	ObstacleUnconfirmedLog
+	// ObstacleUnprovenOrigin means that this directory may come from a copy of the cluster. AttestTakeover removes it.
+	ObstacleUnprovenOrigin
 )
 
 // FindObstacle returns the current obstacle and the voters whose absence causes it.
@@ -50,7 +52,9 @@ func (r *Replica) FindObstacle() (obstacle Obstacle, missing []VoterID) {
 	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
 		return ObstacleNone, nil
 	case r.isUnattestedTakeover():
-		obstacle = ObstacleTakeover
+		if obstacle = ObstacleTakeover; r.lacksProvenance() && r.announced == r.state.Vector[r.config.Self] {
+			obstacle = ObstacleUnprovenOrigin
+		}
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
 		if obstacle = ObstacleLostMajority; r.countsAsLost() && !r.state.HasLostData {
 			obstacle = ObstacleTakeover

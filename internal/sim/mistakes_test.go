@@ -380,3 +380,25 @@ func TestVoterDoesNotRestoreFromAForkThatArrivesAfterItsFence(t *testing.T) {
 		s.expectTrue(!s.c.isVerified() && !s.d.isVerified(), "C and D wait for a log that was reported")
 	})
 }
+
+// D and E miss an election, and C is rolled back across it. To them, A and B look like two directories of a copy of the cluster.
+func TestIntactVotersWithoutProofOfOriginResumeAfterAnAttestation(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.saveDiskImage()
+		s.c.rebootHost()
+		s.waitForVerification(s.c)
+		applyToEach((*voter).kill, s.d, s.e)
+		s.a.restartProcess()
+		s.electLeader(s.b)
+		s.commitAppend("on-a-b-c")
+		applyToEach((*voter).cutPower, s.voters...)
+		s.c.rollBackDisk()
+		s.startAll()
+		s.expectNoElection()
+		for _, intact := range []*voter{s.a, s.b} {
+			s.expectTrue(intact.getObstacle() == raft.ObstacleUnprovenOrigin, intact.name+" asks for the attestation")
+		}
+		s.completeTakeovers()
+		s.commitAppend("next")
+	})
+}

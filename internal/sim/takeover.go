@@ -59,7 +59,7 @@ func (c *cluster) completeTakeovers() {
 		if v.isContested() {
 			v.removeRival()
 		}
-		if obstacle := v.getObstacle(); obstacle == raft.ObstacleTakeover {
+		if obstacle := v.getObstacle(); obstacle == raft.ObstacleTakeover || obstacle == raft.ObstacleUnprovenOrigin {
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestTakeover() })
 		} else if obstacle == raft.ObstacleRetired {
 			v.kill()

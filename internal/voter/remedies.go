@@ -31,6 +31,11 @@ var remedies = map[raft.Obstacle]remedy{
 			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",
 		attestation: service.AttestTakeover,
 	},
+	raft.ObstacleUnprovenOrigin: {
+		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
+			"if it is, put this voter's own directory back, and otherwise attest a takeover with `quorlog recover`",
+		attestation: service.AttestTakeover,
+	},
 	raft.ObstacleLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
 	raft.ObstacleNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
