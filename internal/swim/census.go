@@ -85,17 +85,23 @@ func (c *census) discardSilence() {
 	}
 }
 
-// isSilent excludes the members that are known to miss pings while they live. Their observers judge them.
-func (n *Node) isSilent(m *member) bool {
-	return m.heardAt < n.census.startedAt && m.listedState.isLive() && !n.isLagging(m) && !n.hasImpairment(m, service.ImpairmentUDPBlocked)
-}
-
 func (n *Node) isSuspectedByCensus(m *member) bool {
-	return n.census.stage == stageCensus && n.census.elapsedRounds > censusSuspectRounds && m != n.self && n.isSilent(m)
+	return n.census.stage == stageCensus && n.census.elapsedRounds > censusSuspectRounds && m != n.self &&
+		!n.hasAnsweredCensus(m) && len(n.listSilent([]*member{m})) > 0
 }
 
+// listSilent excludes the members that are known to miss pings while they live. Their observers judge them.
 func (n *Node) listSilent(members []*member) []*member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !n.isSilent(m) })
+	excused := map[*member]bool{}
+	for _, name := range slices.Concat(n.ListImpairedNames(service.ImpairmentStarved), n.ListImpairedNames(service.ImpairmentUDPBlocked)) {
+		excused[n.byName[name]] = true
+	}
+	for _, s := range n.subjects {
+		excused[s.member] = excused[s.member] || n.now < s.graceEnd
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool {
+		return n.hasAnsweredCensus(m) || !m.listedState.isLive() || excused[m]
+	})
 }
 
 // isMassFailure adds the recent deaths to silentCount, because observers report most killed members
@@ -128,8 +134,10 @@ func (n *Node) hasFailedSubjects() bool {
 	return hasFailure && count >= 2
 }
 
-// mayStartCensus is false among starved nodes, because the censuses of a starved host's members would starve them further.
-func (n *Node) mayStartCensus() bool { return n.now >= n.census.nextCensus && !n.isStarvationCommon() }
+// mayStartCensus is false among starved nodes and just after a pause, because the censuses of a starved host's members would starve them further.
+func (n *Node) mayStartCensus() bool {
+	return n.now >= max(n.census.nextCensus, n.lastPauseEnd.Add(tickInterval)) && !n.isStarvationCommon()
+}
 
 // observeCensusAnswer precedes the update of sender.heardAt. The sequence of a census's ping is its send time.
 func (n *Node) observeCensusAnswer(sender *member, ack *packet) {
