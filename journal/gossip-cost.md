@@ -55,3 +55,43 @@ the final code, was discarded: its seed ports belonged to another test cluster, 
 - **Pulls and gossip are independent.** After a mass join a pull often delivered a verdict first,
   which started a 3.5 s verification, and the gossip that proved it was ignored as a duplicate.
   It now ends the verification: 220 ms to 99%.
+
+## Timers that never fire
+
+An idle cluster had risen from 0.69 to 0.98 cores since v0.1.0. `strace` of one gateway showed wake-ups that ran no code of ours. Each heartbeat postpones gossip's read deadline,
+and each announcement the uplink's timer. Go leaves a postponed timer at its old position in the heap, and wakes there. Its monitor thread wakes at that time too, and again 10 ms later.
+The newer probes after 1.25 s of silence had put more of those deadlines in front of the tick. Our comment that the uplink's timer "never fires on an idle member" was true, and irrelevant.
+
+Both timers are now a `timerfd` in the network poller (`rawtimer`), which replaces the read deadline of [Choices](#choices). Single runs of a cluster with 16 gateways, on four shared CPUs:
+
+| Build | A gateway's context switches a second | Its CPU time, µs a second |
+|---|---|---|
+| v0.1.0 | 15 | 1,205 |
+| Before | 23 | 1,552 |
+| **With `rawtimer`** | 12 | 690 |
+
+That overstates the gain. With 150 gateways, and v0.1.0 running beside them, both used 0.9 ms a second. With 635 members on a dedicated machine, in alternating runs of 4 s,
+this build used 0.69, 0.69 and 0.77 cores, and v0.1.0 0.62, 0.67 and 0.74. So the regression is gone, and no more. The monitor thread is now 3% of an idle gateway's time; gossip's packets are 56%, and the scheduler 30%.
+
+The cost: the monitor thread sleeps until the runtime's next timer, which on a gateway is at most about 2 s away, or until a garbage collection or an ordinary system call. Until then no goroutine is preempted.
+
+Not built: heartbeats in one phase for all members would share a wake-up, but 3,175 simultaneous packets would stall a host of 600 gateways for milliseconds each second (derived).
+
+## A starved host
+
+`quorlog-chaos run --peak overload-gateways` gives 600 gateways two CPUs. One run had **720 false deaths**, and all members were ready only 41 s after the load. v0.1.0 had none.
+There were only 323 suspicions, which points to the [census](gossip-mass-failure.md): it took slow members for failed ones, and asked all 600 to ping all others, on the same two CPUs.
+We did not trace single verdicts. `TestStarvedHostCausesNoDeathAndNoFloodOfPackets` imitates such a host, with 90 of 100 members starved.
+
+| Cumulative rule | Seeds with a false death |
+|---|---|
+| None | 50 of 50 |
+| A member with 2 of 8 ticks over 250 ms late keeps asking for the long grace period, and takes no census. Observers probe only in the last 3 s of a grace period. A census ends if it has one late answer for every four silent members. No random probes among starved members. | 7 of 25 |
+| A failed probe leads to no verdict while two of the accuser's subjects lag, because starved observers forward their grace periods too late | 11 of 100 |
+| **In that state, no census either, and a suspicion lasts at least 8 s** | 0 of 200 |
+
+The real scenario then had no false death and 59 suspicions, and all members were ready after 12 s. Its profile still showed gateways in a census at the onset, before their second late tick,
+and `listSilent` alone at 5% of their CPU time. A member now starts no census within a second of a pause, and that function searches the reports once.
+
+The cost: a member that is silent after repeated starvation is listed dead after about 10.5 s, not 5 s. So is one whose observers are all starved, or all watch two starved members, as in a small cluster.
+A member that stalls for over 3 s without any earlier lateness, and is watched by healthy observers, is still indistinguishable from a paused one.
