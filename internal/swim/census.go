@@ -1,6 +1,7 @@
 package swim
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -134,9 +135,10 @@ func (n *Node) hasFailedSubjects() bool {
 	return hasFailure && count >= 2
 }
 
-// mayStartCensus is false among starved nodes and just after a pause, because the censuses of a starved host's members would starve them further.
+// mayStartCensus is false after any sign of a saturated host, whose members' censuses would starve them all.
 func (n *Node) mayStartCensus() bool {
-	return n.now >= max(n.census.nextCensus, n.lastPauseEnd.Add(tickInterval)) && !n.isStarvationCommon()
+	isHostBusy := bits.OnesCount8(n.selfCheck.lateTicks) >= minPausedTickCount
+	return n.now >= max(n.census.nextCensus, n.lastPauseEnd.Add(tickInterval)) && !isHostBusy && !n.isStarvationCommon()
 }
 
 // observeCensusAnswer precedes the update of sender.heardAt. The sequence of a census's ping is its send time.

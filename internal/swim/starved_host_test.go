@@ -75,3 +75,23 @@ func TestStarvedMemberThatGoesSilentIsDeclaredDead(t *testing.T) {
 	w.mayListDead = func(_, listed *process) bool { return listed == target }
 	w.runUntilListed(2*time.Second, 0.99, stateDead, target)
 }
+
+func TestMemberWithLateTicksLearnsOfAMassFailureWithoutACensus(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t, 60)
+	busy, failed := w.processes[10], w.processes[40:]
+	for range minPausedTickCount {
+		w.runFor(busy.nextTick.Sub(w.now) - time.Millisecond)
+		w.pauseProcess(busy, maxHarmlessPause/2)
+		w.runFor(maxHarmlessPause)
+	}
+	w.mayListDead = func(_, listed *process) bool { return listed.isPaused }
+	for _, p := range failed {
+		w.silenceProcess(p)
+	}
+	w.runFor(3 * time.Second)
+	if !w.hasRunningCensus() || busy.census.stage != stageIdle {
+		t.Errorf("the busy member's census has stage %d, expected only the others to take one", busy.census.stage)
+	}
+	w.runUntilListed(12*time.Second, 1, stateDead, failed...)
+}
