@@ -34,7 +34,7 @@ func TestStarvedHostCausesNoDeathAndNoFloodOfPackets(t *testing.T) {
 				if elapsed > rampDuration && w.random.IntN(20) == 0 {
 					return 3 * maxWait
 				}
-				limit := maxWait / 10 * (1 + 9*min(elapsed, rampDuration)/rampDuration)
+				limit := maxWait / 10 * time.Duration(1+int(9*min(elapsed, rampDuration)/rampDuration))
 				return limit/2 + time.Duration(w.random.Int64N(int64(limit/2)))
 			})
 			if rate := w.measurePacketRate(duration + time.Millisecond); rate > 10 {
