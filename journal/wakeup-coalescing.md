@@ -67,3 +67,17 @@ it misses 50 ms, adds up to 32 ms to an append whenever anything competes for th
 - A poller outside the runtime would coalesce without the monitor thread, and without the empty reads. It was not built.
 - With the executable on huge pages, the gateways used 7.5 and 6.6 cores, and without, 7.7 and 7.7 (alternating runs on the other machine). A copy made with
   `dd bs=8M` gets them on that kernel. Two runs do not establish the gain, and `MADV_COLLAPSE` on a running gateway failed with `EAGAIN`.
+
+## Later attempts
+
+**Timers outside the runtime** ([gossip-cost](gossip-cost.md#timers-that-never-fire)) are kept. In alternating runs of 3 s on a dedicated machine, the gateways used 9.1, 9.1 and 9.3 cores,
+and those of v0.1.0 9.5, 9.4 and 9.5. p99 was 8, 11 and 20 ms against 15, 12 and 19. The host withheld 1 to 22 CPU-seconds in a run, and every run was verified. The builds also differ in all else since v0.1.0.
+
+**Code on huge pages** is not. With "Map a gateway's code on huge pages", each gateway calls `MADV_COLLAPSE` on its code and constants at start-up; "Remove the huge pages of a gateway's code" reverts it.
+
+| Alternating runs of 3 s | Gateways' cores without | With | Mapped on huge pages |
+|---|---|---|---|
+| The shared machine; its host withheld up to 1 core, and mostly more in the runs without | 7.63, 9.55, 9.78 | 7.43, 9.15, 9.39 | 20 MiB in every gateway |
+| The dedicated machine; 2 to 53 CPU-seconds withheld in a run | 10.95, 9.35, 11.39 | 11.61, 11.94, 11.12 | Nothing; we did not find why |
+
+The gain is at most 4%, where the target needs 30%, and the call silently did nothing on one of two machines. The second row shows the noise between equal programs.

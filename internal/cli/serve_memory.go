@@ -8,7 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/ballast"
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/member"
-	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/sizing"
 )
 
@@ -29,9 +28,6 @@ func (o *serveOptions) applyMemoryPlan(config member.Config) (heapBallast []byte
 	plan := config.Memory
 	budget.ClientMemory.Limit, budget.KafkaReadAheadMemory.Limit = int(plan.ClientBytes), int(plan.KafkaReadAheadBytes)
 	budget.MaxDecoderCount = plan.DecoderCount
-	if config.Role == service.RoleGateway {
-		ballast.MapCodeOnHugePages()
-	}
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
