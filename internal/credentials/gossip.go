@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"hash"
 	"slices"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -25,7 +27,8 @@ var signingRoles = []service.Role{service.RoleVoter, service.RoleFollower}
 //	version u8 | shared secret 32 bytes | voters' public key 32 bytes | followers' public key 32 bytes |
 //	seed of the own role's private key, 32 bytes, absent on a gateway
 type gossipKey struct {
-	secret     []byte
+	// macs holds HMAC states of the shared secret. Creating one costs more than a packet's tag.
+	macs       *sync.Pool
 	publicKeys map[service.Role]ed25519.PublicKey
 	privateKey ed25519.PrivateKey
 }
@@ -49,7 +52,8 @@ func decodeGossipKey(encoded []byte, role service.Role) (gossipKey, error) {
 	if version := decoder.ReadUint8(); version != gossipKeyVersion {
 		decoder.Failf("gossip key version is %d, expected %d", version, gossipKeyVersion)
 	}
-	key := gossipKey{secret: decoder.ReadRaw(sha256.Size), publicKeys: map[service.Role]ed25519.PublicKey{}}
+	secret := decoder.ReadRaw(sha256.Size)
+	key := gossipKey{macs: &sync.Pool{New: func() any { return hmac.New(sha256.New, secret) }}, publicKeys: map[service.Role]ed25519.PublicKey{}}
 	for _, signingRole := range signingRoles {
 		key.publicKeys[signingRole] = decoder.ReadRaw(ed25519.PublicKeySize)
 	}
@@ -70,15 +74,23 @@ func computeHMAC(secret, message []byte) []byte {
 	return mac.Sum(nil)
 }
 
+func (k *gossipKey) computeTag(message []byte) []byte {
+	mac := k.macs.Get().(hash.Hash)
+	defer k.macs.Put(mac)
+	mac.Reset()
+	mac.Write(message)
+	return mac.Sum(nil)[:TagBytes]
+}
+
 // ComputeTag proves that a member of the cluster sent message.
 func (m *Member) ComputeTag(message []byte) []byte {
-	return computeHMAC(m.current.Load().gossipKeys[0].secret, message)[:TagBytes]
+	return m.current.Load().gossipKeys[0].computeTag(message)
 }
 
 // VerifyTag accepts the ComputeTag of any trusted generation of keys.
 func (m *Member) VerifyTag(message, tag []byte) bool {
 	return slices.ContainsFunc(m.current.Load().gossipKeys, func(key gossipKey) bool {
-		return hmac.Equal(computeHMAC(key.secret, message)[:TagBytes], tag)
+		return hmac.Equal(key.computeTag(message), tag)
 	})
 }
 
