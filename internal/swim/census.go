@@ -8,13 +8,14 @@ import (
 	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // After a mass failure, many members have lost their observers, most gossip goes to the dead, and
 // the verdicts need dozens of packets. Each survivor therefore takes a census: it pings every member,
 // and lists as dead those that stay silent for as long as an observer would require.
 //
-// A census costs a packet for each live member, so it starts only if a random sample shows a mass
+// A census costs several packets for each silent member, so it starts only if a random sample shows a mass
 // failure, or if the samples of two other members have. See journal/gossip-mass-failure.md.
 const (
 	// With 64 members in a sample, a silent 5% pass for a mass failure once in 100,000 samples.
@@ -25,8 +26,11 @@ const (
 	minSilentCount                                 = 4
 	minSampleSilentPercent, minCensusSilentPercent = 20, 15
 
-	// The first pings are spread over censusStartRounds, so that they do not overflow sockets.
-	censusStartRounds = 8
+	// A member that joins a census waits up to resultWaitRounds for the result of another; see census_result.go.
+	resultWaitRounds = 10
+	// The first pings are spread over firstPingRounds, so that they do not overflow sockets, and later ones over censusPingRounds.
+	firstPingRounds   = 4
+	censusStartRounds = resultWaitRounds + firstPingRounds
 	censusPingRounds  = 13
 	// At censusSuspectRounds, each silent member has missed two pings.
 	censusSuspectRounds = censusStartRounds + censusPingRounds + 3
@@ -67,6 +71,8 @@ type census struct {
 	// indirectlyHeard has the members that answered through a relay or over TCP while they were silent.
 	indirectlyHeard []*member
 	lateAnswerCount int
+	// roster is nil until a result is sent or received.
+	roster *roster
 
 	lastRequester          *member
 	lastRequestedAt        clock.Instant
@@ -76,7 +82,7 @@ type census struct {
 
 func (c *census) startStage(now clock.Instant, stage censusStage, pingTarget string) {
 	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.sample = stage, now, 0, pingTarget, nil, nil
-	c.lateAnswerCount = 0
+	c.lateAnswerCount, c.roster = 0, nil
 }
 
 // discardSilence follows a pause of this node. Each silent member then gets two more pings.
@@ -153,7 +159,9 @@ func (n *Node) handleCensusRequest(requester *member) {
 	c := &n.census
 	if requester != c.lastRequester && n.now < c.lastRequestedAt.Add(censusRequestLifetime) && c.lastRequester != nil &&
 		c.stage != stageCensus && n.mayStartCensus() {
-		c.startStage(n.now, stageCensus, "")
+		if c.startStage(n.now, stageCensus, ""); n.featureLevel < wire.FeatureLevel2 {
+			c.endResultWait()
+		}
 	}
 	c.lastRequester, c.lastRequestedAt = requester, n.now
 }
@@ -181,6 +189,7 @@ func (n *Node) advanceSample() {
 		c.stage, c.nextSample = stageIdle, n.now.Add(2*tickInterval)
 	case time.Duration(c.elapsedRounds)*roundInterval >= n.roundTrips.GetTimeout() && !n.hasBacklog:
 		c.startStage(n.now, stageCensus, censusRequest)
+		c.endResultWait()
 	case c.elapsedRounds%samplePingRounds == 0:
 		n.multicastPacket(silent, packet{kind: kindPing})
 	}
@@ -215,10 +224,20 @@ func (n *Node) advanceFullCensus() {
 		if c.elapsedRounds == censusSuspectRounds {
 			n.checkReachability(silent)
 		}
-		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool {
-			return int((m.nameHash^n.self.nameHash)%censusStartRounds) != c.elapsedRounds%censusPingRounds
-		}), packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
+		if c.elapsedRounds == resultRound && c.pingTarget == censusRequest {
+			n.sendCensusResult()
+		}
+		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool { return !n.isCensusPingDue(m) }),
+			packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
 	}
+}
+
+func (n *Node) isCensusPingDue(m *member) bool {
+	hash, round := m.nameHash^n.self.nameHash, n.census.elapsedRounds
+	if round < censusStartRounds {
+		return int(hash%firstPingRounds) == round-resultWaitRounds
+	}
+	return int(hash%censusPingRounds) == round%censusPingRounds
 }
 
 func (n *Node) hasAnsweredCensus(m *member) bool { return m.heardAt >= n.census.startedAt }

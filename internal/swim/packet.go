@@ -42,6 +42,8 @@ const (
 	kindGrace
 	// kindReports has reports in place of records. It needs feature level 2.
 	kindReports
+	// kindCensusResult has a bitmap in place of records, and its roster's digest as its sequence. It needs feature level 2.
+	kindCensusResult
 	packetKindCount
 )
 
@@ -58,6 +60,7 @@ type packet struct {
 	sender    record
 	records   []record
 	reports   []report
+	bitmap    []byte
 }
 
 func (p *packet) encode() []byte {
@@ -76,6 +79,7 @@ func (p *packet) encode() []byte {
 	for i := range p.reports {
 		p.reports[i].encode(&encoder)
 	}
+	encoder.PutRaw(p.bitmap)
 	binary.LittleEndian.PutUint32(encoder.Buffer, crc32.Checksum(encoder.Buffer[checksumBytes:], castagnoliTable))
 	return encoder.Buffer
 }
@@ -99,9 +103,12 @@ func decodePacket(payload []byte) (packet, error) {
 		target:    decoder.ReadString(),
 		sender:    decodeRecord(decoder),
 	}
-	if p.kind == kindReports {
+	switch p.kind {
+	case kindReports:
 		p.reports = decodeReports(decoder)
-	} else {
+	case kindCensusResult:
+		p.bitmap = decoder.ReadRaw(decoder.Len())
+	default:
 		p.records = decodeRecords(decoder)
 	}
 	if len(p.target) > maxNameBytes {

@@ -74,6 +74,10 @@ func (n *Node) applyPacket(now clock.Instant, p packet) {
 		if sender != nil {
 			n.mergeReports(p.reports)
 		}
+	case kindCensusResult:
+		if sender != nil {
+			n.handleCensusResult(&p)
+		}
 	}
 }
 
