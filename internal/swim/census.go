@@ -32,7 +32,7 @@ const (
 	firstPingRounds   = 4
 	censusStartRounds = resultWaitRounds + firstPingRounds
 	censusPingRounds  = 13
-	// At censusSuspectRounds, each silent member has missed two pings.
+	// At censusSuspectRounds, each silent member has missed two pings, of this node or of a requester.
 	censusSuspectRounds = censusStartRounds + censusPingRounds + 3
 	censusVerdictRounds = censusStartRounds + minSilenceRounds
 	// Up to reachabilityCheckCount silent members are also tried through relays and over TCP. If
@@ -73,6 +73,8 @@ type census struct {
 	lateAnswerCount int
 	// roster is nil until a result is sent or received.
 	roster *roster
+	// resultExpiry ends the reduced pings that the last result allows.
+	resultExpiry clock.Instant
 
 	lastRequester          *member
 	lastRequestedAt        clock.Instant
@@ -82,7 +84,7 @@ type census struct {
 
 func (c *census) startStage(now clock.Instant, stage censusStage, pingTarget string) {
 	c.stage, c.startedAt, c.elapsedRounds, c.pingTarget, c.indirectlyHeard, c.sample = stage, now, 0, pingTarget, nil, nil
-	c.lateAnswerCount, c.roster = 0, nil
+	c.lateAnswerCount, c.roster, c.resultExpiry = 0, nil, 0
 }
 
 // discardSilence follows a pause of this node. Each silent member then gets two more pings.
@@ -224,17 +226,20 @@ func (n *Node) advanceFullCensus() {
 		if c.elapsedRounds == censusSuspectRounds {
 			n.checkReachability(silent)
 		}
-		if c.elapsedRounds == resultRound && c.pingTarget == censusRequest {
-			n.sendCensusResult()
-		}
 		n.multicastPacket(slices.DeleteFunc(silent, func(m *member) bool { return !n.isCensusPingDue(m) }),
 			packet{kind: kindPing, sequence: uint64(n.now), target: c.pingTarget})
+	}
+	if c.pingTarget == censusRequest && (c.stage == stageIdle || c.elapsedRounds >= resultRound && (c.elapsedRounds-resultRound)%censusPingRounds == 0) {
+		n.sendCensusResult()
 	}
 }
 
 func (n *Node) isCensusPingDue(m *member) bool {
 	hash, round := m.nameHash^n.self.nameHash, n.census.elapsedRounds
-	if round < censusStartRounds {
+	switch {
+	case n.now < n.census.resultExpiry && round < lastPingsRound:
+		return int(hash%(lastPingsRound-resultWaitRounds)) == round-resultWaitRounds
+	case round < censusStartRounds:
 		return int(hash%firstPingRounds) == round-resultWaitRounds
 	}
 	return int(hash%censusPingRounds) == round%censusPingRounds

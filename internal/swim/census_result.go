@@ -3,16 +3,21 @@ package swim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // If all survivors pinged one another, a lost zone would cost them 190,000 packets within 400 ms, just when they take over
-// its clients. So only the few members that request a census ping everybody. They tell the others who answered, and those ping
-// the rest. A result can only spare members, so each verdict still rests on the node's own pings. See journal/waits-at-peak-load.md.
-
-// resultRound leaves the last of the first pings 100 ms for its answer.
-const resultRound = censusStartRounds + 1
+// its clients. So only the few members that request a census ping everybody. After each pass they tell the others who has
+// answered. While those results arrive, the others ping the rest twice instead of six times. See journal/gossip-mass-failure.md.
+const (
+	// resultRound leaves the last of the first pings 100 ms for its answer.
+	resultRound    = censusStartRounds + 1
+	resultLifetime = (censusPingRounds + firstPingRounds) * roundInterval
+	// From lastPingsRound on, every node pings each silent member once more, which finds one whose pause has just ended.
+	lastPingsRound = censusVerdictRounds - censusPingRounds - 1
+)
 
 // roster numbers the members for the bitmap of a result. It includes departed ones, on which views differ during a census.
 type roster struct {
@@ -57,14 +62,24 @@ func (n *Node) sendCensusResult() {
 
 // handleCensusResult ignores the bitmap of another roster. This node then pings every member itself.
 func (n *Node) handleCensusResult(result *packet) {
-	if n.census.stage != stageCensus || n.census.elapsedRounds >= censusSuspectRounds {
+	c := &n.census
+	if c.stage != stageCensus {
 		return
 	}
-	n.census.endResultWait()
-	if roster := n.getRoster(); result.sequence == roster.digest && len(result.bitmap) == roster.getBitmapLength() {
-		for index, m := range roster.members {
-			if result.bitmap[index/8]&(1<<(index%8)) != 0 {
-				m.heardAt = n.now
+	c.endResultWait()
+	roster := n.getRoster()
+	if result.sequence != roster.digest || len(result.bitmap) != roster.getBitmapLength() {
+		return
+	}
+	// A requester keeps its own pings, because its results must not depend on others'.
+	if c.pingTarget != censusRequest {
+		c.resultExpiry = n.now.Add(resultLifetime)
+	}
+	isLate := time.Duration(c.elapsedRounds-resultWaitRounds)*roundInterval >= lateAnswerDelay
+	for index, m := range roster.members {
+		if result.bitmap[index/8]&(1<<(index%8)) != 0 && m != n.self && !n.hasAnsweredCensus(m) {
+			if m.heardAt = n.now; isLate {
+				c.lateAnswerCount++
 			}
 		}
 	}

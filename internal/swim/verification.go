@@ -40,7 +40,8 @@ func (n *Node) advanceVerifications() {
 		if v.target.compare(&v.verdict) != 0 || v.target.listedState == stateDead {
 			return true
 		}
-		if v.remainingRounds == 1 && n.hasBacklog {
+		// A census pings its silent members already, and lists them when it ends.
+		if v.remainingRounds == 1 && n.hasBacklog || n.census.stage == stageCensus && !n.hasAnsweredCensus(v.target) {
 			return false
 		}
 		v.remainingRounds--
