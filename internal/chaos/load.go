@@ -33,6 +33,7 @@ func (r *run) planLoad() loadgen.Config {
 	}
 	if r.usesClients() {
 		config.Protocol, config.Rate, config.SecondaryRate = loadgen.ProtocolClient, r.config.Rate, min(config.Rate, maxSecondaryRate)
+		config.RampDuration = clientRampDuration
 	}
 	if r.scenario.losesLog {
 		config.Timeout = lostLogTimeout

@@ -26,8 +26,11 @@ const (
 	baselineDuration = 2 * time.Second
 	// A load of Go clients gets longer, so that the clients' timeouts have adapted, and the worst
 	// wait of the control window is comparable with that of a fault's.
-	clientWarmUpDuration  = 3 * time.Second
+	clientWarmUpDuration  = 4 * time.Second
 	clientControlDuration = 4 * time.Second
+	// clientRampDuration is part of the warm-up. At the full rate, hundreds of new gateways first build a backlog
+	// while their heaps grow, and a nearly saturated machine may not drain it before the control window.
+	clientRampDuration = 2500 * time.Millisecond
 	// replayedFollowerCount bounds the followers whose whole log is read at the end.
 	replayedFollowerCount = 3
 )

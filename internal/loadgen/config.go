@@ -65,6 +65,8 @@ type Config struct {
 	SecondaryRate int
 	// Duration is the length of the load. With 0 it lasts until the context ends.
 	Duration time.Duration
+	// RampDuration, unless 0, is the time in which the arrivals rise to Rate.
+	RampDuration time.Duration
 	// Producers is the count of connections or of Go clients. The default is proportional to Rate, up to PeakProducers.
 	Producers int
 	// Readers is the total count of tailing readers. The default is one on each follower.

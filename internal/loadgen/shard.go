@@ -19,6 +19,8 @@ import (
 const (
 	zipfExponent   = 0.6
 	duplicateShare = 0.01
+	// minRampShare is the share of the rate at which Config.RampDuration starts.
+	minRampShare = 0.25
 	// A duplicate follows its original by a log-uniform delay of up to a second, so that some
 	// arrive before the original commits and some long after.
 	minDuplicateDelay   = 100 * time.Microsecond
@@ -209,7 +211,11 @@ func (s *shard) close() {
 func (s *shard) getRate() float64 { return s.cumulativeRates[len(s.cumulativeRates)-1] }
 
 func (s *shard) advanceArrival() {
-	s.nextArrival = s.nextArrival.Add(time.Duration(s.random.ExpFloat64() / s.getRate() * float64(time.Second)))
+	rate := s.getRate()
+	if elapsed, ramp := s.nextArrival.Sub(s.generator.startTime), s.generator.config.RampDuration; elapsed < ramp {
+		rate *= max(minRampShare, elapsed.Seconds()/ramp.Seconds())
+	}
+	s.nextArrival = s.nextArrival.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
 }
 
 // allocateNumber takes numbers in blocks, so that the shards do not contend for one counter.
