@@ -204,7 +204,8 @@ func (n *Node) advanceFullCensus() {
 	isIsolated := c.elapsedRounds >= censusSuspectRounds && !slices.ContainsFunc(n.livePeers.members, n.hasAnsweredCensus)
 	// Until all pings are sent, packet loss also makes a member answer only indirectly.
 	isDue := c.elapsedRounds >= censusVerdictRounds && !n.hasBacklog
-	isPathBroken := isDue && len(n.listSilent(c.indirectlyHeard)) >= decisiveIndirectAnswers
+	// An indirect answer still counts if its member has since been reported as impaired.
+	isPathBroken := isDue && len(slices.DeleteFunc(slices.Clone(c.indirectlyHeard), n.hasAnsweredCensus)) >= decisiveIndirectAnswers
 	isStarvation := n.isStarvationCommon() || c.lateAnswerCount >= minSilentCount && c.lateAnswerCount*maxSilentPerLateAnswer >= len(silent)
 	switch {
 	case len(silent) == 0 || isIsolated || isPathBroken || isStarvation || !n.isMassFailure(len(silent), minCensusSilentPercent):

@@ -96,6 +96,16 @@ func TestCensusKillsNobodyBehindABrokenPath(t *testing.T) {
 		w.runUntil("a census runs", 10*time.Second, w.hasRunningCensus)
 		w.runFor(time.Minute)
 	})
+	t.Run("the members that answered over TCP are then reported", func(t *testing.T) {
+		w := newCluster(t, 60)
+		w.adjustDatagram = dropDatagrams(func(from, to *process) bool { return (from.index < 20) != (to.index < 20) })
+		taker := w.processes[10]
+		w.runUntil("members answer over TCP", 10*time.Second, func() bool { return len(taker.census.indirectlyHeard) >= reachabilityCheckCount })
+		for _, m := range taker.census.indirectlyHeard {
+			taker.ReportImpairment(w.now, m.Name, service.ImpairmentUDPBlocked, evidencePeerUDPBlocked)
+		}
+		w.runFor(5 * time.Second)
+	})
 	t.Run("only TCP crosses", func(t *testing.T) {
 		w := newCluster(t, 60)
 		w.adjustDatagram = dropDatagrams(func(from, to *process) bool { return (from.index < 20) != (to.index < 20) })
