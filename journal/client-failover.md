@@ -16,6 +16,10 @@ This section is about when a connection is closed. [client-hedging](client-hedgi
 A ping's reply also proves that all earlier requests have arrived, so their timeouts start there. That detects a server
 that answers pings and nothing else, without penalizing a slow upload.
 
+`TestSlowLinkIsNotMistakenForSilence` failed in one of eight runs of the whole package under the race detector on two CPUs, and in none of 24 runs alone. We guessed at retransmission timeouts, or a stray connection from another test.
+A trace showed the ping at byte 426,084 of a stream in which it lay at 4,194,404. The client had read the kernel's count of written bytes and then its own send queue, and a background write of 3.8 MB between the two reads was in neither.
+The rest of the upload then counted as silence. The other order can only count a write twice, and each later check lowers that bound again.
+
 ## Outcomes at the deadline
 
 Retrying until the deadline would often interrupt the last attempt, and turn a series of refusals into `unknown`. The
@@ -49,3 +53,15 @@ A limit on all handshakes was not built: attempts at one silent server would hol
 With the limit on hedges, a client that gets no slot still moves on at the timeout of its first attempt.
 That is the cost: in a model, 1,500 clients of one process behind two silent servers need 4.25 s instead of 0.75. A review also found that the first version
 did not rank a silent server last without a slot, so calls with short deadlines kept dialing it. That is fixed.
+
+That limit was mutable state that all clients of a process shared, and it also queued the clients of an idle process. A limit for each client would bound nothing. Instead, a client yields the CPU once,
+and hedges only when its attempt has lasted 16 times as long as that yield. 4,000 clients with TLS connected and appended at once on one CPU, in two alternating runs:
+
+| Rule for a hedge | Dials | Failed appends | Seconds until all had returned |
+|---|---|---|---|
+| None | 11,995, 12,000 | 2,929, 3,872 | 8.1, 6.6 |
+| At most 64 in a process | 5,670, 4,802 | 0, 0 | 4.1, 4.4 |
+| **The process's own scheduling delay** | 4,175, 4,149 | 0, 0 | 4.3, 4.4 |
+
+The cost is that a process whose goroutines wait for over 250 ms does not hedge before the timeout of 4 s. The old limit also happened to protect saturated servers from one process's hedges;
+[client-hedging](client-hedging.md#comparisons-that-amplify-an-overload) has what does that now.
