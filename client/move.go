@@ -36,8 +36,7 @@ func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
 	opened.setComparison(func() { p.compareServers(opened, preferredRole) })
 }
 
-// compareServers dials only now. A standing second connection would double the handshakes of every
-// reconnect storm, and could be to a dead server too; see journal/client-hedging.md.
+// compareServers dials only if there is no standby that answers.
 func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	if p.hasOtherAppendSession(suspect, preferredRole) {
 		if isSilent(suspect) {
@@ -47,12 +46,15 @@ func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	}
 	ctx, cancel := context.WithTimeout(p.servers.ctx, service.DefaultTimeout)
 	defer cancel()
-	other, err := p.servers.connectToAlternative(ctx, suspect, preferredRole)
-	if err != nil {
-		return
+	other := p.takeStandby(preferredRole)
+	if other == nil {
+		var err error
+		if other, err = p.servers.connectToAlternative(ctx, suspect, preferredRole); err != nil {
+			return
+		}
 	}
 	if !isSlower(ctx, suspect, other) {
-		other.close()
+		p.returnStandby(other, preferredRole)
 		return
 	}
 	other.setComparison(func() {
