@@ -36,7 +36,8 @@ func (p *sessionPool) watchSession(opened *session, preferredRole Role) {
 	opened.setComparison(func() { p.compareServers(opened, preferredRole) })
 }
 
-// compareServers dials only if there is no standby that answers.
+// compareServers dials only now. A standing second connection would double the handshakes of every
+// reconnect storm, and could be to a dead server too; see journal/client-hedging.md.
 func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	if p.hasOtherAppendSession(suspect, preferredRole) {
 		if isSilent(suspect) {
@@ -46,15 +47,12 @@ func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 	}
 	ctx, cancel := context.WithTimeout(p.servers.ctx, service.DefaultTimeout)
 	defer cancel()
-	other := p.takeStandby(preferredRole)
-	if other == nil {
-		var err error
-		if other, err = p.servers.connectToAlternative(ctx, suspect, preferredRole); err != nil {
-			return
-		}
+	other, err := p.servers.connectToAlternative(ctx, suspect, preferredRole)
+	if err != nil {
+		return
 	}
 	if !isSlower(ctx, suspect, other) {
-		p.returnStandby(other, preferredRole)
+		other.close()
 		return
 	}
 	other.setComparison(func() {

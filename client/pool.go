@@ -26,7 +26,6 @@ type sessionPool struct {
 	servers          *serverSet
 	view             *view
 	appendSession    atomic.Pointer[session]
-	standby          atomic.Pointer[session]
 	connecting       singleflight.Group
 	idleReadSessions chan *session
 
@@ -82,7 +81,7 @@ func (p *sessionPool) openAppendSession() (*session, error) {
 		if replacement := p.loadAppendSession(); replacement != nil {
 			return replacement, nil
 		}
-		opened, err := p.connectForAppends(verify)
+		opened, err := p.connectWatched(p.servers.ctx, service.RoleGateway, verify)
 		if err != nil {
 			return nil, err
 		}
@@ -93,17 +92,6 @@ func (p *sessionPool) openAppendSession() (*session, error) {
 		return nil, refusal
 	}
 	return current, nil
-}
-
-// connectForAppends prefers the standby.
-func (p *sessionPool) connectForAppends(verify verifier) (*session, error) {
-	if standby := p.takeStandby(service.RoleGateway); standby != nil {
-		if p.watchSession(standby, service.RoleGateway); verify(p.servers.ctx, standby) == nil {
-			return standby, nil
-		}
-		standby.close()
-	}
-	return p.connectWatched(p.servers.ctx, service.RoleGateway, verify)
 }
 
 // adoptAppendSession returns the session for appends, which is opened unless a usable one differs from replaced.
@@ -122,7 +110,6 @@ func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
 	if previous := p.appendSession.Swap(opened); previous != nil && previous != replaced {
 		previous.retire() // An unverified session may still be usable.
 	}
-	go p.maintainStandby(opened)
 	return opened
 }
 
