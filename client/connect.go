@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -187,7 +188,10 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 			if received.err == nil {
 				return received.session, nil
 			}
-			if !errors.Is(received.err, errFollower) {
+			if errors.Is(received.err, syscall.EMFILE) || errors.Is(received.err, syscall.ENFILE) {
+				// The descriptor limit is no failure of this server, and would fail every other candidate too.
+				candidates = candidates[:startedCount]
+			} else if !errors.Is(received.err, errFollower) {
 				race.recordFailure(received.address)
 			}
 			failedCount, permit = failedCount+1, nil

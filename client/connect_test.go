@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,5 +127,20 @@ func TestRaceWidensAfterTwoTimeouts(t *testing.T) {
 				t.Errorf("%d silent candidates took %d rounds and %d attempts with error %v, expected %+v", silentCount, roundCount, attempts.Load(), err, expected)
 			}
 		})
+	}
+}
+
+func TestRaceEndsAtTheDescriptorLimit(t *testing.T) {
+	var attempts atomic.Int64
+	_, err := (&serverSet{ctx: t.Context()}).raceConnections(t.Context(), connectionRace{
+		candidates: make([]server, maxDiscoveredServers), hedgeDelay: time.Hour,
+		recordFailure: func(string) { t.Error("the descriptor limit was recorded as a server's failure") },
+		open: func(context.Context, string) (*session, error) {
+			attempts.Add(1)
+			return nil, os.NewSyscallError("socket", syscall.EMFILE)
+		},
+	})
+	if !errors.Is(err, syscall.EMFILE) || attempts.Load() != 1 {
+		t.Errorf("raceConnections returned %v after %d attempts, expected EMFILE after 1", err, attempts.Load())
 	}
 }
