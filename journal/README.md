@@ -29,7 +29,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [slow-gateways](slow-gateways.md): Who decides that a gateway is slower than its peers
 - [relay-receipts](relay-receipts.md): A MAC that keeps a relay from forging receipts
 - [overload](overload.md): Reconnect storms, and load above capacity
-- [admission](admission.md): One queue in place of the overload controls, built and not adopted
+- [admission](admission.md): One queue in place of the overload controls, and fairness among clients
 - [client-isolation](client-isolation.md): Other producers beside a client that waits, resends or scans
 - [wakeup-coalescing](wakeup-coalescing.md): Attempts to cut the CPU time of 600 gateways and their leader
 - [gateway-threads](gateway-threads.md): One thread on a gateway while that suffices

@@ -1,5 +1,7 @@
 # Storms and overload
 
+The windows and the detector of a saturated leader, and the priority of retries, have since been replaced by [one admission queue](admission.md).
+
 "Idle machine" has 32 cores and no other job. The other figures are single runs beside other jobs, and only large ratios in them mean anything.
 
 ## A saturated leader

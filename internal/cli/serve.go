@@ -85,8 +85,8 @@ func newServeCommand() *cobra.Command {
 	// more disk and bandwidth; choose them where those are plentiful. See journal/compression.md.
 	flags.TextVar(&config.Codec, "compression", event.CodecZstd, "`CODEC` for the events that this voter orders as the leader: zstd, s2 or none")
 	flags.TextVar(&config.RelayMode, "relay", config.RelayMode, "on a gateway: `WHEN` to send appends through another gateway: auto (under load), always or never")
-	// 128KiB at least halves other producers' p99 beside a flood. It is not the default because it also divides one client's highest
-	// rate by two to four; set it where latency matters more than the upload of backlogs. See journal/admission.md.
+	// 128KiB divides other producers' p99 beside a flood by three. It is not the default because it also divides one client's highest
+	// rate by three; set it where latency matters more than the upload of backlogs. See journal/admission.md.
 	flags.Var(windowSize{(*byteSize)(&config.ClientWindowBytes)}, "client-window", "appends of one client that may be on their way to the leader (default 2MiB)")
 	addArchiveFlags(flags, &config.Archive)
 	// It spares HTTP readers of a restored cluster the cluster_id parameter. It is off because a reader of the
