@@ -130,3 +130,25 @@ func TestAppendsForALeaderThatIsBehindLeaveTogether(t *testing.T) {
 		t.Errorf("%d appends are queued and %d refused after %s, expected 0", member.queuedCount, len(member.refused), scanInterval)
 	}
 }
+
+// The busiest producer of the peak load has a hundredth of it. A stall at the overload's onset fills its window once.
+func TestClientThatOnceFilledItsWindowRegainsItsShare(t *testing.T) {
+	t.Parallel()
+	const capacityPerStep, busyPerStep = 80, 2
+	model := new(leaderModel)
+	applyLoad := func(duration time.Duration, answeredPerStep int) {
+		for range duration / time.Millisecond {
+			for range busyPerStep {
+				model.submitForSender(&model.members[1], floodSender, 1, nil)
+			}
+			model.applyLoad(time.Millisecond, 2*capacityPerStep, answeredPerStep)
+		}
+	}
+	applyLoad(time.Second, 3*capacityPerStep)
+	applyLoad(1500*time.Millisecond, 0)
+	applyLoad(14*time.Second, capacityPerStep) // The stall excuses its backlog for 12 s.
+	model.floodSentCount, model.maxLatency = 0, 0
+	if applyLoad(4*time.Second, capacityPerStep); model.floodSentCount < 4000*busyPerStep*40/100 || model.maxLatency > 400*time.Millisecond {
+		t.Errorf("%d of the client's %d appends were sent within %s, expected about half within 400ms", model.floodSentCount, 4000*busyPerStep, model.maxLatency)
+	}
+}

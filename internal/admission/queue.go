@@ -20,7 +20,7 @@ import (
 const (
 	// targetDelay is the wait from which appends count as a queue.
 	targetDelay = 100 * time.Millisecond
-	// holdDuration without a mark ends congestion, and without a refusal it ends an overload.
+	// holdDuration without a mark ends congestion.
 	holdDuration = 2 * time.Second
 	// scanInterval separates the searches for late appends, and the writes to a leader that is behind.
 	scanInterval = targetDelay / 2
@@ -88,9 +88,10 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 	}
 	q.shedder.observeReply(now, e.queuedAt, oldestQueuedAt, q.window.isCongested(now))
 	if reply.IsNewlyStored {
-		previousLimitBytes := q.window.limitBytes
-		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogAllowance(now), e.loadAtSend, reply.IsMarked)
-		if e.sentAt < q.shedder.resumedAt { // This latency measures the stall, and no rate.
+		// The latency of an append that was sent before the end of a stall measures neither the path nor a rate.
+		previousLimitBytes, hasSpannedStall := q.window.limitBytes, e.sentAt < q.shedder.resumedAt
+		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogAllowance(now), e.loadAtSend, !reply.IsMarked && !hasSpannedStall)
+		if hasSpannedStall {
 			q.window.limitBytes = max(q.window.limitBytes, previousLimitBytes)
 		}
 		for q.inFlight.first != e {
@@ -137,10 +138,7 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 		}
 	}
 	for _, s := range slices.Backward(q.blockedSenders) {
-		for s.blocked.first != nil && s.windowBytes < minSenderBytes {
-			s.blocked.first.queuedAt, s.blocked.first.priority = now, maxPriority
-			q.moveEntry(s.blocked.first, stageWaiting)
-		}
+		q.unblockEntries(now, s)
 	}
 	if !isScanDue && q.window.isLeaderBehind(now) {
 		return // Appends that leave together share the leader's system calls.
@@ -153,6 +151,18 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 	}
 	if q.queuedCount > 0 && now.Sub(q.lastSendAt) >= targetDelay && now >= q.window.markedUntil {
 		q.sendEntry(now, q.selectProbe(), apply)
+	}
+}
+
+// unblockEntries moves a blocked sender's minimum to the member's queue, and all its appends once they fit its window.
+// In an overload, a sender would otherwise stay blocked indefinitely after one burst.
+func (q *Queue[Value]) unblockEntries(now clock.Instant, s *sender[Value]) {
+	fitsWindow := s.byteCount < q.getSenderWindowBytes()
+	for e := s.blocked.first; e != nil && (fitsWindow || s.windowBytes < minSenderBytes); e = s.blocked.first {
+		if e.queuedAt = now; !fitsWindow {
+			e.priority = maxPriority
+		}
+		q.moveEntry(e, stageWaiting)
 	}
 }
 

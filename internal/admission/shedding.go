@@ -47,7 +47,8 @@ func (s *shedder) getBacklogAllowance(now clock.Instant) time.Duration {
 	return max(0, s.initialWait-now.Sub(s.congestionStart)/drainFactor)
 }
 
-func (s *shedder) prolongOverload(now clock.Instant) { s.overloadedUntil = now.Add(holdDuration) }
+// prolongOverload outlasts a short stall. Any longer, and rare refusals would sustain each other after the overload.
+func (s *shedder) prolongOverload(now clock.Instant) { s.overloadedUntil = now.Add(2 * stallTimeout) }
 
 // getPriority returns for how many targetDelays an append may wait in an overload. With equal odds
 // for each attempt, some appends are refused until their timeout while most never are.
