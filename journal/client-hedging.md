@@ -20,14 +20,19 @@ A paused process's kernel acknowledges the ping, up to 40 ms late. Counted as pr
 
 ## A warm second connection, or a dial on demand
 
-Only dialing on demand was built. A warm connection would save one handshake at each move, and add one to each connect, so its cost was measured by connecting twice as many clients.
+Both were built. "Keep a standby connection to another gateway" dials a gateway on another host 0.5 to 2 s after the append connection, and a comparison then needs only a ping.
+"Remove the standby connection" reverts it. The history must still be verified at the move, because the client may have appended since the standby opened.
 
-| | On demand | Warm |
+| | On demand (chosen) | Warm |
 |---|---|---|
-| Handshake in a move, TLS on loopback, median and p99 | 1.4-2.0 ms and 4.7-5.8 ms; four round trips on a network | None |
-| 4,000 clients of one process connect and append at once | 1.6 s | 3.4 s (8,000 connections) |
-| A third of the gateways vanish | The next candidate is tried after 30 ms | A third of the spares are dead too, and need their own timeout and then the same dial |
-| A lossy link | The lost segment is usually repaired during the handshake, so nothing is hedged | A copy leaves at once |
+| 2,000 clients with TLS connect and then idle, two runs: sockets; memory | 2,000; 74 and 76 MiB | 4,000; 110 and 114 MiB |
+| Their process's CPU time | 1.6 and 2.1 s | 3.7 and 3.8 s |
+| Its CPU time in 2 idle seconds | 0.3 ms | 0.3 and 12 ms |
+| A gateways' host fails at peak load, median ms until another gateway has answered | 13 to 15 | 2 |
+| A third of the gateways vanish | The next host is tried after 30 ms | A third of the standbys are dead too, and need their own timeout and then the same dial |
+
+A move takes about 145 ms: 120 to detect, 15 to connect and 9 to verify. So a standby saves under a tenth, and 100,000 producers would hold 200,000 connections. It was not run in `reconnect-storm`.
+At peak load its 9,000 extra handshakes fell into the control window, and its 18,000 sockets came close to the generator's limit of 20,000 descriptors. `gateway-host-paused` had +441 ms, and `zone-vanishes` and `gateway-host-vanishes` collapsed, as runs without it also did.
 
 The handshake is also the measurement of the alternative. The client moves only if its server is still silent after it, or loses two more pings against it.
 
@@ -93,6 +98,31 @@ One run of `leader-pauses-once` each, on a host that withheld 1 to 6 cores. Each
 While the leader was paused, the gateways still used 11 cores, as under the whole load, so we tried fewer pings. The price is that a gateway which fails while the leader
 is slow is noticed up to 300 ms later. The delay returns to 50 ms after three prompt replies, or an idle second.
 
+## Comparisons that amplify an overload
+
+We had assumed that the worst waits were slow moves. A trace of every comparison at peak load showed that the victims of a vanished host moved in about 145 ms. The long waits came with later stalls of the whole saturated machine, which the clients prolonged.
+
+| What the trace showed | Change |
+|---|---|
+| 2,602 comparisons after a lost zone made 12,730 dials. A handshake took 577 ms, and was hedged after 70, 210 and 490. | A comparison hedges after 500 ms. A dead host needs no hedge, because its connect times out. |
+| During an overload nearly all 9,000 clients had three round trips over 150 ms, and each dialed about four times. | A server that has been fast needs 60 such round trips. |
+| Clients moved between live gateways. By reading, a later ping had timed out, although the other gateway was as slow. | The silence must also exceed 1.5 times the other's round trip, plus 30 ms. |
+| Not traced: each late ping could start a comparison, up to the burst of 10. | For 2 s, the next needs twice the silence. |
+| Up to 18 dials in a move | One candidate of each host comes first. |
+
+The five changes were measured only together, in alternating runs with `--peak --secure --heal-without-load` on a new machine of 32 cores. Its host withheld 221, 500 and 30 CPU-seconds from the
+three rounds before, and 33, 61 and 1 from those after, so **only the third run before is comparable**. "None" did not finish in 50 s.
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| `gateway-host-paused` | Control's worst wait, ms | None, none, 1,131 | 279, 1,061, 214 |
+| | Added wait, ms | None, none, 2,498 | 478, 980, 413 |
+| | Dials | None, none, 11,975 | 1,357, 4,991, 1,114 |
+| `zone-vanishes` | Worst wait, s | None, 15.9, 15.1 | 13.3, none, 4.5 |
+| | Dials | None, 218,149, 265,680 | 117,425, none, 23,328 |
+
+Both scenarios still miss their targets on one machine. In earlier traces some comparisons had tried all 34 candidates. We suspect the descriptor limit, which now ends a race at once; that change came after these runs.
+
 ## The duplicate flag
 
 `Duplicate` is false if any answered copy says so. A duplicate receipt from the abandoned server waits for the hedge, which may be what stored the append. The opposite case
@@ -108,6 +138,16 @@ stays true: to wait for the silent server would undo the move, and to guess fals
 
 A lost connection needs no budget, because all its calls must move at once. Neither do long polls and tails, which may not end for a minute and so would earn nothing.
 
-## Not solved
+## A gateway whose own path to the leader is slow
 
-A gateway that answers pings promptly, but whose own path to the leader is slow, looks like a slow leader. Discovery omits it once the cluster has judged it slow, but its present clients stay.
+It answers pings promptly, so it looks like a slow leader, and its clients used to stay.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Compare gateways whenever appends are slow | A slow leader makes every client dial. |
+| Ask for a discovery whenever appends are slow | A slow leader costs each client a JSON document every few seconds. |
+| A flag in the reply to a ping | Clients of v0.1.0 reject the extra byte, so it needs a wire version. |
+| **A [slow gateway](slow-gateways.md) answers a ping with `lagging`** | No further packet. The Go client of v0.1.0 accepts any reply to a ping. |
+
+The report only starts a comparison, of a lookup through both gateways: one that is far from the leader may still be the best for its neighbours. In one run of `gateway-uplink-late` with 30 gateways and
+5,000 appends a second, the last wait of 300 ms began 4.1 s after the onset. All 21 comparisons ended in a move, within 71 ms. The rest is the time of the leader's verdict.

@@ -53,7 +53,8 @@ Both versions ran their own `quorlog-chaos`, the newer at 06dfbc6. Its scenarios
 - **`leader-links-flap` had gaps of 1,638 to 1,667 ms, against 943 to 953.** 12dc839 had wrapped the error of an expired connect with `fmt.Errorf`, which `os.IsTimeout` does not unwrap.
   Members therefore stopped their quick redials, and waited for TCP's next SYN. The scenario has no target for its gap, so it passed. With the fix one run had 990 ms, and a test checks the error.
 - **Idle, 635 members used 0.78, 0.98 and 1.13 cores, against 0.69, 0.64 and 0.80.** Three quarters of the difference is in the gateways, which now echo a probe every 2 s. It was not profiled or reduced.
-- `gateway-killed` had gaps of 64 to 67 ms against 32 to 44, and p99 ratios of 2.6 to 3.1 against 2.0 to 2.5, at 500 appends a second. It was not traced.
+- `gateway-killed` had gaps of 64 to 67 ms against 32 to 44, and p99 ratios of 2.6 to 3.1 against 2.0 to 2.5, at 500 appends a second. No Go client moves in that scenario, and the generator's own connections also had 55 ms on 8 cores.
+  On 32 cores the gap was 20 ms, and the worst latency came 0.3 s after a kill, when 635 processes learn of the death. We suspect the CPU time of that gossip, and did not profile it. Each figure is one run.
 - Catch-ups and replays had p99 ratios of 0.9 to 2.6, against 0.8 to 6.2. Packet loss, starvation and a mass join caused no false death and no election in two runs of 30 s.
 - A silence just after a pause took 10.5 s to be listed [before the census too](gossip-starvation.md#costs-and-limits), and its window has shrunk from 1.5 s to 0.3 s.
 

@@ -37,7 +37,7 @@ With `--low-priority-gateways`, the gateways used 7 to 10 cores, and the pause's
 
 - Latency has spikes of 100 to 400 ms without a fault, more of them early in a run. They were not traced. They inflate the control window, which flatters added waits and p99 ratios, and they also land in the measured window.
   In one run of `gateway-host-paused`, appends of the fault's first 2 s waited at most 235 ms, and the worst wait, 504 ms, came 3.6 s after the onset.
-- A lost zone makes 3,000 clients of one process dial at once. In the two runs with counters, they moved within about 2 s. Warm second connections and session resumption were not built.
+- A lost zone makes 3,000 clients of one process dial at once. In the two runs with counters, they moved within about 2 s. [Warm second connections](client-hedging.md#a-warm-second-connection-or-a-dial-on-demand) were rejected, and session resumption was not built.
 - The delay line runs in the generator's process too. `all-voters-late` and `producers-on-slow-links` pass most of the traffic through it, and appends waited for 20 to 29 s.
   Their counts of elections stand, but we suspect that their waits measure the delay line.
 - `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../docs/performance.md#on-one-machine). In the last two, nearly all appends
