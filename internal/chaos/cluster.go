@@ -60,6 +60,7 @@ func (r *run) planCluster() localcluster.Config {
 		Executable: r.config.Executable, Directory: r.directory,
 		VoterCount: voterCount, FollowerCount: r.config.FollowerCount, GatewayCount: r.config.GatewayCount, VoterLimits: r.config.VoterLimits,
 		BasePort: localcluster.DefaultBasePort, HasDistinctIPs: true, IsSecure: r.config.IsSecure, Archive: r.planArchive(),
+		UsesRelays:       r.scenario.usesRelays,
 		FollowersPerHost: r.scenario.followersPerHost,
 	}
 	if r.scenario.hasLaggingVoter {
@@ -76,9 +77,6 @@ func (r *run) planCluster() localcluster.Config {
 	config.WrapCommand = func(member localcluster.Member) []string {
 		if r.scenario.logsViews {
 			member.Command = append(member.Command, "--log-level", "debug")
-		}
-		if r.scenario.usesRelays {
-			member.Command = append(member.Command, "--relay", "always")
 		}
 		if r.scenario.hasLargeIndex && member.Role == service.RoleVoter && config.VoterLimits.MemoryBytes == 0 {
 			member.Command = append(member.Command, "--index-memory", fmt.Sprint(dedup.DefaultMemoryBytes))

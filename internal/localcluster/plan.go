@@ -54,6 +54,8 @@ type Config struct {
 	HasDistinctIPs bool
 	// FollowersPerHost and GatewaysPerHost, with HasDistinctIPs, make so many consecutive members of that role share one IP. The default is 1.
 	FollowersPerHost, GatewaysPerHost int
+	// UsesRelays starts the members with --relay always. That moves work from the leader to the gateways, which get more of the CPUs.
+	UsesRelays bool
 	// Archive is for every voter. Start creates it if it is a directory.
 	Archive archive.Options
 	// IsSecure gives every member credentials.

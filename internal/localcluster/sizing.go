@@ -16,6 +16,8 @@ const (
 	// gateways queue ahead of the voters, on the critical path of every append.
 	minPinnedCPUCount    = 16
 	minPinnedMemberCount = 100
+	// cpuShareCount is the denominator of each role's share of the CPUs.
+	cpuShareCount = 32
 
 	// All followers together use about this much disk and tail memory.
 	totalCacheMiB        = 4096
@@ -58,9 +60,14 @@ func listAllowedCPUs() ([]int, error) {
 // with idle threads wakes one for each packet, so members of a numerous role get few threads.
 func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int) []string {
 	limits := config.VoterLimits
-	voterEnd := cmp.Or(int(limits.CPUCount)*config.VoterCount, len(cpus)*8/32)
+	voterShare, followerShare, gatewayShare := 8, 5, 13
+	if config.UsesRelays {
+		voterShare, followerShare, gatewayShare = 6, 4, 16
+	}
+	voterEnd := cmp.Or(int(limits.CPUCount)*config.VoterCount, len(cpus)*voterShare/cpuShareCount)
 	// The last CPUs stay free for clients, which would otherwise queue behind the gateways too.
-	followerEnd, gatewayEnd := voterEnd+(len(cpus)-voterEnd)*5/24, voterEnd+(len(cpus)-voterEnd)*18/24
+	followerEnd := voterEnd + (len(cpus)-voterEnd)*followerShare/(cpuShareCount-voterShare)
+	gatewayEnd := voterEnd + (len(cpus)-voterEnd)*(followerShare+gatewayShare)/(cpuShareCount-voterShare)
 	isPinned := len(cpus) >= minPinnedCPUCount && config.CountMembers() >= minPinnedMemberCount && followerEnd > voterEnd
 	var threadCount int
 	var roleCPUs []int
@@ -91,6 +98,9 @@ func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int
 		}
 	case service.RoleGateway:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:gatewayEnd]
+	}
+	if config.UsesRelays {
+		flags = append(flags, "--relay", "always")
 	}
 	flags = append(flags, "--threads", strconv.Itoa(threadCount))
 	if isPinned {
