@@ -65,7 +65,6 @@ and a failed one also the members' logs.`,
 	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
 	flags.StringVar(&options.voterMemorySize, "voter-memory", "", "each voter's --memory-limit, a `SIZE` such as 1GiB")
 	flags.IntVar(&options.repeatCount, "repeat", 1, "runs of each scenario")
-	flags.BoolVar(&config.HasLowPriorityGateways, "low-priority-gateways", false, "run gateways at nice 10 with SCHED_BATCH, so that hundreds of them do not take the voters' CPU time")
 	flags.BoolVar(&config.HealsWithoutLoad, "heal-without-load", false, "end the load before the faults are healed, which shortens a run that only measures them")
 	flags.BoolVar(&config.IsSecure, "secure", false, "use TLS and tokens")
 	flags.BoolVar(&options.isPeak, "peak", false, "use 30 followers, 600 gateways and 70,000 appends a second")

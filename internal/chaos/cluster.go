@@ -83,9 +83,6 @@ func (r *run) planCluster() localcluster.Config {
 		}
 		member.Command = append(member.Command, r.scenario.memberFlags[member.Role]...)
 		if member.Role == service.RoleGateway {
-			if r.config.HasLowPriorityGateways {
-				return append([]string{"nice", "-n", "10", "chrt", "--batch", "0"}, member.Command...)
-			}
 			return member.Command
 		}
 		if err := errors.Join(r.prepareDisk(member), r.installCommonHistory(member), r.installHistory(member, config.ListVoterAddresses())); err != nil {

@@ -50,11 +50,7 @@ type Config struct {
 	Protocol loadgen.Protocol
 	// VoterLimits holds each voter to a part of the machine.
 	VoterLimits localcluster.VoterLimits
-	// HasLowPriorityGateways lets the voters and the load run before the gateways, which then do more for each wake-up.
-	// It is off because it needs nice and chrt, and delays gateways' pings and handshakes. Turn it on when
-	// Go clients at peak load saturate the machine; see journal/waits-at-peak-load.md.
-	HasLowPriorityGateways bool
-	// HealsWithoutLoad ends the load with the steps, which shortens a run at peak load by 3 to 30 s. It is off because
+	// HealsWithoutLoad ends the load with the steps, which shortens a run at peak load by 3 s or more. It is off because
 	// the recovery is then not tested under load. Turn it on to repeat measurements; see journal/waits-at-peak-load.md.
 	HealsWithoutLoad bool
 	// IsSecure runs the cluster with TLS and tokens.
