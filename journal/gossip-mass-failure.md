@@ -45,6 +45,28 @@ only for members that miss every ping. The sample also has to count the deaths o
 
 A failure of less than a fifth takes the ordinary path, where a member that lost four of its five observers takes about a second longer.
 
+## The census delayed the appends
+
+On separate machines, a lost zone caused a second stall from 0.7 to 1.3 s, in which each host of 52 members sent 80,000 datagrams a second. We had blamed the members' connections
+to the old leader, which end just before it. It was the census: with two thirds alive, its cost is that of all pairs of survivors, and each of those packets wakes a process.
+On one machine, gossip took 4.8 of the gateways' 13 cores even 3 s after the onset.
+
+Cells are thousands of packets from all 424 survivors, in virtual time, with 211 of 635 members silent and seed 1. Every design lists them as dead after 4.3 s.
+
+| Design | 0.6 to 1 s, to live members | The same, to the dead | 1 to 3.4 s | 3.4 to 4.4 s |
+|---|---|---|---|---|
+| Everybody pings everybody | 191 | 87 | 435 | 397 |
+| The few requesters ping everybody, and send a bitmap of who answered; no state exchange for differing views | 11 | 76 | 469 | 383 |
+| They repeat it after each pass, and the others ping the silent twice instead of six times | 10 | 9 | 222 | 372 |
+| **Verdicts from gossip are not verified while the census pings their members** | 10 | 9 | 216 | 139 |
+
+- Raising the census's threshold to half of the members was not built. It would have listed a lost zone after 8.5 s.
+- Trusting one bitmap was rejected on paper. With 5% loss, two requesters both miss 1% of the live members, and two pings do not clear them all at 400 observers.
+  A member therefore returns to six pings 850 ms after the last result, and always sends one in the last 700 ms.
+- A bitmap indexes all known members by the hash of their names. If the digests of two such lists differ, as during a join, it is ignored and the old cost returns.
+- Seed sweeps found an older bug. When only TCP crossed a partition, the members that had answered that way were later reported as `udp_blocked`, stopped counting as silent,
+  and so no longer showed that a path had failed. That caused false deaths in 2 of 40 seeds before these changes, 4 of 40 after them, and none of 60 with the fix.
+
 ## Phi
 
 Phi was a fixed timeout in effect: its floors gave 1.96 s whatever it observed. It now fits the lateness of heartbeats, and starts the probe after 1.26 s on a quiet

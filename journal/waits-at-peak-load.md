@@ -60,6 +60,55 @@ so we suspect an overload that sustains itself on the saturated machine.
 
 The runs in docs/performance.md are from b6d07f0, 0d9cb54 and 306b280. All have a bug of 12dc839, with which gateways redial a silent leader 1 s late.
 
+## Removing the instrument's noise
+
+Unless stated, each figure is one run, on a 32-core machine on which builds also ran. They guided the work, and do not establish the size of a gain.
+
+### The spikes were the generator's garbage collections
+
+Four generators ran in turn against one cluster with TLS, for 6 s each. The first also met cold gateways, and a profiler ran for 2 s of the first two.
+
+| Generator | p99, ms | Worst wait, ms | CPU-seconds |
+|---|---|---|---|
+| As it was: 12 threads, a ballast of 420 MB | 52 | 115 | 55 |
+| `GOGC=off` | 12 | 35 | 55 |
+| That, pinned to the six CPUs that no member uses | 1,163 | 1,615 | 51 |
+| Six such processes of one thread and 1,500 clients each; two of them | 11, 12 | 41, 60 | 46 in all |
+
+In `quorlog-chaos`, a collection came every 3 to 5 s and marked for 100 to 470 ms. Each stall added thousands of goroutines, whose stacks made the next collection longer.
+The generator now reserves 4.5 GB on huge pages before it connects, which takes 1 to 3 s, and lasts for about 20 s. `leader-pauses-once` then had a control p99 of about 20 ms and a worst wait of 45 ms.
+Longer scenarios still meet a collection. Several processes would use 16% less CPU, but their records would have to be merged, and that was not built.
+
+| Other change | Why | Evidence |
+|---|---|---|
+| Calls reuse goroutines in LIFO order, without a limit on idle ones | Each backlog grew new stacks | Not timed by itself |
+| The delay line is a child process | Its packets waited in the clients' run queue | It took 0.3 cores in `all-voters-late` |
+| Vanished members are stopped, and killed only on healing | Freeing 221 processes took the survivors' CPU time | Not timed by itself |
+| The load ramps up for 2.5 s | New gateways take 250,000 page faults a second | The first second's p99 fell from 118 to 311 ms to under 20 ms, at a third of the rate |
+| With relays, gateways get 16 CPUs instead of 13 | Theirs were saturated without a fault, while five others were idle | The control's p99 was 95 to 155 ms before, and 22 to 136 ms in two runs after |
+
+### What failed
+
+- **`SCHED_IDLE` for gateways on 24 or all 32 CPUs** was meant to give them every idle cycle. Both runs collapsed in their first second, with waits of 16 and 20 s and up to 213 false deaths.
+- **`--low-priority-gateways`** gave `zone-vanishes` a worst wait of 8.8 s, against 3.7 s without it. The commit "Remove --low-priority-gateways" removes it.
+- **The executable on huge pages** did not prevent a collapse in either of two runs.
+- **A newly started machine** lost 230 and 261 CPU-seconds to its host in its first two pairs of runs. Of eleven runs there, before the ramp and the changes to the census, seven did not finish within 42 s.
+  The others had worst waits of 196 ms or more in their control windows. Write to the machine's memory first.
+
+The machine still has only about four spare cores at peak load. If its host withholds two or three, a backlog makes clients ping, compare and dial, and that work can sustain it.
+
+### A lost zone
+
+The election takes 180 ms. The rest was saturation of the gateways' CPUs, from three sources.
+
+1. They were saturated before the fault, so nothing drained the backlog.
+2. The census of gossip took up to 4.8 cores; see [gossip-mass-failure](gossip-mass-failure.md#the-census-delayed-the-appends). Without any census the worst wait was still 11.8 s in one run, so it was not the only cause.
+3. In that run and another, 3,200 moves took 230,000 to 270,000 dials. We suspected the generator's limit of 20,000 descriptors, but a later run peaked at 14,200.
+   The client has since been changed so that comparisons do not amplify an overload.
+
+With all changes, the worst wait was 1,546 ms against a control of 105 ms, with 10,500 dials. The median was back at 34 ms after 2 s, and rose to 148 ms when the verdicts came.
+That misses +600 ms. Both ends of 6,700 TLS handshakes share the machine: connecting 9,000 clients takes it 1.7 s without a load. `gateway-host-paused` added 347 ms, and its worst waits came with the verdicts and the resumption, not at the onset.
+
 ## Separate machines
 
 A first run at 3c0389c had no readers, quieter machines and a p99 of 30 ms. With 1,800 clients for each 8-core machine nothing collapsed, and 0.24% of appends were hedged.
