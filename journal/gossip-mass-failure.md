@@ -55,10 +55,10 @@ Cells are thousands of packets from all 424 survivors, in virtual time, with 211
 
 | Design | 0.6 to 1 s, to live members | The same, to the dead | 1 to 3.4 s | 3.4 to 4.4 s |
 |---|---|---|---|---|
-| Everybody pings everybody | 191 | 87 | 435 | 397 |
+| Everybody pings everybody | 191 | 87 | 439 | 397 |
 | The few requesters ping everybody, and send a bitmap of who answered; no state exchange for differing views | 11 | 76 | 469 | 383 |
-| They repeat it after each pass, and the others ping the silent twice instead of six times | 10 | 9 | 222 | 372 |
-| **Verdicts from gossip are not verified while the census pings their members** | 10 | 9 | 216 | 139 |
+| They repeat it after each pass, and the others ping the silent twice instead of six times | 10 | 9 | 221 | 373 |
+| **Verdicts from gossip are not verified while the census pings their members** | 10 | 9 | 215 | 139 |
 
 - Raising the census's threshold to half of the members was not built. It would have listed a lost zone after 8.5 s.
 - Trusting one bitmap was rejected on paper. With 5% loss, two requesters both miss 1% of the live members, and two pings do not clear them all at 400 observers.

@@ -107,7 +107,7 @@ The election takes 180 ms. The rest was saturation of the gateways' CPUs, from t
    The client has since been changed so that comparisons do not amplify an overload.
 
 With all changes, the worst wait was 1,546 ms against a control of 105 ms, with 10,500 dials. The median was back at 34 ms after 2 s, and rose to 148 ms when the verdicts came.
-That misses +600 ms. Both ends of 6,700 TLS handshakes share the machine: connecting 9,000 clients takes it 1.7 s without a load. `gateway-host-paused` added 347 ms, and its worst waits came with the verdicts and the resumption, not at the onset.
+That misses +600 ms. Both ends of about 6,500 TLS handshakes share the machine: connecting 9,000 clients takes it 1.7 s without a load. `gateway-host-paused` added 347 ms, and its worst waits came with the verdicts and the resumption, not at the onset.
 
 ## Separate machines
 
