@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -97,4 +98,12 @@ func AcceptStream(listener uintptr) (int, syscall.Errno) {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, option.level, option.name, uintptr(unsafe.Pointer(&option.value)), unsafe.Sizeof(option.value), 0)
 	}
 	return int(descriptor), 0
+}
+
+// GetReceiveIdleTime returns the time since a TCP socket last received data, to within the kernel's tick, or 0 after an error.
+func GetReceiveIdleTime(descriptor uintptr) time.Duration {
+	var info unix.TCPInfo
+	length := uint32(unix.SizeofTCPInfo)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -17,7 +18,8 @@ var errTLSRequired = problem.Errorf(problem.Unauthenticated, "this member accept
 type admission struct {
 	identity *Identity
 	// gates has a queue for each role, so that a voter's redial never waits behind clients or gateways.
-	gates map[service.Role]*handshakeGate
+	gates   map[service.Role]*handshakeGate
+	shedder handshakeShedder
 }
 
 func newAdmission(identity *Identity) *admission {
@@ -80,7 +82,11 @@ func (a *admission) acceptTLS(conn *Conn) error {
 				role, newConfig = memberRole, a.identity.Member.NewMemberAcceptConfig
 			}
 		}
-		return newConfig(), socket.acquireSlot(a.gates[role])
+		err := socket.acquireSlot(a.gates[role])
+		if err == nil && role == RoleClient {
+			err = a.shedder.checkHello(clock.Now(), conn.getReceiveIdleTime())
+		}
+		return newConfig(), err
 	}})
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
 		return errors.Join(errTLSRequired, err)
