@@ -69,7 +69,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [adaptive-failover](adaptive-failover.md): Timeouts fitted to the leader's heartbeats, and the switch that replaces a paused leader
 - [slow-leader](slow-leader.md): When a leader that is alive but slow transfers, and how it knows that another voter is better
 - [failover-protections](failover-protections.md): What each failover protection gains by itself
-- [gossip-cost](gossip-cost.md): Gossip's traffic and convergence
+- [gossip-cost](gossip-cost.md): Gossip's traffic, timers and convergence; a starved host
 - [gossip-verdicts](gossip-verdicts.md): Which members may declare a death
 - [gossip-starvation](gossip-starvation.md): Members that are starved of CPU
 - [gossip-mass-failure](gossip-mass-failure.md): A census when most members fail at once, and phi's part in gossip
@@ -93,7 +93,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [tls-transport](tls-transport.md): TLS on non-blocking sockets
 - [name-resolution](name-resolution.md): Host names that keep working without DNS
 - [tls-latency](tls-latency.md): The p99 with TLS at peak load
-- [tls-storm](tls-storm.md): The reconnect storm with TLS
+- [tls-storm](tls-storm.md): The reconnect storm with TLS, and 600 saturated gateways
 - [gossip-authentication](gossip-authentication.md): Forged and replayed gossip
 - [token-leases](token-leases.md): Revocation on members that are cut off, paused or restored
 - [tokens](tokens.md): Clients' tokens and their revocation

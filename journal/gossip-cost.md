@@ -91,7 +91,9 @@ We did not trace single verdicts. `TestStarvedHostCausesNoDeathAndNoFloodOfPacke
 | **In that state, no census either, and a suspicion lasts at least 8 s** | 0 of 200 |
 
 The real scenario then had no false death and 59 suspicions, and all members were ready after 12 s. Its profile still showed gateways in a census at the onset, before their second late tick,
-and `listSilent` alone at 5% of their CPU time. A member now starts no census within a second of a pause, and that function searches the reports once.
+and `listSilent` alone at 5% of their CPU time. A member now starts no census within a second of a pause, or if 2 of 8 ticks were 50 ms late, and that function searches the reports once.
+One more run had no false death, 32 suspicions, and all members ready after 10 s. `gateways-mostly-killed` at peak load listed the dead in 4.7 s, against 4.3 s before (one run each, on different machines).
+In virtual time, a member that takes no census lists a mass failure after 4.4 to 5.8 s (30 seeds).
 
 The cost: a member that is silent after repeated starvation is listed dead after about 10.5 s, not 5 s. So is one whose observers are all starved, or all watch two starved members, as in a small cluster.
 A member that stalls for over 3 s without any earlier lateness, and is watched by healthy observers, is still indistinguishable from a paused one.

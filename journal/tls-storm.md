@@ -106,3 +106,58 @@ One run at `feab71f` failed 32,692 appends. Replies were so late that producers 
 
 We suspect `14942a0`, with which the generator sends a backlog in larger steps.
 With it reverted, three further runs failed 0, 662 and 33 appends, with backlogs of 6.0, 6.6 and 4.7 s. So it explains at most a part.
+
+## The collapse after v0.1.0
+
+One run had failed 891,113 appends with 915 false deaths ([admission](admission.md)). These are single runs of `quorlog-chaos run --peak --secure reconnect-storm` on one machine, all but the last under `perf record -a`.
+Other changes landed between them, notably the admission queue before the third, so no row shows one change by itself. v0.1.0 was not run again; it had failed 1,218 to 32,692, with a backlog of 7.6 s.
+
+| Cumulative change | Failed appends | Backlog, s | Unanswered attempts | The peak load's worst wait, s | Withheld CPU time |
+|---|---|---|---|---|---|
+| None; builds also took about 5 cores | 723,949 | 9.8 | 24,000 | 20 | 1% |
+| The voters' syncs no longer pass through the generator's process | 33,630 | 6.9 | 35,000 | 8.9 | 0 |
+| [Timers outside the runtime](gossip-cost.md#timers-that-never-fire), raw `accept`, a handshake's stack grown once | 27,486 | 5.0 | 111,000 | 3.1 | 0 |
+| The same, with code on huge pages | 282,307 | 11.8 | 510,000 | 11.7 | 2 to 3% |
+| [Fewer censuses](gossip-cost.md#a-starved-host), and **late handshakes are refused** | 6,365 | 5.3 | 58,000 | 2.8 | 0 |
+
+No run had a false death or an election. **Both targets are still missed.**
+
+- The first collapse was probably the instrument's. A tenth of the peak load now comes from Go clients, whose dials delayed the goroutine that answers the voters' intercepted `fsync`. The scenario injects no disk fault, so it has no filter now.
+- We infer that the 915 false deaths came from the census, as those of `overload-gateways` did. They did not recur even before that fix.
+- From the second row to the third, Go's monitor thread fell from 9% to 6% of the gateways' samples, stack growth from 5.6% to 2.4%, and `accept` from 5.3% to 3.7%. Page faults fell from 12% to under 4%, which no change of ours explains; the host probably still held that memory.
+- The fourth row is a collapse of the product. Its median latency was already 50 to 70 ms before the storm. Once a gateway's turn at the CPU takes most of a second, dials time out after their key exchange, and appends time out and are redialed.
+
+### Refusing late handshakes
+
+The gate's timeout counted only its own queue. A gateway now asks the kernel how old a client's ClientHello is, and refuses it from 300 ms, except for a burst of four and two a second. Members' handshakes are never refused this way.
+The threshold is a guess, and no other was tried. The cost: after a pause of a member, the clients that dialed meanwhile must dial again.
+
+We alternated three runs with and without it on another machine, whose host then withheld about half of the CPU time. All six missed by far and were stopped after 80 s, before the check of the record. The figures are the storm generators'.
+
+| | Without | With |
+|---|---|---|
+| Withheld CPU-seconds | 1,250; 1,198; 915 | 1,283; 929; 1,054 |
+| Unanswered attempts, thousands | 3,412; 3,611; 1,063 | No result; 308; 294 |
+| Acknowledged a second | 8,500; 17,600; 43,200 | No result; 47,400; 46,800 |
+
+So it damps the redials, and that is why it stays. Those runs prove no gain in goodput.
+
+### What remains
+
+The gateways' 13 CPUs are full: in the third row, handshakes took about 34% of them, appends 38%, and the scheduler, gossip, the monitor thread and garbage collection 6 to 8% each. Every gateway gets the same share, whatever its load.
+The generators get 1 to 1.6 cores each and send 2 to 8 s late, which counts against the timeout of 10 s, while 3 to 6 CPUs outside the gateways' stay idle. We left their placement alone, because that would change the scenario.
+
+## 600 saturated gateways
+
+Single runs of `quorlog-chaos run --peak overload-gateways` under `perf`, which continue those of [overload](overload.md#a-miss-600-gateways-on-two-cpus). Refusals took 2.5 s in the first three.
+
+| Build | Goodput at about 50,000/s offered | Share of the best | Worst gateway | Monitor threads | Gossip | False deaths |
+|---|---|---|---|---|---|---|
+| Before | 15,400 | 61% | 0% | 27% | 13% | 720 |
+| Timers outside the runtime, the first gossip rules, the admission queue | 9,600 | 39% | 0% | 35% | 24% | 0 |
+| **And fewer censuses** | 16,600 | 65% | 0.6% | 30% | 16% | 0 |
+| Not built: between those two, a timer slack of 100 ms for each monitor thread | 26,500, then 46,200; 49,900 at 92,000/s | Stopped early | | 4% | 35%, in the first step | |
+
+We had expected the new timers to silence the monitor threads. They poll every 10 ms whenever the kernel has preempted their process in Go code, with or without a timer.
+The last row wrote `100000000` to `/proc/TID/timerslack_ns` of each gateway's second thread. That needs `CAP_SYS_NICE`, and a blocked system call would then stall a gateway for 100 ms or more, so the product does not do it.
+It would not end the starvation either: the busiest gateway has seven times the mean load and the same share of the CPU, which at equal costs leaves it a seventh of the mean share (derived). The others would have to refuse while they have CPU time to spare.
