@@ -85,7 +85,8 @@ On separate machines, the old mechanisms once failed 1,391 appends while all vot
 | The second | 0; 0 | 463; 479 |
 
 On 21 machines, the second version without its last change failed no append, but carried only 60% of the load for the first 5 s, with a worst wait of 5 s. The model drains such a step in 0.8 s.
-It did show the marks after a gradual rise, which that last change removes. TCP also needs seconds to grow its windows to a path of 100 ms. We do not know which of the two it was.
+It did show the marks after a gradual rise, which that last change removes, but a second run still had 60% to 70% for 11 s, and 331 failed appends.
+Those kernels use BBR, whose congestion windows stayed at 12 to 22 packets until its minimum round trip expired after 10 s.
 
 ### A pause of 900 ms
 
@@ -113,7 +114,7 @@ Two earlier runs, with +1,338 and +2,752 ms, had a generator that already fell b
 
 The speed of one core [varies by 30%](overload.md#one-run-with-86) there, so the rates prove no gain. A variant with half the wait for each retry, and at most 3 for offered / answered, had 82,000 and a p99 of 5.3 s, and was dropped.
 
-`overload-burst --peak` passed once with no failed append. An earlier run had failed 70,000 when our time limit ended it. Its best step, 97,000 a second, set the burst's rate, while the leader then
+`overload-burst --peak` passed twice with no failed append, the second time with the final code. An earlier run had failed 70,000 when our time limit ended it. Its best step, 97,000 a second, set the burst's rate, while the leader then
 committed only 22,000 to 80,000, with attempts that reached their timeout. The excused latency of the next section may have caused that, but the run has no trace.
 
 ### The worst gateway's share
@@ -124,7 +125,8 @@ It was 16% after the changes above, against 86% to 90% with the old mechanisms. 
 - A stall excused its whole length as latency for eight times as long. A stall during an overload so kept the leader's queue near the timeout of 2 s, and 7% of the members refused nothing. At most 500 ms are now excused.
   With 200 ms, the simulator's small overload alternated between marks and none, and refused nothing for 3 s.
 
-The model's client then gets its half. A real run with 200 ms had a share of 48%, a goodput of 94% and a refusal p99 of 612 ms. We have not found what the rest of the share depends on.
+The model's client then gets its half. A real run with 200 ms had a share of 48%, a goodput of 94% and a refusal p99 of 612 ms, and one of the final code 55%, 89% and 548 ms.
+We have not found why the share is still below that of the old mechanisms.
 
 The same work showed that rare refusals sustained each other for 4 s after the floods below had settled, because each prolonged the overload by 2 s. With 1 s that tail is gone.
 
@@ -172,6 +174,6 @@ of a member that is not overloaded, in one run each. The allowance has the weake
 
 ## What remains
 
-- Refusals of an overloaded leader take about 0.6 s at p99, and took 11 ms.
+- Refusals of an overloaded leader take about 0.6 s at p99, and took 11 ms. The worst gateway's share is near its target of 50%, and was 86% or more.
 - A relay does not pass marks on, and cannot tell apart the unchained appends of another gateway's clients. A member with over 4 MB a second uses no relay.
 - The leader's own clients bypass the queue.
