@@ -109,6 +109,12 @@ The election takes 180 ms. The rest was saturation of the gateways' CPUs, from t
 With all changes, the worst wait was 1,546 ms against a control of 105 ms, with 10,500 dials. The median was back at 34 ms after 2 s, and rose to 148 ms when the verdicts came.
 That misses +600 ms. Both ends of about 6,500 TLS handshakes share the machine: connecting 9,000 clients takes it 1.7 s without a load. `gateway-host-paused` added 347 ms, and its worst waits came with the verdicts and the resumption, not at the onset.
 
+### Late voters
+
+With the delay line in its own process, `all-voters-late` had a worst wait of 7.1 s instead of 20 s, no failed append and no lost packet. The median returned to 220 to 300 ms after 10 s,
+as it does on separate machines, so the rest is probably not the instrument's. `leader-late` had one transfer, but a backlog followed it for 3 s, with waits of up to 1.5 s.
+Its p99 ratio was therefore 19. That was not traced. `producers-on-slow-links` was not run again.
+
 ## Separate machines
 
 A first run at 3c0389c had no readers, quieter machines and a p99 of 30 ms. With 1,800 clients for each 8-core machine nothing collapsed, and 0.24% of appends were hedged.
