@@ -34,6 +34,16 @@ Both were built. "Keep a standby connection to another gateway" dials a gateway 
 A move takes about 145 ms: 120 to detect, 15 to connect and 9 to verify. So a standby saves under a tenth, and 100,000 producers would hold 200,000 connections. It was not run in `reconnect-storm`.
 At peak load its 9,000 extra handshakes fell into the control window, and its 18,000 sockets came close to the generator's limit of 20,000 descriptors. `gateway-host-paused` had +441 ms, and `zone-vanishes` and `gateway-host-vanishes` collapsed, as runs without it also did.
 
+At half the load, with 600 gateways and 4,500 clients, each cell is one run. Times from the start of the silence to the end of a move are the median, the 99th percentile and the maximum.
+
+| | On demand | Warm |
+|---|---|---|
+| `gateway-host-paused`: added wait; move, ms | +333; 138, 317, 347 | +329; 136, 299, 340 |
+| `zone-vanishes`: move, ms; comparisons | 183, 568, 723; 3,584 | 167, 294, 335; 1,461 |
+
+The runs of `zone-vanishes` reached our limit of 35 s before they reported any wait. **The standby may halve the slowest moves after a lost zone**, which deserves repeated runs on separate machines.
+We kept dialing on demand, because the standby gained nothing for one host, and its cost is permanent. For one host, the slowest moves are late in all three phases, and detection is the longest.
+
 The handshake is also the measurement of the alternative. The client moves only if its server is still silent after it, or loses two more pings against it.
 
 ## Several dead candidates
