@@ -41,7 +41,7 @@ At half the load, with 600 gateways and 4,500 clients, each cell is one run. Tim
 | `gateway-host-paused`: added wait; move, ms | +333; 138, 317, 347 | +329; 136, 299, 340 |
 | `zone-vanishes`: move, ms; comparisons | 183, 568, 723; 3,584 | 167, 294, 335; 1,461 |
 
-Our timeouts ended both runs of `zone-vanishes` before they reported any wait, the warm one earlier, so it may lack late comparisons. **The standby may halve the slowest moves after a lost zone**, which deserves repeated runs on separate machines.
+Our timeouts ended both runs of `zone-vanishes` before they reported any wait, the warm one only 0.9 s after the fault. **That row is no fair comparison**, and whether a standby helps after a lost zone is open.
 We kept dialing on demand, because the standby gained nothing for one host, and its cost is permanent. For one host, the slowest moves are late in all three phases, and detection is the longest.
 
 The handshake is also the measurement of the alternative. The client moves only if its server is still silent after it, or loses two more pings against it.
