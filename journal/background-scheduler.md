@@ -14,11 +14,23 @@ raised another producer's p99 from 3 ms to 100 ms.
 | A voter's own scans and replays | 48 MiB/s for each thread | The scheduler |
 | Lookups of old request IDs | No limit | The scheduler |
 | History between members | A window, with its own commit monitor | The window stays, and takes the scheduler's verdict |
-| A checkpoint copy | The receiver pauses on the source's verdict | The same, with the scheduler's verdict |
+| A checkpoint copy | The receiver pauses on the source's verdict | The scheduler, at the source |
 | A follower's cache | Writeback every 256 KiB, and `--cache-write-rate` | Unchanged |
 
-The history window also follows the network's queues, which no rate does. [By itself](history-pacing.md#measurements), without commits, it lowers the p99 delay of other packets from 43 to 3.5 ms.
-A follower's cache never waits: it skips batches, so there is no step to schedule. We did not measure the cache's limit or the checkpoint's pause by themselves.
+Two pacers stay, because each is needed by itself. "Experiment: replace the history window, the cache limit and the standby" gives history the rate of a checkpoint's copy instead of its windows,
+and lifts the limit that `dev` sets on the caches. Cells are three alternating runs on a quiet 32-core machine.
+
+| Pacer and its test | Figure | Replaced or removed | Kept |
+|---|---|---|---|
+| History window: `quorlog-chaos run --rate 30000 --history-size 200MB history-voter-catch-up` | p99 ratio | 2.19, 2.25, 2.12 | 1.19, 0.88, 0.73 |
+| | Control p99, ms | 22, 23, 23 | 10, 30, 38 |
+| | Share of the spare link, % | 78, 77, 78 | 95, 97, 97 |
+| Cache limit: `scripts/bench-cluster 30 60 --rate 70000 --duration 6s` | p50, ms | 4.6, 4.4, 3.6 | 3.4, 3.3, 3.4 |
+| | p99, ms | 15.4, 8.8, 7.3 | 8.8, 8.1, 9.1 |
+
+The window follows the network's queues, which no rate does. The cache limit gains less than [it once did](peak-load.md), and nothing measurable at p99 on this disk. It is an operator's flag that is off by default,
+and a cache skips batches instead of waiting, so it has no step to schedule.
+The checkpoint's pause went into the scheduler. In one run each of `archive-small-disk-interrupted`, a voter was ready 0.8 s after resuming its copy before, and 1.0 s after. We did not measure commits beside a copy.
 The archive's scrubber keeps its 128 KiB/s, which bounds the store's bill.
 
 ## Method
@@ -67,12 +79,49 @@ One run each with 10 members at 30,000 appends a second and 200 MB of history. W
 Six more alternating pairs of replays, at 15,000 appends a second on the 8-core machines, showed no difference beyond their noise.
 Before, they had 210 (61-344) MB/s and a ratio of 1.76 (1.32-2.16); after, 261 (128-591) MB/s and 1.68 (0.98-2.85).
 
+After the changes of the next section, the standby feed and the admission queue, we repeated two scenarios at 30,000 appends a second with 200 MB, on a shared machine. None of those changes touches the history windows.
+`history-slow-source` used 94% of the spare link before and 92% after, with p99 ratios of 2.13 and 1.55.
+Replays had ratios of 1.35, 1.46 and 1.29 before, and 1.88, 2.10 and 1.34 after, at 845 to 1,193 and 781 to 1,343 MB/s. The control of the 2.10 had twice the usual p99. These runs cannot exclude a regression.
+
+## A second design for resends
+
+Latency in windows of 100 ms showed that resends were harmless at their minimum rate, and harmful once the scheduler had sped them up.
+
+- **Wrong guess: that more threads would suffice.** With eight, resends ran at 99,000 and 169,000 a second, and the other producer's p99 was 19 ms against 2.5 and 3.4.
+  A chain is answered in order, so one late read releases thousands of replies, and as many appends return. We infer that they queue before the sequencer, which the time from proposal to commit does not include.
+- **Replies now leave at an even rate**, in each chain's order. That rate and the searches' are fixed, and only reads follow the speed.
+- **Read buffers were 82% of the leader's garbage** beside random resends: 20 KB for each request ID. They are now reused.
+- **The first 0.5 s is slow only the first time**: about 120 ms, against 20 when repeated. In a trace, little ran for 60 ms while workers were in system calls, so we suspect reads of the cold index. Each thread now has four such workers, instead of 64 in all.
+  That costs resends alone on two threads about 9%: 42,000 to 52,000 a second against 49,000 to 55,000, in three alternating runs on a shared machine.
+- **The admission queue closed the gateway's window**, because only newly stored appends open it, and resends fell to 5,000 a second. After four duplicates in a row, a sender's appends now count as held.
+
+Single runs on a shared machine, before the last three changes. The last two columns came from switches that were not committed: they kept reads at their minimum rate. Cells are the p99 ratio and thousands of resends a second.
+
+| Resends, threads | Before | Even replies (kept) | Also fixed reads | Fixed searches and reads only |
+|---|---|---|---|---|
+| Local, 2 | 5.9; 17 | 3.9; 13 | 1.0; 1.2 | 1.3; 1.8 |
+| Local, 8 | 7.6; 99 | 1.9; 69 | 1.0; 17 | 1.6; 17 |
+| Archived, 2 | 2.9; 39 | 2.7; 24 | 2.4; 23 | 2.4; 24 |
+
+Fixed reads meet the ratio for local resends, but leave a small leader a tenth of their rate, so we rejected them. The gain of reused buffers was not timed by itself.
+
+Three alternating runs on a quiet 32-core machine compare `42f4623`, which has no scheduler, with "Count a resent backlog as held in the admission queue". Voters have two threads, and controls had a p99 of 2.7 to 3.2 ms.
+
+| Neighbour | p99 before, ms | p99 after, ms | Thousands a second, before | After |
+|---|---|---|---|---|
+| 16 scans | 4.0, 4.1, 3.8 | 4.1, 3.7, 4.3 | 169, 170, 169 | 375, 355, 356 |
+| Archived resends | 106, 79, 87 | 6.8, 5.9, 5.2 | 89, 77, 97 | 23, 24, 24 |
+| Local resends | 69, 45, 64 | 4.4, 4.6, 5.1 | 57, 51, 60 | 16, 8, 17 |
+| Local resends alone | | | 49, 46, 46 | 73, 75, 74 |
+
+The first 0.5 s of scans had a p99 of 6, 32 and 8 ms before, and 35, 29 and 10 after. A time limit cut off the archived resends with eight threads; three runs on the shared machine had ratios of 1.0, 1.5 and 3.1.
+
 ## What remains
 
-- **Arrivals are not paced.** Ten producers send 20,000 appends at once, and a chain's answers leave in order, so later ones come in bursts too. The first 0.5 s of archived resends has a p99 of 110 to 250 ms.
-- **Garbage collection.** In a trace of archived resends, the leader marked its heap every 2.2 s, for 20 to 26 ms. That is 1% of the time, on two threads. Each read allocates its buffer.
+- **Arrivals are not paced.** Ten producers send 20,000 appends at once, which kept both threads busy for about 25 ms in a trace.
+- **Archived resends need a share of two threads.** At 24,000 a second they double the p99 even with fixed rates. Their reads still allocate, and one collection marks for 15 to 40 ms.
 - **The scheduler follows the mean latency**, which such short stalls hardly move.
-- **Random resends are limited by CPU.** Before these changes, a profile of the leader's two saturated cores had 36% in index searches, 37% in reading and confirming batches, and 20% in receiving and sequencing.
+- **Random resends are limited by CPU.** On two saturated threads, reading batches takes 39%, confirming request IDs in them 20%, and searching the index 19%.
   Resends from a log of billions share no reads, and would be slower.
 - **A Kafka producer's backlog is new appends**, which are no background work.
 - The scheduler's effect on scrubbing, merges, uploads and deallocation has only unit tests. Those gain no more than a factor of four, and uploads at peak load stay near their required rate.
