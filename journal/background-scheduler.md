@@ -82,6 +82,7 @@ Before, they had 210 (61-344) MB/s and a ratio of 1.76 (1.32-2.16); after, 261 (
 After the changes of the next section, the standby feed and the admission queue, we repeated two scenarios at 30,000 appends a second with 200 MB, on a shared machine. None of those changes touches the history windows.
 `history-slow-source` used 94% of the spare link before and 92% after, with p99 ratios of 2.13 and 1.55.
 Replays had ratios of 1.35, 1.46 and 1.29 before, and 1.88, 2.10 and 1.34 after, at 845 to 1,193 and 781 to 1,343 MB/s. The control of the 2.10 had twice the usual p99. These runs cannot exclude a regression.
+Four more pairs ran while other work overloaded the machine, with controls of 15 to 103 ms, and decide nothing: ratios of 0.7 to 1.9 at 294 to 1,177 MB/s before, and 0.6 to 1.4 at 277 to 546 MB/s after.
 
 ## A second design for resends
 
