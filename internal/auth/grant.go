@@ -39,7 +39,7 @@ func (g *Grant) Authorize(required Scope) error {
 	if g == nil || required == ScopePublic || g == MemberGrant && required == ScopeAny {
 		return nil
 	}
-	if required != ScopeAny && !slices.Contains(g.claims.Scopes, required) && !slices.Contains(g.claims.Scopes, ScopeAdmin) {
+	if required != ScopeAny && !slices.Contains(g.claims.Scopes, required) && !g.IsAdmin() {
 		return problem.Errorf(problem.Forbidden, "this request needs the scope %s, and the token %q has %v; create another with `quorlog token create`",
 			cmp.Or(required, ScopeAdmin), g.claims.Name, g.claims.Scopes)
 	}

@@ -15,12 +15,21 @@ import (
 
 // A token is "qlt_" and the unpadded base64url encoding of:
 //
-//	version u8 | claims | Ed25519 signature of the preceding bytes
+//	claims version u8 | claims | Ed25519 signature of the preceding bytes
 const (
-	tokenPrefix  = "qlt_"
-	tokenVersion = 1
-	// MaxTokenBytes bounds the text of a token.
-	MaxTokenBytes = 512
+	tokenPrefix = "qlt_"
+	// MaxTokenBytes bounds the text of a token. It leaves room in the 4 KiB that some proxies allow for a header.
+	MaxTokenBytes = 2048
+)
+
+// ClaimsVersion selects the encoding of Claims.
+type ClaimsVersion uint8
+
+// Only claims with Limits have the second version. Release v0.1.0 reads only the first, so it
+// refuses a token whose limits it would not enforce, and accepts all others.
+const (
+	unlimitedClaimsVersion ClaimsVersion = 1
+	limitedClaimsVersion   ClaimsVersion = 2
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
@@ -68,6 +77,7 @@ type Claims struct {
 	KeyID string `json:"key_id"`
 	// ExpiresAt is zero for a token that never expires.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Limits
 }
 
 // HasExpired reports whether the token is invalid at now.
@@ -77,9 +87,17 @@ func (c Claims) HasExpired(now time.Time) bool {
 
 func (c Claims) isKeyHolder() bool { return len(c.Scopes) == 1 && c.Scopes[0] == ScopeKeyHolder }
 
+// GetVersion returns the version that must precede the output of Encode.
+func (c Claims) GetVersion() ClaimsVersion {
+	if c.IsLimited() {
+		return limitedClaimsVersion
+	}
+	return unlimitedClaimsVersion
+}
+
 // Encode writes:
 //
-//	ID 8 bytes | key ID | cluster | name | expiry in Unix seconds, or 0, uvarint | scope count uvarint | scope...
+//	ID 8 bytes | key ID | cluster | name | expiry in Unix seconds, or 0, uvarint | scope count uvarint | scope... | [limits]
 func (c Claims) Encode(encoder *wire.Encoder) {
 	encoder.PutRaw(c.ID[:])
 	encoder.PutString(c.KeyID)
@@ -90,10 +108,16 @@ func (c Claims) Encode(encoder *wire.Encoder) {
 	for _, scope := range c.Scopes {
 		encoder.PutString(string(scope))
 	}
+	if c.IsLimited() {
+		c.encode(encoder)
+	}
 }
 
 // DecodeClaims reads what Encode wrote.
-func DecodeClaims(decoder *wire.Decoder) (decoded Claims) {
+func DecodeClaims(decoder *wire.Decoder, version ClaimsVersion) (decoded Claims) {
+	if version != unlimitedClaimsVersion {
+		decoder.CheckVersion("token", uint32(version), uint32(limitedClaimsVersion))
+	}
 	copy(decoded.ID[:], decoder.ReadRaw(len(decoded.ID)))
 	decoded.KeyID, decoded.Cluster, decoded.Name = decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
 	if seconds := decoder.ReadUvarint(); seconds != 0 {
@@ -102,13 +126,16 @@ func DecodeClaims(decoder *wire.Decoder) (decoded Claims) {
 	for range decoder.ReadCount() {
 		decoded.Scopes = append(decoded.Scopes, Scope(decoder.ReadString()))
 	}
+	if version == limitedClaimsVersion {
+		decoded.Limits = decodeLimits(decoder)
+	}
 	return decoded
 }
 
 // SignToken returns the token for claims, with the KeyID of key.
 func SignToken(claims Claims, key ed25519.PrivateKey) string {
 	var encoder wire.Encoder
-	encoder.PutUint8(tokenVersion)
+	encoder.PutUint8(uint8(claims.GetVersion()))
 	claims.KeyID = ComputeKeyID(key.Public().(ed25519.PublicKey))
 	claims.Encode(&encoder)
 	encoder.PutRaw(ed25519.Sign(key, encoder.Buffer))
@@ -134,10 +161,10 @@ func decodeToken(token string) (decoded decodedToken, err error) {
 	encoded, err := tokenEncoding.DecodeString(text)
 	decoder := wire.NewDecoder(encoded)
 	// The length check rejects line breaks, which the base64 decoder skips.
-	if !hasPrefix || err != nil || len(token) > MaxTokenBytes || len(text) != tokenEncoding.EncodedLen(len(encoded)) || decoder.ReadUint8() != tokenVersion {
+	if !hasPrefix || err != nil || len(token) > MaxTokenBytes || len(text) != tokenEncoding.EncodedLen(len(encoded)) {
 		return decodedToken{}, errMalformedToken
 	}
-	decoded.Claims = DecodeClaims(decoder)
+	decoded.Claims = DecodeClaims(decoder, ClaimsVersion(decoder.ReadUint8()))
 	if decoded.signature = decoder.ReadRaw(ed25519.SignatureSize); decoder.Finish() != nil {
 		return decodedToken{}, errMalformedToken
 	}

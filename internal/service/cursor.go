@@ -13,6 +13,8 @@ type Cursor struct {
 	NextOffset event.Offset `json:"next_offset"`
 	// Version rises with each write, and is never reused.
 	Version event.Index `json:"version"`
+	// Owner is the token name that may change the cursor, besides admins. If it is empty, any may.
+	Owner string `json:"owner,omitempty"`
 }
 
 // CursorStatus is a Cursor with the number of events from it to the end of the log.

@@ -36,11 +36,9 @@ const (
 	kindConfirmedList
 )
 
-const recordVersion = 1
-
 // Record is what the cluster stores about a token:
 //
-//	version u8 | revoked u8 | claims
+//	claims version u8 | revoked u8 | claims
 //
 // A revocation keeps the length, so a full store never refuses one for a listed token.
 type Record struct {
@@ -49,7 +47,7 @@ type Record struct {
 }
 
 func (r Record) encode() []byte {
-	encoder := wire.Encoder{Buffer: []byte{recordVersion}}
+	encoder := wire.Encoder{Buffer: []byte{byte(r.GetVersion())}}
 	encoder.PutBool(r.IsRevoked)
 	r.Encode(&encoder)
 	return encoder.Buffer
@@ -58,8 +56,8 @@ func (r Record) encode() []byte {
 func decodeRecords(payload []byte) ([]Record, error) {
 	decoder, records := wire.NewDecoder(payload), []Record{}
 	for decoder.Len() > 0 {
-		decoder.ReadVersion("token record", recordVersion)
-		records = append(records, Record{IsRevoked: decoder.ReadBool(), Claims: auth.DecodeClaims(decoder)})
+		version := auth.ClaimsVersion(decoder.ReadUint8())
+		records = append(records, Record{IsRevoked: decoder.ReadBool(), Claims: auth.DecodeClaims(decoder, version)})
 	}
 	return records, decoder.Finish()
 }
@@ -67,7 +65,7 @@ func decodeRecords(payload []byte) ([]Record, error) {
 func decodeRecord(payload []byte) (Record, error) {
 	records, err := decodeRecords(payload)
 	if err != nil || len(records) != 1 {
-		return Record{}, fmt.Errorf("%w: expected one token record of version %d", wire.ErrMalformed, recordVersion)
+		return Record{}, fmt.Errorf("%w: expected one token record", wire.ErrMalformed)
 	}
 	return records[0], nil
 }
