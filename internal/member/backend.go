@@ -18,6 +18,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex}
 	backend.Authenticator = h.Identity.Authenticator
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}

@@ -18,6 +18,8 @@ import (
 // Role is what a voter, follower or gateway adds to its Host.
 type Role struct {
 	Reader service.Reader
+	// KeyIndex may be nil.
+	KeyIndex service.KeyIndex
 	// Appender is nil except on voters.
 	Appender chain.Appender
 	// GetStatus never blocks, and works from the start of Serve.

@@ -25,6 +25,8 @@ type Backend struct {
 	Recoverer
 	LeadershipTransferrer
 	HistoryGuard HistoryGuard
+	// ReadSupport may be nil.
+	ReadSupport *ReadSupport
 	// GetGatewayHealth is nil except on a gateway.
 	GetGatewayHealth func() GatewayHealth
 	// Authenticator is nil on a member without credentials.
