@@ -64,7 +64,8 @@ type Budget struct {
 	// isPolling is true while a timer is due to evict on behalf of the waiters.
 	isPolling bool
 	// evicted holds the entries whose evict is called after the mutex is unlocked.
-	evicted []*entry
+	evicted      []*entry
+	refusalCount uint64
 }
 
 // Block is memory that several reservations hold. It is charged once, to the class of the first.
@@ -97,6 +98,13 @@ func (b *Budget) CountHolders() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.entries.Len()
+}
+
+// CountRefusals returns how often a reservation could not grow.
+func (b *Budget) CountRefusals() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.refusalCount
 }
 
 // unlock first grants what has become available to the waiters.

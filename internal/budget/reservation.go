@@ -55,6 +55,7 @@ func (r *Reservation) Replace(class Class, size int, blocks []*Block) bool {
 			b.addCharge(previous)
 		}
 		b.removeCharge(next)
+		b.refusalCount++
 		return false
 	}
 	if previous != nil {

@@ -5,6 +5,7 @@ package dashboard
 import (
 	"embed"
 	"net/http"
+	"strings"
 )
 
 // AssetPathPrefix starts the path of every file except the page, which is at "/".
@@ -12,6 +13,9 @@ const AssetPathPrefix = "/assets/"
 
 //go:embed index.html assets
 var files embed.FS
+
+// HasPath reports whether path is that of the page or of an asset.
+func HasPath(path string) bool { return path == "/" || strings.HasPrefix(path, AssetPathPrefix) }
 
 // ServeFile serves the page or one of its assets.
 func ServeFile(response http.ResponseWriter, request *http.Request) {

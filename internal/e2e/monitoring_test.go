@@ -24,7 +24,7 @@ func TestMetricsFollowAppendsAndTheLossOfQuorum(t *testing.T) {
 
 	requireNoError(t, cluster.Kill(replicas[:3]...))
 	waitForBody(t, gateway.HTTPURL+"/metrics", "\nquorlog_has_quorum 0", `quorlog_members{role="voter",state="dead"} 3`)
-	waitForBody(t, gateway.HTTPURL+"/v1/replicas", fmt.Sprintf(`{"name":%q,"role":"voter","status":null}`, replicas[0]), `"role":"follower","status":{`)
+	waitForBody(t, gateway.HTTPURL+"/v1/replicas", fmt.Sprintf(`{"name":%q,"role":"voter","status":null,`, replicas[0]), `"role":"follower","status":{`)
 }
 
 func TestMembersServeProfiles(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // connKey is the context key of a request's net.Conn.
@@ -22,6 +23,8 @@ type connectionTracker struct {
 	unused sync.Map
 	// descriptors maps each connection to its *budget.Reservation.
 	descriptors sync.Map
+	// counter has counted each connection since fastListener accepted it.
+	counter *service.ConnectionCounter
 }
 
 func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
@@ -40,6 +43,7 @@ func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
 		t.unused.Delete(conn)
 		descriptor, _ := t.descriptors.LoadAndDelete(conn)
 		descriptor.(*budget.Reservation).Release()
+		t.counter.RecordClose()
 		t.open.Done()
 	}
 }

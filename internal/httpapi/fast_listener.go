@@ -58,6 +58,7 @@ func (l *fastListener) deliverResult(result acceptResult) (isDelivered bool) {
 }
 
 func (l *fastListener) serveConn(conn net.Conn) {
+	l.handler.backend.HTTPConnections.RecordAccept()
 	var unserved net.Conn
 	if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
 		unserved = serveSimpleRequests(conn, l.handler)
@@ -65,5 +66,6 @@ func (l *fastListener) serveConn(conn net.Conn) {
 	}
 	if unserved == nil || !l.deliverResult(acceptResult{conn: unserved}) {
 		conn.Close()
+		l.handler.backend.HTTPConnections.RecordClose()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/dashboard"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -67,6 +68,10 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 		request = attachGrant(request, matched, grant)
 		// Authorization takes up to auth.StartupTimeout in a new process.
 		request = deductFromTimeout(request, time.Since(arrivalTime))
+	}
+	if dashboard.HasPath(request.URL.Path) {
+		// The page reads its own query string, and links from other tools add parameters to it.
+		return selected.serve(h, response, request, nil)
 	}
 	query, err := parseQuery(request.URL.RawQuery, selected.parameters)
 	if err != nil {

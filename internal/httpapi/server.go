@@ -30,7 +30,7 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 	defer stopReading()
 	address, isTCP := listener.Addr().(*net.TCPAddr)
 	api := &handler{backend: backend, metrics: metrics, serving: ctx, reading: reading, isLoopback: isTCP && address.IP.IsLoopback(), logger: logger}
-	var connections connectionTracker
+	connections := connectionTracker{counter: backend.HTTPConnections}
 	server := &http.Server{
 		Handler:                      api,
 		DisableGeneralOptionsHandler: true,

@@ -60,5 +60,5 @@ func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, 
 }
 
 func (h *handler) serveReplicas(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, map[string][]service.Replica{"replicas": h.backend.ListReplicas()})
+	return writeDocument(response, h.backend.ListReplicas())
 }

@@ -60,6 +60,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 		}
 		connections.Go(func() {
 			defer descriptor.Release()
+			s.Backend.KafkaConnections.RecordAccept()
+			defer s.Backend.KafkaConnections.RecordClose()
 			s.Logger.Debug("closed a Kafka connection", "client", socket.RemoteAddr(), "error", s.serveConnection(ctx, socket))
 		})
 	}

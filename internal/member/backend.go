@@ -13,13 +13,14 @@ import (
 )
 
 func (h *Host) newBackend(role Role) service.Backend {
-	adapter := roleAdapter{host: h, getStatus: role.GetStatus}
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
+	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex}
 	backend.Authenticator = h.Identity.Authenticator
+	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
 	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
@@ -37,14 +38,18 @@ func (h *Host) newBackend(role Role) service.Backend {
 
 // roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
 type roleAdapter struct {
-	host      *Host
-	getStatus func() service.Status
+	host         *Host
+	getStatus    func() service.Status
+	countAppends func() *service.AppendCounts
 }
 
 func (a roleAdapter) GetStatus() service.Status {
 	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
+	if status.Role != service.RoleFollower {
+		status.Appends = a.countAppends()
+	}
 	return status
 }
 

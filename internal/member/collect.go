@@ -12,27 +12,32 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// collectDocuments asks all endpoints in parallel, and calls getOwn for this member. The result
-// is nil for each one that did not answer within timeout.
-func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transport.Kind, timeout time.Duration, getOwn func() T) []*T {
+// documentReply is one member's answer to collectDocuments.
+type documentReply[T any] struct {
+	// document is nil if the member did not answer in time.
+	document     *T
+	responseTime time.Duration
+}
+
+// collectDocuments asks all endpoints in parallel for at most timeout, and calls getOwn for this member.
+func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transport.Kind, timeout time.Duration, getOwn func() T) []documentReply[T] {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	documents := make([]*T, len(endpoints))
+	replies, startTime := make([]documentReply[T], len(endpoints)), time.Now()
 	var group sync.WaitGroup
 	for i, endpoint := range endpoints {
-		if endpoint.Name == h.Config.Name {
-			documents[i] = new(getOwn())
-			continue
-		}
 		group.Go(func() {
 			document := new(T)
-			if _, err := h.fetchDocument(ctx, endpoint.Address, kind, document); err == nil {
-				documents[i] = document
+			if endpoint.Name == h.Config.Name {
+				*document = getOwn()
+			} else if _, err := h.fetchDocument(ctx, endpoint.Address, kind, document); err != nil {
+				document = nil
 			}
+			replies[i] = documentReply[T]{document: document, responseTime: time.Since(startTime)}
 		})
 	}
 	group.Wait()
-	return documents
+	return replies
 }
 
 // fetchDocument also returns the handshake of the member at address.

@@ -39,10 +39,10 @@ func (r *electionReporter) collectReport() service.ElectionReport {
 	report := service.ElectionReport{UnreachableVoters: []string{}}
 	var events []service.ElectionEvent
 	for i, history := range collectDocuments(r.host, voters, native.KindElectionEvents, electionHistoryTimeout, r.ListElectionEvents) {
-		if history == nil {
+		if history.document == nil {
 			report.UnreachableVoters = append(report.UnreachableVoters, voters[i].Name)
 		} else {
-			events = append(events, *history...)
+			events = append(events, *history.document...)
 		}
 	}
 	report.Elections = election.MergeEvents(events)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
@@ -31,8 +32,9 @@ type Host struct {
 	// HTTPURL is where clients reach the HTTP API.
 	HTTPURL string
 
-	sockets *sockets
-	gossip  gossipSwitch
+	startTime time.Time
+	sockets   *sockets
+	gossip    gossipSwitch
 	// log is nil before NewFeed.
 	log *feed.Log
 	// seedWarning, unless nil, is why the member has not joined a cluster.
@@ -57,7 +59,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
-	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound}
+	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound, startTime: time.Now()}
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
 
@@ -173,7 +175,7 @@ func (h *Host) listHistoryWarnings() []string {
 func (h *Host) GetBaseStatus() service.Status {
 	leadership := h.Uplink.GetLeadership()
 	status := service.Status{
-		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing,
+		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing, UptimeMilliseconds: time.Since(h.startTime).Milliseconds(),
 		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
 	}
 	status.SetLeadership(leadership)

@@ -1,17 +1,24 @@
 package member
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// replicaStatusTimeout keeps a silent member from delaying the dashboard's refresh.
-const replicaStatusTimeout = 800 * time.Millisecond
+const (
+	// replicaStatusTimeout keeps a silent member from delaying the dashboard's refresh.
+	replicaStatusTimeout = 800 * time.Millisecond
+	// sampledGatewayCount gives the dashboard about 1,900 waits a second at peak load, which suffices for a p99.
+	sampledGatewayCount = 16
+)
 
 // replicaReporter is the service.ReplicaReporter.
 type replicaReporter struct {
@@ -21,24 +28,46 @@ type replicaReporter struct {
 	requests singleflight.Group
 }
 
-func (r *replicaReporter) ListReplicas() []service.Replica {
-	replicas, _, _ := r.requests.Do("", func() (any, error) { return r.collectReplicas(), nil })
-	return replicas.([]service.Replica)
+func (r *replicaReporter) ListReplicas() service.ReplicaReport {
+	report, _, _ := r.requests.Do("", func() (any, error) { return r.collectReport(), nil })
+	return report.(service.ReplicaReport)
 }
 
-func (r *replicaReporter) collectReplicas() []service.Replica {
-	voters := r.host.listDialedEndpoints(service.RoleVoter)
-	endpoints := slices.Concat(voters, r.host.ListEndpoints(service.RoleFollower))
-	replicas := make([]service.Replica, len(endpoints))
-	for i, status := range collectDocuments(r.host, endpoints, native.KindStatus, replicaStatusTimeout, r.inspector.GetStatus) {
-		replicas[i] = service.Replica{Name: endpoints[i].Name, Role: service.RoleFollower}
-		if i < len(voters) {
-			replicas[i].Role = service.RoleVoter
-		}
+func (r *replicaReporter) collectReport() service.ReplicaReport {
+	var voters, followers, gateways []service.StatusReply
+	var group sync.WaitGroup
+	group.Go(func() { voters = r.collectStatuses(service.RoleVoter) })
+	group.Go(func() { followers = r.collectStatuses(service.RoleFollower) })
+	group.Go(func() { gateways = r.collectStatuses(service.RoleGateway) })
+	group.Wait()
+	return service.ReplicaReport{Replicas: append(voters, followers...), Gateways: gateways}
+}
+
+func (r *replicaReporter) collectStatuses(role service.Role) []service.StatusReply {
+	endpoints := r.host.listDialedEndpoints(role)
+	if role == service.RoleGateway {
+		endpoints = sampleGateways(endpoints, r.host.Config.Name)
+	}
+	replies := make([]service.StatusReply, len(endpoints))
+	for i, reply := range collectDocuments(r.host, endpoints, native.KindStatus, replicaStatusTimeout, r.inspector.GetStatus) {
+		replies[i] = service.StatusReply{Name: endpoints[i].Name, Role: role, ResponseMilliseconds: reply.responseTime.Milliseconds()}
 		// Another member may have taken the address.
-		if status != nil && status.Name == endpoints[i].Name {
-			replicas[i].Status = status
+		if reply.document != nil && reply.document.Name == endpoints[i].Name {
+			replies[i].Status = reply.document
 		}
 	}
-	return replicas
+	return replies
+}
+
+// sampleGateways selects ownName, if it is a gateway, and the names with the lowest hashes. The dashboard
+// subtracts consecutive statuses, so a change of other gateways must not change the sample.
+func sampleGateways(gateways []service.Endpoint, ownName string) []service.Endpoint {
+	getRank := func(gateway service.Endpoint) uint64 {
+		if gateway.Name == ownName {
+			return 0
+		}
+		return xxh3.HashString(gateway.Name)
+	}
+	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b service.Endpoint) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return ranked[:min(len(ranked), sampledGatewayCount)]
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/nativeapi"
@@ -42,12 +43,14 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	}
 	backend := h.newBackend(role)
 	h.Metrics.RegisterStatus(backend)
+	h.Metrics.RegisterConnectionLimit(budget.ClientDescriptors)
 	if h.Config.DataDirectory != "" {
 		h.Metrics.RegisterDisk(h.Config.DataDirectory)
 	}
 	nativeServer := nativeapi.NewServer(backend, h.Config.Logger)
 	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.Membership.ServeConn}
 	maps.Copy(handlers, role.Handlers)
+	handlers = h.countConnections(handlers)
 
 	// Gossip stops before the transport. Observers that found the port closed before they heard
 	// of the departure would declare this member dead.

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,26 +16,27 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// appender counts and times the appends that this member takes from clients, over any protocol.
-type appender struct {
+// Appender counts and times the appends that this member takes from clients, over any protocol.
+type Appender struct {
 	next              chain.Appender
 	results           *prometheus.CounterVec
 	stored, duplicate prometheus.Counter
-	duration          prometheus.Observer
+	arrivalCount      atomic.Uint64
+	waits             waitHistogram
 	observations      sync.Pool
 }
 
 // observation is one unanswered append. It is pooled with its bound method, so that measuring
 // allocates nothing.
 type observation struct {
-	owner       *appender
+	owner       *Appender
 	startedAt   clock.Instant
 	callback    service.AppendCallback
 	boundFinish service.AppendCallback
 }
 
 // InstrumentAppender returns an appender that measures next.
-func (r Registry) InstrumentAppender(next chain.Appender) chain.Appender {
+func (r Registry) InstrumentAppender(next chain.Appender) *Appender {
 	results := promauto.With(r.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "quorlog_appends_total", Help: "Appends that this member answered, by result: stored, duplicate or an error code.",
 	}, []string{"result"})
@@ -45,10 +47,8 @@ func (r Registry) InstrumentAppender(next chain.Appender) chain.Appender {
 	promauto.With(r.registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "quorlog_cpu_refusals_total", Help: "Appends that this member refused without decoding them, because its CPU was saturated.",
 	}, func() float64 { return float64(budget.CPURefusalCount.Load()) })
-	a := &appender{
-		next: next, results: results, stored: results.WithLabelValues("stored"), duplicate: results.WithLabelValues("duplicate"),
-		duration: r.NewDurationHistogram("quorlog_append_duration_seconds", "Time from an append's arrival at this member to its answer."),
-	}
+	a := &Appender{next: next, results: results, stored: results.WithLabelValues("stored"), duplicate: results.WithLabelValues("duplicate")}
+	r.registry.MustRegister(&a.waits)
 	a.observations.New = func() any {
 		created := &observation{owner: a}
 		created.boundFinish = created.finishAppend
@@ -57,11 +57,31 @@ func (r Registry) InstrumentAppender(next chain.Appender) chain.Appender {
 	return a
 }
 
-func (a *appender) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+// CountAppends returns the totals since this member started.
+func (a *Appender) CountAppends() *service.AppendCounts {
+	counts := &service.AppendCounts{AcknowledgedByWait: map[int64]uint64{}, FailedCount: budget.CPURefusalCount.Load()}
+	var answerCount uint64
+	for index := range waitBucketCount {
+		acknowledgedCount, failedCount := a.waits.acknowledged[index].Load(), a.waits.failed[index].Load()
+		if acknowledgedCount > 0 {
+			counts.AcknowledgedByWait[getWaitBound(float64(index)-0.5).Microseconds()] = acknowledgedCount
+		}
+		counts.FailedCount += failedCount
+		answerCount += acknowledgedCount + failedCount
+	}
+	// arrivalCount is loaded last, so it is at least answerCount.
+	counts.PendingCount = a.arrivalCount.Load() - answerCount
+	return counts
+}
+
+// Append implements service.Appender.
+func (a *Appender) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
 	a.AppendLinked(request, chain.Link{}, deadline, callback)
 }
 
-func (a *appender) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+// AppendLinked implements chain.Appender.
+func (a *Appender) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+	a.arrivalCount.Add(1)
 	current := a.observations.Get().(*observation)
 	current.startedAt, current.callback = clock.Now(), callback
 	a.next.AppendLinked(request, link, deadline, current.boundFinish)
@@ -69,7 +89,7 @@ func (a *appender) AppendLinked(request event.Append, link chain.Link, deadline 
 
 func (o *observation) finishAppend(receipt event.Receipt, err error) {
 	a, callback := o.owner, o.callback
-	a.duration.Observe(clock.Now().Sub(o.startedAt).Seconds())
+	a.waits.recordWait(clock.Now().Sub(o.startedAt), err == nil)
 	o.callback = nil
 	a.observations.Put(o)
 	switch {

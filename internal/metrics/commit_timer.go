@@ -11,12 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// summaryWindow is how long a commit counts toward the summary.
-	summaryWindow  = 2 * time.Second
-	maxSampleCount = 4096
-)
-
 // CommitTimer measures each batch of a leader from its proposal to its commit. It is not safe
 // for concurrent use.
 type CommitTimer struct {

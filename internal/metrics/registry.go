@@ -30,5 +30,5 @@ func (r Registry) NewHandler() http.Handler {
 
 // NewDurationHistogram registers a histogram with buckets from 0.5 ms to 8 s.
 func (r Registry) NewDurationHistogram(name, help string) prometheus.Observer {
-	return promauto.With(r.registry).NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15)})
+	return promauto.With(r.registry).NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucketBound.Seconds(), 2, exportedBucketCount)})
 }

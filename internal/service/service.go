@@ -29,6 +29,8 @@ type Backend struct {
 	ReadSupport *ReadSupport
 	// GetGatewayHealth is nil except on a gateway.
 	GetGatewayHealth func() GatewayHealth
+	// HTTPConnections and KafkaConnections may be nil.
+	HTTPConnections, KafkaConnections *ConnectionCounter
 	// Authenticator is nil on a member without credentials.
 	Authenticator *auth.Authenticator
 }

@@ -34,6 +34,8 @@ type Status struct {
 	State State  `json:"state"`
 	// Version is that of the member's binary.
 	Version string `json:"version"`
+	// UptimeMilliseconds is the member's monotonic clock when it took this status. v0.1.0 omits it.
+	UptimeMilliseconds int64 `json:"uptime_ms,omitempty"`
 	// FeatureLevel is the cluster's, as far as this member knows. MaxFeatureLevel is the highest that its binary supports.
 	// Both are 0 in the status of v0.1.0, which has only level 1.
 	FeatureLevel    wire.FeatureLevel `json:"feature_level,omitempty"`
@@ -72,6 +74,8 @@ type Status struct {
 	AcceptedAttestation Attestation `json:"accepted_attestation,omitempty"`
 	// CommitLatency is set on a leader that committed batches in the last 2 s.
 	CommitLatency *LatencySummary `json:"commit_latency,omitempty"`
+	// Appends is set on voters and gateways, except those of v0.1.0.
+	Appends *AppendCounts `json:"appends,omitempty"`
 	// Cursors is a voter's own copy, which needs no quorum and may be stale.
 	Cursors []CursorStatus `json:"cursors,omitempty"`
 	// CatchUp is set while the member copies history.
@@ -129,6 +133,16 @@ type Leadership struct {
 type LatencySummary struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
+}
+
+// AppendCounts describes the appends that clients have sent to one member since it started.
+type AppendCounts struct {
+	// AcknowledgedByWait maps a rounded wait in microseconds, from arrival to receipt, to a number of appends.
+	AcknowledgedByWait map[int64]uint64 `json:"acknowledged_by_wait_us"`
+	// FailedCount includes refusals and unknown outcomes.
+	FailedCount uint64 `json:"failed_count"`
+	// PendingCount is the number that have no answer yet.
+	PendingCount uint64 `json:"pending_count"`
 }
 
 // ReducedStatusWarning marks a Status that has only Name, Role, State and WaitingFor.
