@@ -18,7 +18,7 @@ const (
 	MaxEventBytes     = 1 << 20
 	MaxAppendBytes    = 4 << 20
 	MaxAppendEvents   = 10_000
-	// MaxPayloadBytes bounds Append.Payload: MaxAppendBytes plus flags and length prefixes.
+	// MaxPayloadBytes bounds Append.Payload: MaxAppendBytes plus flags, length prefixes and topics.
 	MaxPayloadBytes = MaxAppendBytes + 10*MaxAppendEvents
 )
 
@@ -32,8 +32,11 @@ type Append struct {
 	// After is a request ID that must precede this one in the log, or empty.
 	After      string
 	EventCount int
-	// Payload is the concatenated encoded events. It is immutable.
+	// Payload is the encoded events and their topics. It is immutable.
 	Payload []byte
+	// Writer is the name of the client's token, or empty. The member that authenticated the client sets it.
+	// Encode omits it, so no client can. It may alias the same memory as Payload.
+	Writer string
 	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
 	// It only orders admission in an overload, and is not stored.
 	AttemptNumber uint32
@@ -68,7 +71,12 @@ func NewReservedAppend(requestID, after string, events ...Event) (Append, error)
 	if err != nil {
 		return Append{}, err
 	}
-	request.Payload = AppendPayload(make([]byte, 0, totalBytes+4*len(events)), events)
+	for i := range events {
+		if err := events[i].getTopicPartition().validate(); err != nil {
+			return Append{}, err
+		}
+	}
+	request.Payload = AppendPayload(make([]byte, 0, totalBytes+4*len(events)+len(events[0].Topic)+4), events)
 	if err := request.checkPayloadSize(); err != nil {
 		return Append{}, err
 	}
@@ -140,11 +148,13 @@ func (a Append) checkPayloadSize() error {
 	return nil
 }
 
-// HashContent hashes the events. It covers neither RequestID nor After.
+// HashContent hashes the events and their topics. It does not cover RequestID, After or Writer.
 func (a Append) HashContent() ContentHash { return ContentHash(xxh3.Hash(a.Payload)) }
 
 // Size returns an upper bound on the bytes that the append takes in a frame or in a batch.
-func (a Append) Size() int { return len(a.RequestID) + len(a.After) + len(a.Payload) + 16 }
+func (a Append) Size() int {
+	return len(a.RequestID) + len(a.After) + len(a.Payload) + len(a.Writer) + 16
+}
 
 // Encode writes:
 //
@@ -190,10 +200,7 @@ func (a Append) Validate() error {
 	if err := a.checkPayloadSize(); err != nil {
 		return err
 	}
-	if err := events.Finish(); err != nil {
-		return problem.Convert(err, problem.InvalidRequest)
-	}
-	return nil
+	return validateTopicRuns(events, a.EventCount)
 }
 
 // Encode writes:
@@ -208,13 +215,4 @@ func (r Receipt) Encode(encoder *wire.Encoder) {
 // DecodeReceipt reads what Receipt.Encode wrote.
 func DecodeReceipt(decoder *wire.Decoder) Receipt {
 	return Receipt{Offset: Offset(decoder.ReadUvarint()), Count: int(decoder.ReadUvarint()), Duplicate: decoder.ReadBool()}
-}
-
-// AppendPayload appends to buffer what NewAppend would put in Append.Payload. It validates nothing.
-func AppendPayload(buffer []byte, events []Event) []byte {
-	encoder := wire.Encoder{Buffer: buffer}
-	for i := range events {
-		events[i].encode(&encoder)
-	}
-	return encoder.Buffer
 }

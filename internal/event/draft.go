@@ -31,8 +31,8 @@ type UnchainedBatch []byte
 // encodeBuffers is the reusable memory of Draft.Encode.
 type encodeBuffers struct {
 	// prefix is the header and the directory.
-	prefix, payloads, block []byte
-	parts                   [][]byte
+	prefix, writerRuns, payloads, block []byte
+	parts                               [][]byte
 }
 
 var encodeBufferPool = sync.Pool{New: func() any { return new(encodeBuffers) }}
@@ -58,14 +58,15 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	}
 	buffers := encodeBufferPool.Get().(*encodeBuffers)
 	defer encodeBufferPool.Put(buffers)
-	buffers.prefix = appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), d.Appends)
+	buffers.writerRuns = appendWriterRuns(buffers.writerRuns[:0], d.Appends)
+	buffers.prefix = appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), len(buffers.writerRuns), d.Appends)
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)
 	if codec != CodecNone && isCompressible(d.Appends, payloadBytes) && buffers.compressPayloads(codec, d.Appends) {
 		buffers.parts = append(buffers.parts, buffers.block)
 	} else {
-		codec = CodecNone
+		codec, buffers.parts = CodecNone, append(buffers.parts, buffers.writerRuns)
 		for i := range d.Appends {
 			buffers.parts = append(buffers.parts, d.Appends[i].Payload)
 		}
@@ -88,7 +89,7 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 
 // compressPayloads fills block, and reports whether it saves enough to be worth decoding.
 func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append) bool {
-	b.payloads = b.payloads[:0]
+	b.payloads = append(b.payloads[:0], b.writerRuns...)
 	for i := range appends {
 		b.payloads = append(b.payloads, appends[i].Payload...)
 	}

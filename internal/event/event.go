@@ -16,8 +16,12 @@ type Event struct {
 	// Key is nil when the event has no key. An empty key is distinct from none.
 	Key     []byte
 	Headers []Header
+	// Topic is optional, and part of the content. WholeLogTopic is stored as none.
+	Topic string
 	// ProducerTime is optional. It is part of the content, so a retry must repeat it.
 	ProducerTime ProducerTime
+	// ProducerPartition is optional, and part of the content. It is ignored without a Topic.
+	ProducerPartition ProducerPartition
 	// IsDataNull distinguishes null Data, which is a tombstone in Kafka, from empty Data. It is
 	// ignored unless Data is empty.
 	IsDataNull bool
@@ -29,9 +33,11 @@ type Record struct {
 	Offset    Offset
 	RequestID string
 	Timestamp Timestamp
+	// Writer is the Append.Writer of the attempt that stored the event.
+	Writer string
 }
 
-// An encoded event:
+// An encoded event, whose topic and partition are in the topic runs of its payload:
 //
 //	flags u8 | [producer time in ms uvarint] | [key bytes] | [header count, header...] | [data bytes]
 //	header: name bytes | [is null bool] | [value bytes]
@@ -53,7 +59,7 @@ const HeaderOverheadBytes = 8
 
 const maxProducerTimeBytes = 9
 
-// Size returns the byte count that MaxEventBytes and MaxAppendBytes limit.
+// Size returns the byte count that MaxEventBytes and MaxAppendBytes limit. It excludes the topic.
 func (e Event) Size() int {
 	size := len(e.Data) + len(e.Key)
 	if !e.ProducerTime.IsZero() {

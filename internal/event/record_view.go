@@ -4,7 +4,6 @@ import (
 	"iter"
 	"strings"
 	"unicode/utf8"
-	"unsafe"
 
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -14,6 +13,7 @@ const MaxEventHeaders = MaxEventBytes / HeaderOverheadBytes
 
 // RecordView is a Record whose headers may still be encoded, so that it takes no memory of its own.
 // A header of 2 encoded bytes takes 48 as a Header. Use IterateHeaders, because Headers may be nil.
+// Topic and Writer alias the same memory as Data.
 type RecordView struct {
 	Record
 	// encoded is the whole event. It is nil, like the other fields, unless scanEvent filled the view.
@@ -62,16 +62,26 @@ func (v *RecordView) decodeRecord() Record {
 // DecodeRecords converts views, which come from this package, to records with Headers.
 func DecodeRecords(views iter.Seq2[*RecordView, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
+		var topic, writer string
 		for view, err := range views {
 			if err != nil {
 				yield(Record{}, err)
 				return
 			}
-			if !yield(view.decodeRecord(), nil) {
+			record := view.decodeRecord()
+			topic, writer = cloneIfChanged(topic, view.Topic), cloneIfChanged(writer, view.Writer)
+			if record.Topic, record.Writer = topic, writer; !yield(record, nil) {
 				return
 			}
 		}
 	}
+}
+
+func cloneIfChanged(previous, aliased string) string {
+	if previous == aliased {
+		return previous
+	}
+	return strings.Clone(aliased)
 }
 
 func (v *RecordView) hasValidHeaderNames() bool {
@@ -127,8 +137,7 @@ func (v *RecordView) scanHeaders(decoder *wire.Decoder) {
 }
 
 func readHeader(decoder *wire.Decoder, hasNullValue bool) (header Header) {
-	name := decoder.ReadBytes()
-	header.Name = unsafe.String(unsafe.SliceData(name), len(name))
+	header.Name = decoder.ReadAliasedString()
 	if header.IsValueNull = hasNullValue && decoder.ReadBool(); !header.IsValueNull {
 		header.Value = decoder.ReadBytes()
 	}

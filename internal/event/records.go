@@ -71,19 +71,25 @@ type decodedBatch struct {
 func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(*RecordView, error) bool) bool {
 	next, end := max(from, b.FirstOffset()), min(end, b.EndOffset())
 	payloads := wire.NewDecoder(b.payloads)
+	writers := writerReader{runs: *wire.NewDecoder(payloads.ReadRaw(b.getWriterRunsLength()))}
 	for entry := range b.Directory() {
 		if next >= end {
 			break
 		}
-		events := wire.NewDecoder(payloads.ReadRaw(entry.payloadLength))
+		payload := payloads.ReadRaw(entry.payloadLength)
+		writer, err := writers.readWriter()
+		if err != nil {
+			yield(nil, fmt.Errorf("%w: writer at offset %d: %w", ErrCorruptBatch, entry.Offset, err))
+			return false
+		}
 		entryEnd := min(end, entry.Offset+Offset(entry.EventCount))
 		if entryEnd <= next {
 			continue
 		}
-		view.RequestID, view.Timestamp = string(entry.RequestID), b.Timestamp()
+		view.RequestID, view.Timestamp, view.Writer = string(entry.RequestID), b.Timestamp(), writer
+		events := payloadReader{events: *wire.NewDecoder(payload), eventCount: entry.EventCount}
 		for offset := entry.Offset; offset < entryEnd; offset++ {
-			view.scanEvent(events)
-			if err := events.Err(); err != nil {
+			if err := events.readEvent(view); err != nil {
 				yield(nil, fmt.Errorf("%w: event at offset %d: %w", ErrCorruptBatch, offset, err))
 				return false
 			}

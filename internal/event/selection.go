@@ -12,9 +12,14 @@ type Selection struct {
 	Tip Tip
 	// Encoded is a concatenation of:
 	//
-	//	offset uvarint | timestamp i64 | request ID bytes | event
+	//	offset uvarint | timestamp i64 | request ID bytes | [extensionMarker u8 | topicPartition | writer bytes] | event
+	//
+	// The extension is present if the event has a topic or a writer. It needs wire version 2.
 	Encoded []byte
 }
+
+// extensionMarker is invalid as the flags that start an event.
+const extensionMarker = 1 << 7
 
 // Add copies record.
 func (s *Selection) Add(record *RecordView) {
@@ -22,6 +27,11 @@ func (s *Selection) Add(record *RecordView) {
 	encoder.PutUvarint(uint64(record.Offset))
 	encoder.PutUint64(uint64(record.Timestamp))
 	encoder.PutString(record.RequestID)
+	if target := record.getTopicPartition(); target.topic != "" || record.Writer != "" {
+		encoder.PutUint8(extensionMarker)
+		target.encode(&encoder)
+		encoder.PutString(record.Writer)
+	}
 	if encoder.PutRaw(record.encoded); record.encoded == nil {
 		record.encode(&encoder)
 	}
@@ -39,8 +49,7 @@ func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error]
 	return func(yield func(*RecordView, error) bool) {
 		var view RecordView
 		for decoder, next := wire.NewDecoder(s.Encoded), from; decoder.Len() > 0; {
-			view.Offset, view.Timestamp, view.RequestID = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadString()
-			if view.scanEvent(decoder); view.Offset < next || view.Offset >= end {
+			if view.scanSelected(decoder); view.Offset < next || view.Offset >= end {
 				decoder.Failf("offset %d is outside [%d, %d)", view.Offset, next, end)
 			}
 			if next = view.Offset + 1; !yield(&view, decoder.Err()) {
@@ -48,4 +57,16 @@ func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error]
 			}
 		}
 	}
+}
+
+// scanSelected reads what Selection.Add wrote.
+func (v *RecordView) scanSelected(decoder *wire.Decoder) {
+	v.Offset, v.Timestamp, v.RequestID, v.Writer = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadString(), ""
+	var target topicPartition
+	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == extensionMarker {
+		decoder.ReadUint8()
+		target, v.Writer = decodeTopicPartition(decoder), decoder.ReadAliasedString()
+	}
+	v.scanEvent(decoder)
+	v.Topic, v.ProducerPartition = target.topic, target.partition
 }

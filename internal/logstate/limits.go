@@ -14,6 +14,8 @@ const (
 	CursorPrefix  = "cursor/"
 	KafkaPrefix   = "kafka/"
 	TokenPrefix   = "token/"
+	// TopicPrefix needs feature level 2.
+	TopicPrefix = "topic/"
 )
 
 // The limits. They decide which records take effect, so all voters must agree on them. They also
@@ -26,12 +28,15 @@ const (
 	// From feature level 2 these replace those two for CursorPrefix, and those apply to each name pattern.
 	MaxCursorKeys  = 50_000
 	MaxCursorBytes = 4 << 20
+	// These replace them for TopicPrefix.
+	MaxTopicKeys  = 4000
+	MaxTopicBytes = 384 << 10
 
 	// entryOverheadBytes covers an encoded entry's length prefixes and version.
 	entryOverheadBytes = 16
 )
 
-var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix}
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix, TopicPrefix}
 
 // findNamespace returns the index of key's prefix in namespaces, or -1.
 func findNamespace(key string) int {

@@ -51,6 +51,9 @@ func (m *Machine) getQuota(namespace int) usage {
 	if namespaces[namespace] == CursorPrefix && m.featureLevel >= wire.FeatureLevel2 {
 		return usage{MaxCursorKeys, MaxCursorBytes}
 	}
+	if namespaces[namespace] == TopicPrefix {
+		return usage{MaxTopicKeys, MaxTopicBytes}
+	}
 	return defaultQuota
 }
 

@@ -2,6 +2,7 @@ package logstate
 
 import (
 	"context"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -76,6 +77,10 @@ func decodeCall(request []byte) (operation uint8, record event.ControlRecord, er
 func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]byte, error) {
 	if err := validateWrite(record.StateWrite); err != nil {
 		return nil, err
+	}
+	// A voter of v0.1.0 would ignore the record, and its state would differ.
+	if level, _ := s.Replica.GetFeatureLevel(); level < wire.FeatureLevel2 && strings.HasPrefix(record.Key, TopicPrefix) {
+		return nil, event.ErrTopicsUnsupported
 	}
 	if err := s.Submit(record); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/topic"
 )
 
 func (h *Host) newBackend(role Role) service.Backend {
@@ -17,6 +18,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink}
+	backend.TopicRegistry = topic.NewRegistry(h.State)
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex}
 	backend.Authenticator = h.Identity.Authenticator

@@ -12,6 +12,9 @@ import (
 // a later feature level, which has no events. The batches of a page must be consecutive, so prefix
 // ends before that batch, and remainder starts after it.
 func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remainder service.Page) {
+	if page.Selection != nil && version < wire.Version2 {
+		page.Selection = removeTopicsAndWriters(page)
+	}
 	isOmitted := func(batch event.Batch) bool {
 		return batch.FeatureLevel().GetMinVersion() > version && batch.EventCount() == 0
 	}
@@ -28,6 +31,19 @@ func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remai
 	remainder = page
 	remainder.Batches, remainder.From = skipEmptyBatches(page.Batches[len(prefix.Batches):]), prefix.NextOffset
 	return prefix, remainder
+}
+
+// removeTopicsAndWriters returns a copy of page.Selection that a client of wire version 1 can parse.
+func removeTopicsAndWriters(page service.Page) *event.Selection {
+	converted := &event.Selection{Tip: page.Selection.Tip, Encoded: make([]byte, 0, len(page.Selection.Encoded))}
+	for view, err := range page.IterateViews() {
+		if err != nil {
+			return page.Selection // The client fails to parse it too.
+		}
+		view.Topic, view.Writer = "", ""
+		converted.Add(view)
+	}
+	return converted
 }
 
 func skipEmptyBatches(batches []event.Batch) []event.Batch {

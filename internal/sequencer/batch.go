@@ -54,7 +54,7 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 
 func (s *Sequencer) orderAttempt(current *attempt) {
 	s.batchAppends = append(s.batchAppends, current.Append)
-	current.isOriginal, current.Append.Payload = true, nil
+	current.isOriginal, current.Append.Payload, current.Append.Writer = true, nil, ""
 	state := current.state
 	state.status = statusOrdered
 	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentHash: current.ContentHash}

@@ -19,6 +19,7 @@ type Backend struct {
 	Reader
 	RequestFinder
 	CursorStore
+	TopicRegistry
 	Inspector
 	ElectionReporter
 	ReplicaReporter

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/topic"
 )
 
 // Member is a service.Inspector and service.Recoverer with fixed answers.
@@ -44,7 +46,8 @@ func (l *Log) NewBackend() service.Backend {
 		Status:  service.Status{Name: "gateway-1", Role: service.RoleGateway, State: service.StateServing, HasQuorum: true, IsReady: true, WaitingFor: []string{}},
 		Members: []service.Member{},
 	}
-	return service.Backend{Appender: l, Reader: l, RequestFinder: l, Inspector: member, Recoverer: member}
+	topics := topic.NewRegistry(NewState(logstate.MaxTopicKeys))
+	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member}
 }
 
 // NewAppend returns an append of one event, or fails the test.

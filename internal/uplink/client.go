@@ -203,7 +203,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
 		link := c.links[effects.Sends[i].Voter]
-		queueMessage(link.conn, kindRequest, encodeRequest, effects.Sends[i].Request)
+		queueRequest(link.conn, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
 	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)

@@ -51,6 +51,9 @@ const (
 	kindEcho
 )
 
+// operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.
+const operationHasWriter = 1 << 7
+
 // The values of a reply's outcome field.
 const (
 	outcomeReceipt = iota
@@ -142,7 +145,12 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	encodeCopyID(encoder, request.ID)
 	encoder.PutUvarint(uint64(request.Timeout))
 	encoder.PutBool(request.IsIndirect)
-	encoder.PutUint8(uint8(request.Kind))
+	if writer := request.Append.Writer; writer == "" {
+		encoder.PutUint8(uint8(request.Kind))
+	} else {
+		encoder.PutUint8(uint8(request.Kind) | operationHasWriter)
+		encoder.PutString(writer)
+	}
 	switch request.Kind {
 	case forward.KindAppend:
 		encodeOrigin(encoder, request.Origin)
@@ -160,13 +168,14 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 	request.ID = decodeCopyID(decoder)
 	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
 	request.IsIndirect = decoder.ReadBool()
-	switch request.Kind = forward.Kind(decoder.ReadUint8()); request.Kind {
+	operation, writer := decodeOperation(decoder)
+	switch request.Kind = operation; request.Kind {
 	case forward.KindAppend:
 		request.Origin = decodeOrigin(decoder)
 		if request.Append, err = event.DecodeAppend(decoder); err != nil {
 			return request, err
 		}
-		request.Link = chain.DecodeLink(decoder)
+		request.Append.Writer, request.Link = writer, chain.DecodeLink(decoder)
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
 	case forward.KindState:
@@ -176,6 +185,18 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 		decoder.Failf("unknown operation %d", request.Kind)
 	}
 	return request, decoder.Finish()
+}
+
+// decodeOperation returns a writer that aliases the frame, like the payload, which saves the leader an allocation.
+func decodeOperation(decoder *wire.Decoder) (operation forward.Kind, writer string) {
+	encoded := decoder.ReadUint8()
+	if encoded != uint8(forward.KindAppend)|operationHasWriter {
+		return forward.Kind(encoded), ""
+	}
+	if writer = decoder.ReadAliasedString(); writer == "" || len(writer) > event.MaxWriterBytes {
+		decoder.Failf("the writer has %d bytes, expected 1 to %d", len(writer), event.MaxWriterBytes)
+	}
+	return forward.KindAppend, writer
 }
 
 func encodeOutcomeHeader(encoder *wire.Encoder, outcome uint8, tag forward.Tag) {
@@ -245,4 +266,11 @@ func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode
 		encoder.Buffer = encoder.Buffer[:0]
 		encoderPool.Put(encoder)
 	}
+}
+
+func queueRequest(conn *transport.Conn, request forward.Request) {
+	if conn.Version() < wire.Version2 {
+		request.Append.Writer = ""
+	}
+	queueMessage(conn, kindRequest, encodeRequest, request)
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // ErrMalformed is wrapped by every decoding error other than ErrUnsupportedFormat.
@@ -168,3 +169,9 @@ func (d *Decoder) ReadBytes() []byte { return d.ReadRaw(d.ReadCount()) }
 
 // ReadString reads a length-prefixed string.
 func (d *Decoder) ReadString() string { return string(d.ReadBytes()) }
+
+// ReadAliasedString is ReadString without a copy. The buffer must not change while the string is in use.
+func (d *Decoder) ReadAliasedString() string {
+	value := d.ReadBytes()
+	return unsafe.String(unsafe.SliceData(value), len(value))
+}
