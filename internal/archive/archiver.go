@@ -65,6 +65,8 @@ type Archiver struct {
 	config Config
 	voter  Voter
 	reader *Reader
+	// derivedReader has its own slots, so that lookups by key delay no read of the log.
+	derivedReader *rangeReader
 	// listedCatalog serves reads while the record in the replicated state ends before the first stored batch.
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
@@ -80,7 +82,7 @@ type Archiver struct {
 
 // NewArchiver returns an Archiver. It does not use config.Voter yet.
 func NewArchiver(config Config) *Archiver {
-	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout)}
+	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout)}
 	a.oldestPending.Store(&event.Tip{})
 	return a
 }

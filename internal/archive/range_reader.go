@@ -29,6 +29,10 @@ type rangeReader struct {
 	isProbing atomic.Bool
 }
 
+func newRangeReader(store objectstore.Store, timeout time.Duration) *rangeReader {
+	return &rangeReader{store: store, timeout: timeout, slots: semaphore.NewWeighted(maxRangeReads)}
+}
+
 // readRange returns exactly length bytes, which concurrent callers may share.
 func (r *rangeReader) readRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	results := r.shared.DoChan(fmt.Sprintln(key, offset, length), func() (any, error) { return r.readUnlessDown(key, offset, length) })

@@ -10,7 +10,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
@@ -27,7 +26,7 @@ const (
 
 // Reader reads verified batches from an archive. It is safe for concurrent use.
 type Reader struct {
-	rangeReader
+	*rangeReader
 	indexes *lru.Cache[Reference, *objectIndex]
 	// blocks serves a producer that repeats old appends, which are neighbors in the log.
 	blocks *lru.Cache[block, []event.Batch]
@@ -35,7 +34,7 @@ type Reader struct {
 
 // NewReader returns a Reader that waits up to timeout for each reply of store.
 func NewReader(store objectstore.Store, timeout time.Duration) *Reader {
-	r := &Reader{rangeReader: rangeReader{store: store, timeout: timeout, slots: semaphore.NewWeighted(maxRangeReads)}}
+	r := &Reader{rangeReader: newRangeReader(store, timeout)}
 	// New fails only for a size below 1.
 	r.indexes, _ = lru.New[Reference, *objectIndex](cachedIndexCount)
 	r.blocks, _ = lru.New[block, []event.Batch](cachedBlockCount)

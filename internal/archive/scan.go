@@ -28,7 +28,7 @@ func (r *Reader) scanObject(ctx context.Context, object Reference, pacing pacing
 	if err != nil {
 		return err
 	}
-	download := startTransfer(ctx, index, pacing)
+	download := startTransfer(ctx, index.computeRequiredRate(), pacing)
 	defer download.finish()
 	body, err := r.store.OpenRange(download.ctx, object.GetKey(), object.IndexBytes, index.getLastBlock().getEndPosition())
 	if err != nil {

@@ -42,8 +42,8 @@ type transfer struct {
 	requiredRate float64
 }
 
-func startTransfer(ctx context.Context, index *objectIndex, pacing pacing) *transfer {
-	t := &transfer{pacing: pacing, requiredRate: index.computeRequiredRate()}
+func startTransfer(ctx context.Context, requiredRate float64, pacing pacing) *transfer {
+	t := &transfer{pacing: pacing, requiredRate: requiredRate}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	t.stallTimer = time.AfterFunc(stallTimeout, func() { t.cancel(errStalled) })
 	return t

@@ -31,7 +31,7 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	}
 	index, contents := buildObject(catalog, batches)
 	extended := index.extendCatalog(w.ClusterID)
-	upload := startTransfer(ctx, index, w.pacing)
+	upload := startTransfer(ctx, index.computeRequiredRate(), w.pacing)
 	defer upload.finish()
 	contents.LimitRate = upload.wrapReader
 	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {

@@ -30,6 +30,10 @@ const (
 	ClassResendRead
 	// ClassResendReply answers a resent backlog. It counts as ClassResendSearch does.
 	ClassResendReply
+	// ClassKeyIndexWrite writes the key index: to a follower's disk, or through a voter to the archive.
+	ClassKeyIndexWrite
+	// ClassKeyIndexScan reads old events for the key index. It counts uncompressed bytes.
+	ClassKeyIndexScan
 	classCount
 )
 
@@ -60,6 +64,8 @@ var rateRanges = [classCount]rateRange{
 	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
 	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 	ClassResendReply:   {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
+	ClassKeyIndexWrite: {minRate: 8 * humanize.MiByte, isUnlimitedWhenIdle: true},
+	ClassKeyIndexScan:  {minRate: 32 * humanize.MiByte, isUnlimitedWhenIdle: true},
 }
 
 // computeRate returns the class's bytes a second at speed.

@@ -21,6 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/follower"
 	"github.com/quorlog/quorlog/internal/gateway"
+	"github.com/quorlog/quorlog/internal/keyindex"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
@@ -46,7 +47,7 @@ type serveOptions struct {
 }
 
 func newServeCommand() *cobra.Command {
-	options := serveOptions{config: member.Config{CacheBytes: 16 * humanize.GiByte}}
+	options := serveOptions{config: member.Config{CacheBytes: 16 * humanize.GiByte, KeyIndexBytes: keyindex.DefaultMaxBytes}}
 	command := &cobra.Command{
 		Use:   "serve --role voter|follower|gateway --name NAME",
 		Short: "Run one member",
@@ -77,6 +78,7 @@ func newServeCommand() *cobra.Command {
 	// Off by default, because a follower with its own disk should cache everything. Turn it on where
 	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
+	flags.Var((*byteSize)(&config.KeyIndexBytes), "key-index-size", "disk space for a follower's index of keys")
 	flags.Var((*byteSize)(&options.memory.IndexBytes), "index-memory", "memory for a voter's request ID index (default a quarter of --memory-limit, up to 1GiB)")
 	// A pause of 900 ms then delays appends for about 100 ms instead of all of it. It is off because an isolated
 	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/adaptive-failover.md.

@@ -10,10 +10,15 @@ type RecordDecoder struct{ payloads []byte }
 
 // IterateRecords is Batch.Records, but the records are valid only until the next iteration starts.
 func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[Record, error] {
+	return DecodeRecords(d.IterateViews(batch, from, end))
+}
+
+// IterateViews is IterateRecords that yields the same RecordView with new content each time.
+func (d *RecordDecoder) IterateViews(batch Batch, from, end Offset) iter.Seq2[*RecordView, error] {
 	if batch.Codec() == CodecNone {
-		return batch.Records(from, end)
+		return IterateViews([]Batch{batch}, from, end, nil)
 	}
-	return DecodeRecords(func(yield func(*RecordView, error) bool) {
+	return func(yield func(*RecordView, error) bool) {
 		length := batch.getPayloadBytes()
 		d.payloads = slices.Grow(d.payloads[:0], length+decodeSlackBytes)
 		decoded := decodedBatch{Batch: batch, payloads: d.payloads[: length : length+decodeSlackBytes]}
@@ -22,5 +27,5 @@ func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[
 			return
 		}
 		decoded.yieldViews(new(RecordView), from, end, yield)
-	})
+	}
 }

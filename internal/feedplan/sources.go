@@ -69,9 +69,7 @@ type SourceSelector struct {
 // non-leader voters; then those of both that failed recently; and last the leader.
 func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Source {
 	s.requestCount++
-	followers := slices.DeleteFunc(rotateLeft(topology.Followers, topology.hashName()),
-		func(follower service.Endpoint) bool { return follower.Name == topology.Name })
-	followers, failedFollowers := s.splitFailed(now, followers)
+	followers, failedFollowers := s.splitFailed(now, topology.listOtherFollowers())
 	followers = takeFirst(followers, maxFollowerSources)
 	failedFollowers = takeFirst(failedFollowers, maxFollowerSources-len(followers))
 	voters, leader := topology.splitVoters(0)
@@ -83,6 +81,17 @@ func (s *SourceSelector) RankSources(now clock.Instant, topology Topology) []Sou
 		sources[i] = Source{Endpoint: endpoint, IsLeader: i >= len(endpoints)-len(leader)}
 	}
 	return sources
+}
+
+// RankRole lists all other voters or followers in rotation; then those that failed recently; and last the leader.
+func (s *SourceSelector) RankRole(now clock.Instant, topology Topology, role service.Role) []service.Endpoint {
+	s.requestCount++
+	members, leader := topology.splitVoters(topology.hashName())
+	if role == service.RoleFollower {
+		members, leader = topology.listOtherFollowers(), nil
+	}
+	healthy, failed := s.splitFailed(now, members)
+	return slices.Concat(s.sortByBacklog(healthy), s.sortByBacklog(failed), leader)
 }
 
 // sortByBacklog returns a copy of endpoints with the shortest backlog first, and ties in rotation.

@@ -77,6 +77,11 @@ func (t Topology) splitVoters(shift int) (replicas, leader []service.Endpoint) {
 	return replicas, leader
 }
 
+// listOtherFollowers starts at a follower that depends on the member's name.
+func (t Topology) listOtherFollowers() []service.Endpoint {
+	return slices.DeleteFunc(rotateLeft(t.Followers, t.hashName()), func(follower service.Endpoint) bool { return follower.Name == t.Name })
+}
+
 func (t Topology) hashName() int { return int(xxh3.HashString(t.Name) >> 40) }
 
 // rotateLeft returns a copy of elements that starts at index shift, modulo their count.

@@ -1,5 +1,5 @@
 // Package follower runs the role that serves readers: it tails the committed log from other
-// members, and keeps a size-limited cache of it on disk.
+// members, and keeps a size-limited cache of it and an index of its keys on disk.
 package follower
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
+	"github.com/quorlog/quorlog/internal/keyindex"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/service"
@@ -41,19 +42,25 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 	log := host.NewFeed(store, event.Tip{})
 	defer member.StartComponent(log.Run)()
+	index := keyindex.New(keyindex.Config{
+		Log: log, FS: host.NewFileSystem(), Directory: filepath.Join(config.DataDirectory, keyindex.DirectoryName),
+		MaxBytes: config.KeyIndexBytes, Scheduler: host.Scheduler, Logger: config.Logger,
+	})
+	defer member.StartComponent(index.Run)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return store.maintainCache(ctx, log, host.Identity) })
 	group.Go(func() error {
 		return host.Serve(ctx, member.Role{
 			Reader:    log,
-			GetStatus: func() service.Status { return getStatus(host, log) },
-			Handlers:  transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory},
+			KeyIndex:  index,
+			GetStatus: func() service.Status { return getStatus(host, log, index) },
+			Handlers:  transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory, transport.ChannelKeyIndex: index.ServeConn},
 		})
 	})
 	return group.Wait()
 }
 
-func getStatus(host *member.Host, log *feed.Log) service.Status {
+func getStatus(host *member.Host, log *feed.Log, index *keyindex.Index) service.Status {
 	status := host.GetBaseStatus()
 	status.EndOffset = log.Tip().EndOffset
 	if !log.IsReady() {
@@ -65,5 +72,7 @@ func getStatus(host *member.Host, log *feed.Log) service.Status {
 	if err := log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, err.Error())
 	}
+	indexStatus, warnings := index.GetStatus()
+	status.KeyIndex, status.Warnings = indexStatus, append(status.Warnings, warnings...)
 	return status
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/keyindex"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -22,7 +23,7 @@ func Run(ctx context.Context, config member.Config) error {
 	defer member.StartComponent(log.Run)()
 	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
 	return host.Serve(ctx, member.Role{
-		Reader: log, GetStatus: func() service.Status { return getStatus(host) },
+		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host) },
 		Handlers: transport.Handlers{transport.ChannelRelay: host.Uplink.ServeRelay},
 	})
 }

@@ -48,6 +48,8 @@ type Config struct {
 	CacheBytes int64
 	// CacheBytesPerSecond bounds the writes to that cache, unless it is 0.
 	CacheBytesPerSecond int64
+	// KeyIndexBytes bounds a follower's key index on disk. 0 selects the default.
+	KeyIndexBytes int64
 	// Codec compresses the batches that a voter builds as the leader.
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.

@@ -82,6 +82,8 @@ type Status struct {
 	CatchUp *CatchUpProgress `json:"catch_up,omitempty"`
 	// Archive is set on voters that have an archive.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+	// KeyIndex is set on followers.
+	KeyIndex *KeyIndexStatus `json:"key_index,omitempty"`
 	// Credentials is nil on a member without credentials.
 	Credentials *CredentialsStatus `json:"credentials,omitempty"`
 }

@@ -28,3 +28,6 @@ const ChannelTokens Channel = 32
 
 // ChannelCheckpoint lets a voter copy another's request ID index and replicated state.
 const ChannelCheckpoint Channel = 33
+
+// ChannelKeyIndex carries lookups by key, and the files of the key index.
+const ChannelKeyIndex Channel = 34

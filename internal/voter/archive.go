@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/keyindex"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -85,6 +86,14 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	if progress := t.checkpointProgress.Load(); progress != nil {
 		status.CatchUp = progress
 	}
+}
+
+// getKeyIndexArchive returns nil without --archive.
+func (t *tieredLog) getKeyIndexArchive() keyindex.Archive {
+	if t.archiver == nil {
+		return nil
+	}
+	return t.archiver
 }
 
 func (t *tieredLog) IsArchived(position feedplan.Position) bool {

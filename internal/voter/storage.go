@@ -12,12 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
 )
 
@@ -38,13 +36,6 @@ type storage struct {
 	// isFull is true while the disk lacks its reserve of free space.
 	isFull       atomic.Bool
 	syncDuration prometheus.Observer
-}
-
-// newFileSystem returns the real file system, which frees removed files as scheduler allows.
-func newFileSystem(scheduler *background.Scheduler) vfs.FS {
-	return vfs.NewPacedOS(func(byteCount int) {
-		_ = scheduler.WaitForTurn(context.Background(), background.Step{Class: background.ClassDeallocation, ByteCount: byteCount}) // The context never ends.
-	})
 }
 
 func (s *storage) run(ctx context.Context) {

@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/intake"
+	"github.com/quorlog/quorlog/internal/keyindex"
 	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
@@ -56,7 +57,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		names = append(names, voter.Name)
 	}
 	slices.Sort(names)
-	store, image, err := openStore(ctx, config, newFileSystem(host.Scheduler), names)
+	store, image, err := openStore(ctx, config, host.NewFileSystem(), names)
 	if err != nil {
 		return err
 	}
@@ -86,6 +87,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		KeyIndex: keyindex.NewClient(c.log),
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:    c.links.serveConn,
 			transport.ChannelWitness: witness.ServeConn,
@@ -95,6 +97,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 			transport.ChannelHistory: c.requireFence(c.log.ServeHistory),
 
 			transport.ChannelCheckpoint: c.requireFence(c.history.serveCheckpoints),
+			transport.ChannelKeyIndex:   keyindex.NewArchiveServer(c.history.getKeyIndexArchive()).ServeConn,
 		},
 	})
 	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
@@ -140,7 +143,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = intake.New(intake.Config{
 		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
-		FS: newFileSystem(host.Scheduler), Scheduler: host.Scheduler,
+		FS: host.NewFileSystem(), Scheduler: host.Scheduler,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
