@@ -120,11 +120,28 @@ func validateTopicRuns(decoder *wire.Decoder, eventCount int) error {
 	return nil
 }
 
-// HasTopic reports whether any event of a valid append has a topic. It scans the payload.
-func (a Append) HasTopic() bool {
+// IterateTopics yields the topics of a valid append's events, once for each run. They alias
+// Payload, and are empty for events without a topic. It scans the payload.
+func (a Append) IterateTopics(yield func(topic string) bool) {
 	decoder := wire.NewDecoder(a.Payload)
-	skipEvents(decoder, a.EventCount)
-	return decoder.Len() > 0
+	if skipEvents(decoder, a.EventCount); decoder.Len() == 0 {
+		yield("")
+	}
+	for decoder.Len() > 0 {
+		if !yield(decodeTopicRun(decoder).topic) {
+			return
+		}
+	}
+}
+
+// HasTopic reports whether IterateTopics yields a topic that is not empty.
+func (a Append) HasTopic() bool {
+	for topic := range a.IterateTopics {
+		if topic != "" {
+			return true
+		}
+	}
+	return false
 }
 
 func skipEvents(decoder *wire.Decoder, eventCount int) {
