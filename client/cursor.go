@@ -16,7 +16,8 @@ var ErrVersionConflict error = problem.VersionConflict
 
 type (
 	// Cursor is a reader's position, stored in the cluster: a Name, the NextOffset to process,
-	// and a Version that rises with each write.
+	// a Version that rises with each write, and the token name that is its Owner. Another token,
+	// unless it is an admin's, gets [ErrForbidden] for a write.
 	Cursor = service.Cursor
 	// CursorStatus is a Cursor and its Lag, in events.
 	CursorStatus = service.CursorStatus
@@ -54,6 +55,12 @@ func (c *Client) SaveCursor(ctx context.Context, name string, nextOffset Offset)
 // current. Otherwise it fails with [ErrVersionConflict].
 func (c *Client) AdvanceCursor(ctx context.Context, current Cursor, nextOffset Offset) (Cursor, error) {
 	return c.writeCursor(ctx, service.CursorWrite{Name: current.Name, NextOffset: nextOffset, ExpectedVersion: &current.Version})
+}
+
+// SetCursorOwner gives a cursor to the token name owner, or to all tokens if owner is empty. It
+// needs an admin token, and has the condition of [Client.AdvanceCursor].
+func (c *Client) SetCursorOwner(ctx context.Context, current Cursor, owner string) (Cursor, error) {
+	return c.writeCursor(ctx, service.CursorWrite{Name: current.Name, NextOffset: current.NextOffset, ExpectedVersion: &current.Version, Owner: &owner})
 }
 
 // DeleteCursor also succeeds if the cursor does not exist.

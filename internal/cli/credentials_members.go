@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/authority"
-	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -64,7 +64,7 @@ func (f *memberFlags) parseEntry(role service.Role, entry string) (authority.Mem
 	if hasHost {
 		parsed.Hosts = append(parsed.Hosts, host)
 	}
-	err := member.ValidateName(fmt.Sprintf("a name in --%ss", role), name)
+	err := auth.ValidateName(fmt.Sprintf("a name in --%ss", role), name)
 	for _, host := range parsed.Hosts {
 		err = errors.Join(err, authority.ValidateHost(host))
 	}

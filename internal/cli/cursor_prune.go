@@ -48,23 +48,30 @@ func newCursorPruneCommand() *cobra.Command {
 	return command
 }
 
-// deleteUnchangedCursors keeps a cursor that was saved after it was listed, because its reader is running.
+// deleteUnchangedCursors keeps a cursor that was saved after it was listed, because its reader is running,
+// and one that belongs to another token name.
 func deleteUnchangedCursors(command *cobra.Command, cluster *client.Client, cursors []client.CursorStatus) error {
 	deletions, ctx := errgroup.WithContext(command.Context())
 	deletions.SetLimit(concurrentDeletionCount)
-	var deletedCount atomic.Int64
+	var deletedCount, forbiddenCount atomic.Int64
 	for _, cursor := range cursors {
 		deletions.Go(func() error {
 			err := cluster.DeleteCursorIfUnchanged(ctx, cursor.Cursor)
-			if err == nil {
+			switch {
+			case err == nil:
 				deletedCount.Add(1)
-			} else if errors.Is(err, client.ErrVersionConflict) {
-				return nil
+			case errors.Is(err, client.ErrForbidden):
+				forbiddenCount.Add(1)
+			case !errors.Is(err, client.ErrVersionConflict):
+				return err
 			}
-			return err
+			return nil
 		})
 	}
 	err := deletions.Wait()
+	if keptCount := int(forbiddenCount.Load()); err == nil && keptCount > 0 {
+		err = fmt.Errorf("kept %s of other token names; use an admin token to delete those", formatCount(keptCount, "cursor"))
+	}
 	_, printErr := fmt.Fprintf(command.OutOrStdout(), "deleted %s\n", formatCount(int(deletedCount.Load()), "cursor"))
 	return errors.Join(err, printErr)
 }

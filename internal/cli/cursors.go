@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,7 @@ func newCursorsCommand() *cobra.Command {
 	command.AddCommand(
 		newCursorListCommand("list", "List the named cursors with their lag"),
 		newCursorCommand("set NAME OFFSET|TIME|end", "Create or move a cursor", cobra.ExactArgs(2), setCursor),
+		newCursorCommand("set-owner NAME TOKEN-NAME", `Give a cursor or a Kafka group to a token name, or with "" to every token`, cobra.ExactArgs(2), setCursorOwner),
 		newCursorCommand("delete NAME", "Delete a cursor", cobra.ExactArgs(1), deleteCursor),
 		newCursorPruneCommand(),
 	)
@@ -80,6 +83,13 @@ func printCursors(output io.Writer, cursors []client.CursorStatus) error {
 	rows := [][]string{{"CURSOR", "NEXT OFFSET", "LAG"}}
 	for _, cursor := range cursors {
 		rows = append(rows, []string{cursor.Name, fmt.Sprint(cursor.NextOffset), fmt.Sprint(cursor.Lag)})
+	}
+	// A cluster without credentials has no owners.
+	if slices.ContainsFunc(cursors, func(cursor client.CursorStatus) bool { return cursor.Owner != "" }) {
+		rows[0] = append(rows[0], "OWNER")
+		for index, cursor := range cursors {
+			rows[index+1] = append(rows[index+1], cmp.Or(cursor.Owner, "-"))
+		}
 	}
 	return printTable(output, rows)
 }

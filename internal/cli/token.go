@@ -12,76 +12,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/authority"
-	"github.com/quorlog/quorlog/internal/credentials"
-	"github.com/quorlog/quorlog/internal/member"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/tokenstore"
 )
 
 func newTokenCommand() *cobra.Command {
-	return newCommandGroup("token", "Create, list and revoke clients' tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
-}
-
-type tokenCreateOptions struct {
-	name, keyPath, outputPath string
-	scopeNames                []string
-	validity                  time.Duration
-}
-
-func newTokenCreateCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "create --name NAME --scope append|read|monitor|admin",
-		Short:   "Create a token and print it",
-		Long:    "Create a token and print it. The cluster stores only its ID, name and scopes, so it cannot be shown again.",
-		Example: "  quorlog token create --credentials quorlog-credentials/admin --name depot-7 --scope append --output depot-7.token",
-		Args:    rejectArguments,
-	}
-	var options tokenCreateOptions
-	connection, flags := addConnectionFlags(command), command.Flags()
-	flags.StringVar(&options.name, "name", "", "`NAME` of the token's user")
-	flags.StringSliceVar(&options.scopeNames, "scope", nil, "`SCOPE,...` of the token: append, read, monitor or admin")
-	flags.DurationVar(&options.validity, "valid-for", 0, "lifetime of the token (default until it is revoked)")
-	flags.StringVar(&options.outputPath, "output", "", "write the token to `FILE` with mode 0600 instead of printing it")
-	flags.StringVar(&options.keyPath, "token-key", "", "`FILE` with the signing key (default "+credentials.TokenKeyFileName+" beside the CA file)")
-	command.RunE = func(*cobra.Command, []string) error {
-		claims, err := options.buildClaims()
-		if err != nil {
-			return err
-		}
-		return runTokenSession(command.Context(), connection, func(ctx context.Context, session tokenSession) error {
-			token, err := session.createToken(ctx, claims, options.keyPath)
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(command.ErrOrStderr(), "Created the token %s with ID %s.\n", claims.Name, claims.ID)
-			if options.outputPath != "" {
-				return authority.WriteTokenFile(options.outputPath, token)
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), token)
-			return err
-		})
-	}
-	return command
-}
-
-func (o tokenCreateOptions) buildClaims() (claims auth.Claims, err error) {
-	claims = auth.Claims{ID: auth.NewTokenID(), Name: o.name}
-	switch claims.Scopes, err = auth.ParseScopes(o.scopeNames); {
-	case err != nil:
-		return claims, fmt.Errorf("--scope: %w", err)
-	case len(claims.Scopes) == 0:
-		return claims, errors.New("--scope is missing; use append, read, monitor or admin, or several with commas")
-	case o.validity < 0:
-		return claims, fmt.Errorf("--valid-for is %s; use a positive duration such as 720h", o.validity)
-	case o.validity > 0:
-		claims.ExpiresAt = time.Now().Add(o.validity)
-	}
-	return claims, member.ValidateName("--name", o.name)
+	return newCommandGroup("token", "Create, renew, list and revoke clients' tokens", newTokenCreateCommand(), newTokenRenewCommand(), newTokenListCommand(), newTokenRevokeCommand())
 }
 
 func newTokenListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the IDs, names and scopes of tokens", Args: rejectArguments}
+	command := &cobra.Command{Use: "list", Short: "List the IDs, names, scopes and limits of tokens", Args: rejectArguments}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -94,7 +34,7 @@ func newTokenListCommand() *cobra.Command {
 			if *isJSON {
 				return printJSON(command.OutOrStdout(), map[string][]tokenstore.Record{"tokens": records})
 			}
-			rows := [][]string{{"ID", "NAME", "SCOPES", "KEY", "EXPIRES", "REVOKED"}}
+			rows := [][]string{{"ID", "NAME", "SCOPES", "KEY", "EXPIRES", "REVOKED", "LIMITS"}}
 			for _, record := range records {
 				rows = append(rows, formatTokenRow(record))
 			}
@@ -116,7 +56,18 @@ func formatTokenRow(record tokenstore.Record) []string {
 	for _, scope := range record.Scopes {
 		scopes = append(scopes, string(scope))
 	}
-	return []string{record.ID.String(), record.Name, strings.Join(scopes, ","), record.KeyID, expiry, revoked}
+	return []string{record.ID.String(), record.Name, strings.Join(scopes, ","), record.KeyID, expiry, revoked, formatLimits(record.Limits)}
+}
+
+// formatLimits names each limit as its flag of `token create` does.
+func formatLimits(limits auth.Limits) string {
+	var fields []string
+	for _, field := range [][2]string{{"topics", strings.Join(limits.Topics, ",")}, {"request-id-prefix", limits.RequestIDPrefix}, {"cursor-prefix", limits.CursorPrefix}} {
+		if field[1] != "" {
+			fields = append(fields, field[0]+"="+field[1])
+		}
+	}
+	return cmp.Or(strings.Join(fields, " "), "none")
 }
 
 func newTokenRevokeCommand() *cobra.Command {

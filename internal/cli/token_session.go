@@ -81,6 +81,9 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 	}
 	claims.Cluster = s.ownClaims.Cluster
 	token := auth.SignToken(claims, key)
+	if len(token) > auth.MaxTokenBytes {
+		return "", fmt.Errorf("the token would have %d bytes and the limit is %d; use fewer --topics or shorter prefixes", len(token), auth.MaxTokenBytes)
+	}
 	if claims, err = auth.ReadClaims(token); err != nil {
 		return "", err
 	}

@@ -6,11 +6,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Log tells where the committed log ends.
@@ -22,13 +25,14 @@ type Log interface {
 
 // Store implements service.CursorStore.
 type Store struct {
-	State *logstate.Client
-	Log   Log
+	State           *logstate.Client
+	Log             Log
+	GetFeatureLevel func() wire.FeatureLevel
 }
 
 // GetCursor implements service.CursorStore.
 func (s Store) GetCursor(ctx context.Context, name string) (service.Cursor, error) {
-	if err := service.ValidateCursorName(name); err != nil {
+	if err := checkName(ctx, name); err != nil {
 		return service.Cursor{}, err
 	}
 	entry, err := s.State.GetEntry(ctx, logstate.CursorPrefix+name)
@@ -46,6 +50,10 @@ func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.Cursor
 	if err != nil {
 		return nil, err
 	}
+	grant := auth.GetGrant(ctx)
+	entries = slices.DeleteFunc(entries, func(entry service.StateEntry) bool {
+		return !grant.PermitsCursorName(strings.TrimPrefix(entry.Key, logstate.CursorPrefix))
+	})
 	for _, entry := range entries {
 		if _, err := decodeCursor(entry); err != nil {
 			return nil, err
@@ -60,9 +68,34 @@ func (s Store) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
 	return s.State.IssueTicket(ctx)
 }
 
+func checkName(ctx context.Context, name string) error {
+	return cmp.Or(service.ValidateCursorName(name), auth.GetGrant(ctx).AuthorizeCursorName(name))
+}
+
 // WriteCursor implements service.CursorStore.
 func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
-	if err := service.ValidateCursorName(write.Name); err != nil {
+	if err = checkName(ctx, write.Name); err == nil && !write.IsDeletion {
+		err = s.checkOffset(ctx, write.NextOffset)
+	}
+	if err != nil {
+		return written, err
+	}
+	if write.Ticket != (event.WriteTicket{}) {
+		return s.writeWithTicket(ctx, write)
+	}
+	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+		write.Ticket = ticket
+		written, err = s.writeWithTicket(ctx, write)
+		return err
+	})
+	return written, err
+}
+
+// writeWithTicket checks the owner after write.Ticket was issued. The write is therefore refused as
+// stale if the cursor changes after the check, and its one condition stays free for the caller.
+func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
+	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
 		return written, err
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
@@ -70,17 +103,9 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
 	}
 	if !write.IsDeletion {
-		if err := s.checkOffset(ctx, write.NextOffset); err != nil {
-			return written, err
-		}
-		change.Value = encodeValue(write.NextOffset)
+		change.Value = encodeValue(write.NextOffset, written.Owner)
 	}
-	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
-	if write.Ticket == (event.WriteTicket{}) {
-		written.Version, err = s.State.WriteState(ctx, change)
-	} else {
-		written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
-	}
+	written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
 	if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {
 		err = problem.Errorf(problem.VersionConflict, "cursor %q does not have version %d, so another client has changed it; read it again", write.Name, *write.ExpectedVersion)
 	}

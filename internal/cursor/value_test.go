@@ -8,10 +8,11 @@ import (
 )
 
 func FuzzDecodeCursor(f *testing.F) {
-	f.Add(encodeValue(300))
-	f.Add([]byte{valueVersion + 1, 0})
+	f.Add(encodeValue(300, ""))
+	f.Add(encodeValue(300, "billing"))
+	f.Add([]byte{ownedValueVersion + 1, 0})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if decoded, err := decodeCursor(service.StateEntry{Value: value}); err == nil && !bytes.Equal(encodeValue(decoded.NextOffset), value) {
+		if decoded, err := decodeCursor(service.StateEntry{Value: value}); err == nil && !bytes.Equal(encodeValue(decoded.NextOffset, decoded.Owner), value) {
 			t.Fatalf("%x decodes as %+v", value, decoded)
 		}
 	})

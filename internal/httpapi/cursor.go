@@ -79,7 +79,7 @@ func parseCursorWrite(request *http.Request, query url.Values) (service.CursorWr
 	if body.Name != "" && body.Name != write.Name {
 		return write, problem.Errorf(problem.InvalidRequest, "name is %.255q in the body and %.255q in the path; remove it from the body", body.Name, write.Name)
 	}
-	if write.ExpectedVersion = body.Version; !write.IsDeletion {
+	if write.ExpectedVersion, write.Owner = body.Version, body.Owner; !write.IsDeletion {
 		write.NextOffset = *body.NextOffset
 	}
 	if query.Has("if_version") {
@@ -100,6 +100,7 @@ type cursorBody struct {
 	Name       string        `json:"name"`
 	NextOffset *event.Offset `json:"next_offset"`
 	Version    *event.Index  `json:"version"`
+	Owner      *string       `json:"owner"`
 }
 
 // readCursorBody requires a body with NextOffset, unless isDeletion is true.

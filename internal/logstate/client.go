@@ -34,19 +34,28 @@ func (c *Client) PutState(ctx context.Context, key string, value []byte) error {
 
 // WriteState is PutState with a condition. It returns the key's new version, or
 // problem.VersionConflict if the condition did not hold.
-func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
+func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (version event.Index, err error) {
 	if err := validateWrite(write); err != nil {
 		return 0, err
 	}
+	err = c.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+		version, err = c.WriteRecord(ctx, event.ControlRecord{Ticket: ticket, StateWrite: write})
+		return err
+	})
+	return version, err
+}
+
+// RunWithTicket calls attempt with a new ticket until its result is not problem.StaleTicket.
+func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context, event.WriteTicket) error) error {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	for {
 		ticket, err := c.IssueTicket(ctx)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if version, err := c.WriteRecord(ctx, event.ControlRecord{Ticket: ticket, StateWrite: write}); !errors.Is(err, problem.StaleTicket) {
-			return version, err
+		if err := attempt(ctx, ticket); !errors.Is(err, problem.StaleTicket) {
+			return err
 		}
 	}
 }

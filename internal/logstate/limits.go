@@ -31,6 +31,9 @@ const (
 	// These replace them for TopicPrefix.
 	MaxTopicKeys  = 4000
 	MaxTopicBytes = 384 << 10
+	// From feature level 2 these apply to TokenPrefix. During a rotation each client has two tokens.
+	MaxTokenKeys  = 30_000
+	MaxTokenBytes = 4 << 20
 
 	// entryOverheadBytes covers an encoded entry's length prefixes and version.
 	entryOverheadBytes = 16

@@ -48,8 +48,12 @@ func (u usage) exceedsPercent(percent int, quota usage) bool {
 }
 
 func (m *Machine) getQuota(namespace int) usage {
-	if namespaces[namespace] == CursorPrefix && m.featureLevel >= wire.FeatureLevel2 {
+	switch prefix := namespaces[namespace]; {
+	case m.featureLevel < wire.FeatureLevel2:
+	case prefix == CursorPrefix:
 		return usage{MaxCursorKeys, MaxCursorBytes}
+	case prefix == TokenPrefix:
+		return usage{MaxTokenKeys, MaxTokenBytes}
 	}
 	if namespaces[namespace] == TopicPrefix {
 		return usage{MaxTopicKeys, MaxTopicBytes}

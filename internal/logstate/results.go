@@ -66,8 +66,8 @@ func (w *resultWindow) getResult(record event.ControlRecord) (event.Index, error
 		return 0, problem.Errorf(problem.TooLarge, "cursor %q exceeds the limit for all cursors, or for those with the name pattern %q; "+
 			"`quorlog status` tells which, and `quorlog cursors prune` deletes abandoned ones", name, GetCursorPattern(name))
 	case found.verdict == verdictOverQuota:
-		return 0, problem.Errorf(problem.TooLarge, "%q exceeds the limit of %d keys or %d bytes under %q; delete unused ones",
-			record.Key, MaxNamespaceKeys, MaxNamespaceBytes, namespaces[findNamespace(record.Key)])
+		return 0, problem.Errorf(problem.TooLarge, "%q exceeds the limit on the number or total size of the keys under %q; delete unused ones",
+			record.Key, namespaces[findNamespace(record.Key)])
 	default:
 		return found.index, nil
 	}

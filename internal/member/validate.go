@@ -6,20 +6,18 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
 // Validate returns an error that names the first invalid flag and its remedy. It opens no socket.
 func (c Config) Validate() error {
-	return cmp.Or(c.validateRoleFlags(), ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive(), c.validateKafka())
+	return cmp.Or(c.validateRoleFlags(), auth.ValidateName("--name", c.Name), c.validateAddresses(), c.validateVoter(), c.validateArchive(), c.validateKafka())
 }
 
 func (c Config) validateRoleFlags() error {
@@ -40,14 +38,6 @@ func (c Config) validateRoleFlags() error {
 		return fmt.Errorf("a %s needs --data-dir", c.Role)
 	case isVoter && c.RuntimeDirectory == "":
 		return errors.New("a voter needs --runtime-dir")
-	}
-	return nil
-}
-
-// ValidateName returns an error that names parameter unless name suits a member or a token.
-func ValidateName(parameter, name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s is %q; use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", parameter, name)
 	}
 	return nil
 }
@@ -101,7 +91,7 @@ func (c Config) validateVoter() error {
 	}
 	var names, addresses []string
 	for _, voter := range c.Voters {
-		if err := ValidateName("a name in --voters", voter.Name); err != nil {
+		if err := auth.ValidateName("a name in --voters", voter.Name); err != nil {
 			return err
 		}
 		if err := validateDestination("the address of "+voter.Name+" in --voters", voter.Address); err != nil {

@@ -9,7 +9,9 @@ import (
 // encodeCursorWrite writes:
 //
 //	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
-//	has expected version bool | [expected version uvarint]
+//	has expected version bool | [expected version uvarint] | [owner bytes]
+//
+// Release v0.1.0 refuses a write with an owner as malformed.
 func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	encoder.PutString(write.Name)
 	encoder.PutUvarint(uint64(write.NextOffset))
@@ -17,6 +19,9 @@ func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	write.Ticket.Encode(encoder)
 	if encoder.PutBool(write.ExpectedVersion != nil); write.ExpectedVersion != nil {
 		encoder.PutUvarint(uint64(*write.ExpectedVersion))
+	}
+	if write.Owner != nil {
+		encoder.PutString(*write.Owner)
 	}
 }
 
@@ -27,6 +32,9 @@ func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 	}
 	if decoder.ReadBool() {
 		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
+	}
+	if decoder.Len() > 0 {
+		write.Owner = new(decoder.ReadString())
 	}
 	return write
 }

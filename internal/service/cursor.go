@@ -28,6 +28,8 @@ type CursorWrite struct {
 	Name       string
 	NextOffset event.Offset
 	IsDeletion bool
+	// Owner, unless nil, replaces the cursor's Owner. Only an admin may change it.
+	Owner *string
 	// ExpectedVersion, unless nil, must be the cursor's Version, or 0 if it does not exist.
 	ExpectedVersion *event.Index
 	// Fence is a condition on another key of the replicated state, such as a consumer group's
@@ -38,7 +40,8 @@ type CursorWrite struct {
 	Ticket event.WriteTicket
 }
 
-// CursorStore is what every API uses for cursors. Its operations are linearizable.
+// CursorStore is what every API uses for cursors. Its operations are linearizable, and limited by
+// the auth.Grant of their context.
 type CursorStore interface {
 	// GetCursor returns problem.NotFound if the cursor does not exist.
 	GetCursor(ctx context.Context, name string) (Cursor, error)

@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -21,6 +22,9 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	record, err := decodeRecord(encoded)
 	if err != nil {
 		return problem.Convert(err, problem.InvalidRequest)
+	}
+	if record.IsLimited() && s.GetFeatureLevel() < wire.FeatureLevel2 {
+		return problem.Errorf(problem.InvalidRequest, "a token with limits needs feature level 2; upgrade the members that `quorlog status` names")
 	}
 	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: encoded}
 	if !record.IsRevoked {
@@ -64,9 +68,14 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
 }
 
-func (s *Server) listEncodedRecords(ctx context.Context) (encoded []byte, err error) {
+// listEncodedRecords omits the limits for wire version 1, so that the CLI of v0.1.0 can still revoke every token.
+func (s *Server) listEncodedRecords(ctx context.Context, version wire.Version) (encoded []byte, err error) {
 	entries, err := s.State.ListState(ctx, keyPrefix)
 	for _, entry := range entries {
+		if record, err := decodeRecord(entry.Value); err == nil && version < wire.Version2 {
+			record.Limits = auth.Limits{}
+			entry.Value = record.encode()
+		}
 		encoded = append(encoded, entry.Value...)
 	}
 	return encoded, err

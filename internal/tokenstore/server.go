@@ -20,12 +20,13 @@ const confirmationDelay = 100 * time.Millisecond
 
 // Server is a voter's side of the store. All exported fields are required.
 type Server struct {
-	Authenticator *auth.Authenticator
-	Confirmer     service.CommitConfirmer
-	State         *logstate.Client
-	Replica       *logstate.Replica
-	DataDirectory string
-	Logger        *slog.Logger
+	Authenticator   *auth.Authenticator
+	Confirmer       service.CommitConfirmer
+	State           *logstate.Client
+	Replica         *logstate.Replica
+	GetFeatureLevel func() wire.FeatureLevel
+	DataDirectory   string
+	Logger          *slog.Logger
 	// HasIntactLog is false if the voter started with an empty log, or one that lost data. A list
 	// from that log would accept revoked tokens, so the voter neither uses nor sends one.
 	HasIntactLog bool
@@ -68,7 +69,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	case request.Kind == kindPut:
 		err = s.putRecord(ctx, request.Payload)
 	case request.Kind == kindList:
-		reply, err = s.listEncodedRecords(ctx)
+		reply, err = s.listEncodedRecords(ctx, conn.Version())
 	default:
 		err = problem.Errorf(problem.InvalidRequest, "unknown token request of kind %d", request.Kind)
 	}

@@ -19,6 +19,9 @@ const (
 
 	// MaxPayloadBytes bounds a frame's payload. It leaves capacity for the largest batch.
 	MaxPayloadBytes = 8 << 20
+	// MaxUplinkPayloadBytes replaces it on ChannelUplink, where one reply holds the whole replicated
+	// state. That exceeds MaxPayloadBytes only from feature level 2.
+	MaxUplinkPayloadBytes = 16 << 20
 )
 
 // ErrMalformedFrame is wrapped by errors about a received frame's length or checksum.
@@ -63,4 +66,11 @@ func parseFrame(encoded []byte) (Frame, error) {
 		return Frame{}, fmt.Errorf("%w: checksum mismatch", ErrMalformedFrame)
 	}
 	return Frame{Kind: Kind(encoded[kindField]), Payload: encoded[frameHeaderBytes:len(encoded):len(encoded)]}, nil
+}
+
+func (c Channel) getMaxPayloadBytes() int {
+	if c == ChannelUplink {
+		return MaxUplinkPayloadBytes
+	}
+	return MaxPayloadBytes
 }

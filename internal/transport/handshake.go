@@ -148,7 +148,7 @@ func (c *Conn) receiveHello(identity *Identity) (token string, err error) {
 	if hello.rejection != nil {
 		return "", hello.rejection
 	}
-	c.peer, c.receiver.payloadLimit = hello.Hello, MaxPayloadBytes
+	c.peer, c.receiver.payloadLimit = hello.Hello, hello.Channel.getMaxPayloadBytes()
 	if c.tls != nil {
 		err = c.identifyPeer()
 	}

@@ -76,8 +76,8 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 	for _, part := range parts {
 		payloadLength += len(part)
 	}
-	if payloadLength > MaxPayloadBytes {
-		return fmt.Errorf("frame payload has %d bytes and the limit is %d", payloadLength, MaxPayloadBytes)
+	if limit := c.peer.Channel.getMaxPayloadBytes(); payloadLength > limit {
+		return fmt.Errorf("frame payload has %d bytes and the limit is %d", payloadLength, limit)
 	}
 	if c.ctx.Err() != nil {
 		return net.ErrClosed

@@ -14,7 +14,7 @@ func startTokenStore(host *member.Host, c *consensus, image raft.DiskImage) (han
 	}
 	server := &tokenstore.Server{
 		Authenticator: host.Identity.Authenticator, Confirmer: host.Uplink, State: host.State, Replica: c.state,
-		DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
+		GetFeatureLevel: host.Identity.FeatureLevel, DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
 		HasIntactLog: (image.Committed.Index > 0 || len(image.Tail) > 0) && !image.State.HasLostData,
 	}
 	server.LoadRevocations()
