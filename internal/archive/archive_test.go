@@ -34,6 +34,8 @@ type memoryStore struct {
 	readDelay time.Duration
 	// afterPut, unless nil, runs after each write.
 	afterPut func(key string)
+	// beforeRead, unless nil, may fail each read.
+	beforeRead func(key string) error
 }
 
 func (*memoryStore) String() string { return "memory" }
@@ -52,6 +54,11 @@ func (m *memoryStore) OpenRange(ctx context.Context, key string, offset, length 
 		return nil, ctx.Err()
 	}
 	time.Sleep(m.readDelay)
+	if m.beforeRead != nil {
+		if err := m.beforeRead(key); err != nil {
+			return nil, err
+		}
+	}
 	stored, exists := m.objects.Load(key)
 	if !exists {
 		return nil, objectstore.ErrMissing

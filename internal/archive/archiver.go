@@ -73,6 +73,8 @@ type Archiver struct {
 
 	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
 	lastConfirmation                                       atomic.Pointer[confirmation]
+	// Repairs have their own throttle, so that one that keeps failing delays no new object.
+	uploadThrottle, repairThrottle uploadThrottle
 	// damagedRead, unless nil, is the latest read that found damage.
 	damagedRead atomic.Pointer[feedplan.Query]
 	// oldestPending is the tip of the first batch with events that were not archived at the last measurement, or zero.

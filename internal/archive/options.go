@@ -29,6 +29,9 @@ type Options struct {
 	WindowBytes int64
 	// Interval is the longest that a committed event waits for its upload, or 0 for the default.
 	Interval time.Duration
+	ScrubAge ScrubAge
+	// ScrubBytesPerSecond is the mean rate at which the scrubber verifies whole objects, or 0 for the default.
+	ScrubBytesPerSecond int64
 	// AbandonedClusters is the IDs, joined by commas, of the archived clusters that a new one may replace.
 	AbandonedClusters string
 }
@@ -42,7 +45,7 @@ func (o Options) Validate() error {
 	case o == Options{}:
 		return nil
 	case !o.IsEnabled():
-		return errors.New("--local-window, --archive-interval, --archive-credentials and --abandon-clusters need --archive; a voter without an archive keeps every event")
+		return errors.New("--local-window, --abandon-clusters and the --archive-* flags need --archive; a voter without an archive keeps every event")
 	case o.Interval != 0 && o.Interval < minInterval:
 		return fmt.Errorf("--archive-interval is %s; use at least %s", o.Interval, minInterval)
 	}
@@ -71,6 +74,10 @@ func (o Options) getObjectBytes() int { return int(min(o.GetSegmentBytes(), maxO
 
 func (o Options) getInterval() time.Duration { return cmp.Or(o.Interval, defaultInterval) }
 
+func (o Options) getScrubBytesPerSecond() int64 {
+	return cmp.Or(o.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
+}
+
 // ListFlags returns the flags of `quorlog serve` that select these options.
 func (o Options) ListFlags() []string {
 	if !o.IsEnabled() {
@@ -79,6 +86,12 @@ func (o Options) ListFlags() []string {
 	flags := []string{"--archive", o.Location, "--local-window", fmt.Sprint(o.GetWindowBytes()), "--archive-interval", o.getInterval().String()}
 	if o.CredentialsFile != "" {
 		flags = append(flags, "--archive-credentials", o.CredentialsFile)
+	}
+	if o.ScrubAge != ScrubAll {
+		flags = append(flags, "--archive-scrub", o.ScrubAge.String())
+	}
+	if o.ScrubBytesPerSecond != 0 {
+		flags = append(flags, "--archive-scrub-rate", fmt.Sprint(o.ScrubBytesPerSecond))
 	}
 	if o.AbandonedClusters != "" {
 		flags = append(flags, "--abandon-clusters", o.AbandonedClusters)

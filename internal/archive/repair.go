@@ -130,6 +130,7 @@ func (a *Archiver) rewriteObject(ctx context.Context, found span, read LogReader
 		earlier = index.extendCatalog(found.previous.ClusterID)
 	}
 	writer := a.newWriter(found.last.ClusterID)
+	writer.throttle = &a.repairThrottle
 	// AddObject checks this too, but only after the log has been read.
 	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
 		return err

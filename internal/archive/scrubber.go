@@ -14,9 +14,9 @@ import (
 
 // Stores charge for requests and for bytes, so both rates are bounded at any size of the archive.
 const (
-	scrubInterval        = time.Second
-	minScrubPassDuration = 10 * time.Minute
-	scrubBytesPerSecond  = 128 << 10
+	scrubInterval              = time.Second
+	minScrubPassDuration       = 10 * time.Minute
+	defaultScrubBytesPerSecond = 128 << 10
 	// maxSuspectCount bounds the failed objects that are remembered. The next pass finds the others again.
 	maxSuspectCount = 1000
 )
@@ -29,7 +29,7 @@ type scrubber struct {
 	reader *Reader
 	// nextIndex is a batch of the next object, or 0 to draw one, as after a failed search.
 	nextIndex                     event.Index
-	lastProbeTime, nextVerifyTime time.Time
+	nextProbeTime, nextVerifyTime time.Time
 	// suspects is in the order of discovery.
 	suspects []suspect
 }
@@ -51,11 +51,10 @@ func newScrubber(a *Archiver) *scrubber {
 
 func (s *scrubber) run(ctx context.Context) {
 	config := &s.archiver.config
-	for notify.Sleep(ctx, scrubInterval) {
+	for config.ScrubAge != ScrubOff && notify.Sleep(ctx, scrubInterval) {
 		record := s.archiver.getRecord()
-		objectCount := time.Duration(record.GetLast().Number)
 		isPreferred := rankUploader(config.Name, config.VoterNames, record.Uploader, config.Voter.GetLeadership().Leader) == 0
-		if isPreferred && objectCount > 0 && time.Since(s.lastProbeTime) >= minScrubPassDuration/objectCount {
+		if isPreferred && !time.Now().Before(s.nextProbeTime) {
 			s.scrubNextObject(ctx, record.Catalog)
 		}
 		if err := s.recheckSuspects(ctx, record.Catalog); ctx.Err() == nil {
@@ -65,12 +64,17 @@ func (s *scrubber) run(ctx context.Context) {
 }
 
 func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
-	endIndex := catalog.GetLast().End.Index
-	if s.nextIndex == 0 {
-		s.nextIndex = 1 + rand.N(endIndex) // A pass can take longer than the time between restarts.
+	skipped, endIndex := s.findLastSkippedObject(ctx, catalog), catalog.GetLast().End.Index
+	objectCount := catalog.GetLast().Number - skipped.Number
+	if objectCount == 0 {
+		return
 	}
-	s.lastProbeTime = time.Now()
-	check, isVerifying := s.reader.probeObject, s.lastProbeTime.After(s.nextVerifyTime)
+	if s.nextIndex == 0 {
+		s.nextIndex = endIndex - rand.N(endIndex-skipped.End.Index) // A pass can take longer than the time between restarts.
+	}
+	s.nextIndex = max(s.nextIndex, skipped.End.Index+1)
+	s.nextProbeTime = time.Now().Add(minScrubPassDuration / time.Duration(objectCount))
+	check, isVerifying := s.reader.probeObject, time.Now().After(s.nextVerifyTime)
 	if isVerifying {
 		check = s.newVerifier(&s.nextVerifyTime)
 	}
@@ -82,6 +86,25 @@ func (s *scrubber) scrubNextObject(ctx context.Context, catalog Catalog) {
 	if s.nextIndex = found.last.End.Index%endIndex + 1; found.last.Number == 0 {
 		s.nextIndex = 0
 	}
+}
+
+// findLastSkippedObject returns the newest object that is older than Options.ScrubAge, or the zero
+// Reference. In an intact archive, the search reads only the indexes of newer objects.
+func (s *scrubber) findLastSkippedObject(ctx context.Context, catalog Catalog) Reference {
+	age := s.archiver.config.ScrubAge
+	cutoff := feedplan.AtTimestamp(event.Timestamp(max(time.Now().UnixNano()-int64(age), 0)))
+	switch {
+	case age == ScrubAll || catalog.GetLast().Number == 0:
+		return Reference{}
+	case !cutoff.IsReachedBy(catalog.GetLast().End):
+		return catalog.GetLast()
+	}
+	found, err := s.reader.findObject(ctx, catalog, cutoff)
+	if err != nil {
+		// The newest object needs no search, and its check reports an outage.
+		return catalog.getBefore(len(catalog.references) - 1)
+	}
+	return found.previous
 }
 
 // recheckSuspects returns the error of the first suspect that still fails, and forgets those before it.
@@ -119,7 +142,7 @@ func (s *scrubber) newVerifier(nextTime *time.Time) objectCheck {
 	return func(ctx context.Context, object Reference) error {
 		*nextTime = time.Now()
 		return s.reader.scanObject(ctx, object, pacing{s.archiver.config.Scheduler, background.ClassArchiveCheck}, func(batches []event.Batch) {
-			*nextTime = nextTime.Add(time.Duration(feedplan.CountBytes(batches)) * time.Second / scrubBytesPerSecond)
+			*nextTime = nextTime.Add(time.Duration(feedplan.CountBytes(batches)) * time.Second / time.Duration(s.archiver.config.getScrubBytesPerSecond()))
 		})
 	}
 }

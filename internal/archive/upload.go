@@ -54,7 +54,9 @@ func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
 	if err != nil {
 		return err
 	}
-	extended, err := a.newWriter(a.voter.GetClusterID()).AddObject(ctx, record.Catalog, batches)
+	writer := a.newWriter(a.voter.GetClusterID())
+	writer.throttle = &a.uploadThrottle
+	extended, err := writer.AddObject(ctx, record.Catalog, batches)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,8 @@ type Writer struct {
 	ClusterID  event.ClusterID
 	VoterNames []string
 	pacing     pacing
+	// throttle is nil if the caller bounds its own attempts.
+	throttle *uploadThrottle
 }
 
 // AddObject stores and verifies the committed batches that follow catalog, and returns the
@@ -29,6 +32,10 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	if err := w.checkStoreIdentity(ctx, catalog); err != nil {
 		return Catalog{}, err
 	}
+	throttle := cmp.Or(w.throttle, new(uploadThrottle))
+	if err := throttle.admitUpload(ctx); err != nil {
+		return Catalog{}, err
+	}
 	index, contents := buildObject(catalog, batches)
 	extended := index.extendCatalog(w.ClusterID)
 	upload := startTransfer(ctx, index.computeRequiredRate(), w.pacing)
@@ -37,11 +44,13 @@ func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.
 	if err := w.store.PutObject(upload.ctx, extended.GetLast().GetKey(), contents); err != nil {
 		return Catalog{}, newOutageError(w.store, err)
 	}
-	var checks errgroup.Group
-	checks.Go(func() error { return w.scanObject(ctx, extended.GetLast(), w.pacing, func([]event.Batch) {}) })
-	// A directory that was unmounted since the first check has taken the object on the local disk.
-	checks.Go(func() error { return w.checkPredecessor(ctx, catalog) })
-	return extended, checks.Wait()
+	return extended, throttle.verifyUpload(ctx, func(ctx context.Context) error {
+		var checks errgroup.Group
+		checks.Go(func() error { return w.scanObject(ctx, extended.GetLast(), w.pacing, func([]event.Batch) {}) })
+		// A directory that was unmounted since the first check has taken the object on the local disk.
+		checks.Go(func() error { return w.checkPredecessor(ctx, catalog) })
+		return checks.Wait()
+	})
 }
 
 // checkPredecessor is checkStoreIdentity, and also fails for a truncated object. That object then

@@ -107,7 +107,7 @@ func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
 func checkPrivateMode(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&0o006 != 0 {
-		return fmt.Errorf("%s has mode %#o, so every user can access the key; run `chmod 600` on it", path, info.Mode().Perm())
+		return fmt.Errorf("%s has mode %#o, so every user can access the key; run `chmod 600` on it, or give its Kubernetes volume `defaultMode: 0440`", path, info.Mode().Perm())
 	}
 	return err
 }

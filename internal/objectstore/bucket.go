@@ -68,7 +68,7 @@ func (r responseBody) Read(buffer []byte) (int, error) {
 func explainError(err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.AccessDenied:
-		return fmt.Errorf("%w (the keys need s3:GetObject, s3:PutObject and s3:ListBucket; without the last, a missing object gets this reply too)", err)
+		return fmt.Errorf("%w (the keys need s3:GetObject, s3:PutObject and s3:ListBucket, and kms:Decrypt if the bucket uses KMS; without s3:ListBucket, a missing object gets this reply too)", err)
 	case response.Region != "" && (response.StatusCode == http.StatusMovedPermanently || response.Code == minio.AuthorizationHeaderMalformed):
 		return fmt.Errorf("%w (the bucket is in region %.30q; correct endpoint and region in --archive)", err, response.Region)
 	}
