@@ -75,7 +75,7 @@ func (g *Grant) AuthorizeTopic(topic string) error {
 	case topic == "":
 		return problem.Errorf(problem.Forbidden, "the token %q is limited to the topics %q, and the request has no topic; name one of them", g.claims.Name, g.claims.Topics)
 	}
-	return problem.Errorf(problem.Forbidden, "the token %q is limited to the topics %q, and may not use the topic %.300q", g.claims.Name, g.claims.Topics, strings.Clone(topic))
+	return problem.Errorf(problem.Forbidden, "the token %q is limited to the topics %q, and may not use the topic %.300q", g.claims.Name, g.claims.Topics, topic)
 }
 
 // AuthorizeRequestID checks the request ID of an append or of a lookup. It permits the IDs that
@@ -85,6 +85,19 @@ func (g *Grant) AuthorizeRequestID(requestID string) error {
 		return nil
 	}
 	return problem.Errorf(problem.Forbidden, "the token %q is limited to request IDs that start with %q, and may not use %.300q", g.claims.Name, g.claims.RequestIDPrefix, requestID)
+}
+
+// AuthorizeAppend checks the request ID and the topics of a valid append, and sets its Writer.
+// Its After may be any request ID, so that an append can follow another application's.
+func (g *Grant) AuthorizeAppend(request *event.Append) error {
+	if request.Writer = g.GetTokenName(); g.HasTopicLimit() {
+		for topic := range request.IterateTopics {
+			if err := g.AuthorizeTopic(topic); err != nil {
+				return err
+			}
+		}
+	}
+	return g.AuthorizeRequestID(request.RequestID)
 }
 
 // PermitsCursorName is AuthorizeCursorName without the error, for filtering a list.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -73,6 +74,9 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	}
 	encoded, err := event.NewAppend(requestID, "", event.Event{Data: data})
 	if err != nil {
+		return err
+	}
+	if err := auth.GetGrant(request.Context()).AuthorizeAppend(&encoded); err != nil {
 		return err
 	}
 	result := h.appendEvent(encoded, time.Now().Add(getTimeout(request.Context())))

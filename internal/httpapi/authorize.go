@@ -63,6 +63,17 @@ func (h *handler) authorizeHeader(authorization string, required auth.Scope) (*a
 	return grant, grant.Authorize(required)
 }
 
+// authorizeLines turns each line that grant forbids into a refused one.
+func authorizeLines(grant *auth.Grant, lines []decodedLine) {
+	for index := range lines {
+		if line := &lines[index]; line.err == nil {
+			if err := grant.AuthorizeAppend(&line.request); err != nil {
+				*line = decodedLine{err: err, statedIDs: []string{line.request.RequestID}}
+			}
+		}
+	}
+}
+
 // closeWithGrant ends a tail or an upload when its token ends, unless stop is called first.
 func closeWithGrant(request *http.Request, grant *auth.Grant) (stop func() bool) {
 	return context.AfterFunc(grant.Context(), func() { closeRequestConn(request.Context()) })

@@ -110,9 +110,18 @@ func (c *fastConn) validateRequest(request simpleRequest) (event.Append, error) 
 		}
 		c.allowedHost = string(request.host)
 	}
-	if _, err := c.handler.authorizeHeader(string(request.authorization), auth.ScopeAppend); err != nil {
+	grant, err := c.handler.authorizeHeader(string(request.authorization), auth.ScopeAppend)
+	if err != nil {
 		return event.Append{}, err
 	}
+	built, err := buildSimpleAppend(request)
+	if err == nil {
+		err = grant.AuthorizeAppend(&built)
+	}
+	return built, err
+}
+
+func buildSimpleAppend(request simpleRequest) (event.Append, error) {
 	requestID, err := parseIdempotencyKey([]string{string(request.idempotencyKey)})
 	if err != nil {
 		return event.Append{}, err

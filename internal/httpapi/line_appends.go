@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"sync"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -40,6 +41,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	var submission sync.WaitGroup
 	for group := lines.decodeGroup(); len(group) > 0; group = lines.decodeGroup() {
 		body.resetTimeout()
+		authorizeLines(auth.GetGrant(request.Context()), group)
 		groupBytes := 0
 		for _, line := range group {
 			groupBytes += getLineBytes(&line.request, line.statedIDs) + lineOverheadBytes

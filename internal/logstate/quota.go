@@ -49,14 +49,13 @@ func (u usage) exceedsPercent(percent int, quota usage) bool {
 
 func (m *Machine) getQuota(namespace int) usage {
 	switch prefix := namespaces[namespace]; {
+	case prefix == TopicPrefix:
+		return usage{MaxTopicKeys, MaxTopicBytes}
 	case m.featureLevel < wire.FeatureLevel2:
 	case prefix == CursorPrefix:
 		return usage{MaxCursorKeys, MaxCursorBytes}
 	case prefix == TokenPrefix:
 		return usage{MaxTokenKeys, MaxTokenBytes}
-	}
-	if namespaces[namespace] == TopicPrefix {
-		return usage{MaxTopicKeys, MaxTopicBytes}
 	}
 	return defaultQuota
 }

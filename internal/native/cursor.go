@@ -9,7 +9,7 @@ import (
 // encodeCursorWrite writes:
 //
 //	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
-//	has expected version bool | [expected version uvarint] | [owner bytes]
+//	has expected version bool | [expected version uvarint] | [true bool | owner bytes]
 //
 // Release v0.1.0 refuses a write with an owner as malformed.
 func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
@@ -21,6 +21,7 @@ func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 		encoder.PutUvarint(uint64(*write.ExpectedVersion))
 	}
 	if write.Owner != nil {
+		encoder.PutBool(true)
 		encoder.PutString(*write.Owner)
 	}
 }
@@ -34,6 +35,9 @@ func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
 	}
 	if decoder.Len() > 0 {
+		if !decoder.ReadBool() {
+			decoder.Failf("the flag before a cursor's owner is false")
+		}
 		write.Owner = new(decoder.ReadString())
 	}
 	return write

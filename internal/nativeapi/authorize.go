@@ -7,7 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/transport"
 )
 
 // scopesByKind omits the requests that need the admin scope.
@@ -30,10 +29,12 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 
 // authorizeRequest closes a connection whose token has ended, before any reply. The client may have
 // a newer token for its next connection, and would take problem.Unauthenticated as final.
-func (c *connection) authorizeRequest(kind transport.Kind) error {
-	err := c.conn.Grant().Authorize(scopesByKind[kind])
+func (c *connection) authorizeRequest(request *native.Request) error {
+	err := c.conn.Grant().Authorize(scopesByKind[request.Kind])
 	if errors.Is(err, problem.Unauthenticated) {
 		c.conn.Abort()
+	} else if err == nil && request.Kind == native.KindAppend {
+		err = c.conn.Grant().AuthorizeAppend(&request.Append)
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	arrivalTime := time.Now()
 	request, err := native.DecodeRequest(frame)
 	if err == nil {
-		err = c.authorizeRequest(request.Kind)
+		err = c.authorizeRequest(&request)
 	}
 	if err != nil {
 		c.sendError(request.ID, err, problem.InvalidRequest)
