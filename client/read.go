@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
@@ -26,6 +27,9 @@ type Page struct {
 	// RepeatSince is true if the log has no event at or after the request's Since yet. Earlier
 	// events may still commit at NextOffset, so repeat the request instead of continuing there.
 	RepeatSince bool
+	// IsUntilReached is true if this is the last page before the request's Until: no event with an
+	// earlier timestamp follows, or can still commit.
+	IsUntilReached bool
 }
 
 // Read returns up to request.Limit events. A page is also bounded in bytes, so only an empty
@@ -39,19 +43,31 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	if err = cmp.Or(err, request.CheckSince(time.Now())); err != nil {
 		return Page{}, err
 	}
-	return c.readPage(ctx, request)
+	received, err := c.readPage(ctx, request)
+	if err != nil {
+		return Page{}, err
+	}
+	page, err := decodePage(received)
+	page.RepeatSince = request.MustRepeatSince(received)
+	return page, err
 }
 
 // WaitForOffset returns the offset of the first event whose timestamp is not before since, for
 // [Client.Tail]. It waits until that event has committed, also if since is in the future.
 func (c *Client) WaitForOffset(ctx context.Context, since time.Time) (Offset, error) {
+	return c.waitForStart(ctx, ReadRequest{Since: since})
+}
+
+// waitForStart is WaitForOffset that also returns once the log has passed request.Until.
+func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset, error) {
 	// A zero Since selects offset 0, which is also the first event that is not before it.
-	request, err := ReadRequest{Since: since, Limit: 1, Wait: service.DefaultTimeout, Consistency: ConsistencyFollower}.Normalize()
+	request.Limit, request.Wait, request.Consistency = 1, service.DefaultTimeout, ConsistencyFollower
+	request, err := request.Normalize()
 	for err == nil {
 		retryTime := time.Now().Add(maxReplyMargin)
-		var page Page
-		if page, err = c.readPage(ctx, request); len(page.Records) > 0 {
-			return page.Records[0].Offset, nil
+		var page service.Page
+		if page, err = c.readPage(ctx, request); page.From < page.NextOffset || page.IsUntilReached {
+			return page.From, nil
 		} else if err == nil {
 			c.sleepUntil(ctx, retryTime) // Near the deadline of ctx, a read does not wait.
 			err = c.getStopReason(ctx)
@@ -60,8 +76,16 @@ func (c *Client) WaitForOffset(ctx context.Context, since time.Time) (Offset, er
 	return 0, err
 }
 
+// checkReadVersion fails in a way that moves the read to another server if this one lacks a condition of request.
+func checkReadVersion(current *session, request ReadRequest) error {
+	if current.conn.Version() >= native.GetMinReadVersion(request) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s runs v0.1.0, which cannot read by key, topic, partition or end time; upgrade it", ErrUnreachable, current.address)
+}
+
 // readPage requires a normalized request.
-func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error) {
+func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
 	defer cancel()
@@ -72,6 +96,9 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 		budget = nil // A long poll may not end for a minute, so it would earn no retry for the others.
 	}
 	read := func(current *session) error {
+		if err := checkReadVersion(current, request); err != nil {
+			return err
+		}
 		if request.Since.IsZero() {
 			if err := c.checkPosition(ctx, current, request.From); err != nil {
 				return err
@@ -94,11 +121,9 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (Page, error
 		return c.view.verifyLeader(ctx, current)
 	}
 	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, verify, read) }); err != nil {
-		return Page{}, err
+		return service.Page{}, err
 	}
-	page, err := decodePage(received)
-	page.RepeatSince = request.MustRepeatSince(received)
-	return page, err
+	return received, nil
 }
 
 // runLeaderQuery retries query on sessions whose leader is verified.
@@ -127,5 +152,5 @@ func decodePage(received service.Page) (page Page, err error) {
 		}
 		records = append(records, record)
 	}
-	return Page{Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead}, nil
+	return Page{Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached}, nil
 }

@@ -15,7 +15,7 @@ import (
 // 5 s after which a server that is partitioned from the leader says so.
 const tailPageTimeout = 2 * service.DefaultTimeout
 
-var errIterationStopped = errors.New("the consumer stopped the iteration")
+var errIterationStopped = errors.New("the iteration has ended")
 
 // Tail iterates over the committed events from the offset from, in order, without gaps or
 // repeats, and waits for new ones. When a server fails, it resumes through another.
@@ -24,7 +24,7 @@ var errIterationStopped = errors.New("the consumer stopped the iteration")
 // [ErrHistoryMismatch], or the last failure once no server has delivered for Config.Timeout.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		err := c.runTail(ctx, from, Filter{}, func(received tailPage) error {
+		err := c.runTail(ctx, TailRequest{From: from}, func(received tailPage) error {
 			for record, err := range received.iterateRecords() {
 				if err != nil {
 					return err
@@ -50,8 +50,24 @@ func (c *Client) TailPages(ctx context.Context, from Offset) iter.Seq2[Page, err
 // TailFiltered is [Client.TailPages] with only the events that match filter, which the server
 // applies. While none matches, it yields pages without records whose NextOffset advances.
 func (c *Client) TailFiltered(ctx context.Context, from Offset, filter Filter) iter.Seq2[Page, error] {
+	return c.TailRange(ctx, TailRequest{From: from, Filter: filter})
+}
+
+// TailRequest selects the events of [Client.TailRange].
+type TailRequest struct {
+	From Offset
+	// Since, unless zero, replaces From with the first event whose timestamp is not before it. It may be in the future.
+	Since time.Time
+	// Until, unless zero, ends the iteration before the first event whose timestamp is not before it.
+	Until  time.Time
+	Filter Filter
+}
+
+// TailRange is [Client.TailFiltered] between two times. With request.Until, the iteration ends
+// by itself, after a page without records that has IsUntilReached.
+func (c *Client) TailRange(ctx context.Context, request TailRequest) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		err := c.runTail(ctx, from, filter, func(received tailPage) error {
+		err := c.runTail(ctx, request, func(received tailPage) error {
 			page, err := received.decodeRecords()
 			if err == nil && !yield(page, nil) {
 				return errIterationStopped
@@ -66,25 +82,32 @@ func (c *Client) TailFiltered(ctx context.Context, from Offset, filter Filter) i
 
 // tail is the state of one iteration, which outlives connections.
 type tail struct {
-	client     *Client
-	deliver    func(tailPage) error
-	nextOffset Offset
-	filter     Filter
+	client  *Client
+	deliver func(tailPage) error
+	// request.From is the offset after the last delivered page.
+	request ReadRequest
 	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
 	deadline time.Time
 	delays   retrySchedule
 }
 
-// runTail returns nil if deliver returns errIterationStopped.
-func (c *Client) runTail(ctx context.Context, from Offset, filter Filter, deliver func(tailPage) error) error {
-	if err := filter.Validate(); err != nil {
+// runTail returns nil if deliver returns errIterationStopped, and at the end time.
+func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func(tailPage) error) error {
+	request, err := ReadRequest{From: selected.From, Since: selected.Since, Until: selected.Until, Filter: selected.Filter, Limit: 1}.Normalize()
+	if err == nil && !request.Since.IsZero() {
+		request.From, err = c.waitForStart(ctx, request)
+	}
+	if err != nil {
 		return err
 	}
-	t := tail{client: c, filter: filter, deliver: deliver, nextOffset: from, deadline: time.Now().Add(c.timeout)}
+	t := tail{client: c, request: request, deliver: deliver, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
 		err := c.attemptQuery(connectCtx, c.view.verifyHistory, func(current *session) error {
-			if err := c.checkPosition(connectCtx, current, t.nextOffset); err != nil {
+			if err := checkReadVersion(current, t.request); err != nil {
+				return err
+			}
+			if err := c.checkPosition(connectCtx, current, t.request.From); err != nil {
 				return err
 			}
 			return t.streamPages(ctx, current)
@@ -114,7 +137,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	defer current.close()
 	results, done := make(chan result, readAheadPageCount), make(chan struct{})
 	defer close(done)
-	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: ReadRequest{From: t.nextOffset, Filter: t.filter}}
+	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: t.request}
 	err := current.startCall(&request, func(reply native.Reply, err error) {
 		select {
 		case results <- result{newTailPage(reply.Page), err}:
@@ -140,15 +163,18 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 }
 
 func (t *tail) deliverPage(received tailPage) error {
-	if received.From == received.NextOffset {
+	if received.From == received.NextOffset && !received.IsUntilReached {
 		return nil
 	}
-	if received.From != t.nextOffset {
-		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.nextOffset)
+	if received.From != t.request.From {
+		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.request.From)
 	}
 	if err := t.client.view.observePage(received.Page); err != nil {
 		return err
 	}
-	t.nextOffset = received.NextOffset
-	return t.deliver(received)
+	t.request.From = received.NextOffset
+	if err := t.deliver(received); err != nil || !received.IsUntilReached {
+		return err
+	}
+	return errIterationStopped
 }

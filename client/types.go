@@ -23,11 +23,17 @@ type (
 	// true if an earlier attempt stored it, which may be an attempt of the same call.
 	Receipt = event.Receipt
 
-	// ReadRequest selects a page by From or Since, Limit, Wait, Consistency, MinEndOffset and Filter.
+	// ReadRequest selects a page by From or Since, Until, Limit, Wait, Consistency, MinEndOffset and Filter.
 	// A Limit of zero selects [DefaultReadLimit].
 	ReadRequest = service.ReadRequest
-	// Filter selects events by KeyPrefix and by all of Headers, where a nil Value matches any value.
+	// Filter selects events by Topic, Partitions, Key, KeyPrefix and all of Headers, where a nil Value
+	// matches any value. A nil Key is no condition.
 	Filter = event.Filter
+	// PartitionSet selects the Indexes, from 0, among Count partitions. Workers that use one Count and
+	// divide the indexes get each event once.
+	PartitionSet = event.PartitionSet
+	// Partition is the index of a partition.
+	Partition = event.Partition
 	// Consistency selects how current a read must be.
 	Consistency = service.Consistency
 

@@ -89,7 +89,9 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
+		// A token that is limited to topics gets only the tip of the batch.
+		hasTip := reply.Page.Selection != nil && reply.Page.Selection.Tip == tip
+		if !hasTip && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
 			return newHistoryError(tip)
 		}
 	}

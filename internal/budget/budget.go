@@ -59,8 +59,10 @@ type Budget struct {
 	// entries holds the charged *entry values, by ascending changeTime.
 	entries list.List
 	// waiters holds the *entry values that are not charged yet.
-	waiters [classCount]list.List
-	blocks  map[any]*Block
+	waiters           [classCount]list.List
+	blocks            map[any]*Block
+	retained          [retentionCount]retainedBlocks
+	isExpiryScheduled bool
 	// isPolling is true while a timer is due to evict on behalf of the waiters.
 	isPolling bool
 	// evicted holds the entries whose evict is called after the mutex is unlocked.
@@ -75,7 +77,10 @@ type Block struct {
 	Size int
 	// Value is for the holders.
 	Value any
+	// Retention belongs to the Budget once the block has been passed to it.
+	Retention Retention
 
+	retainTime  time.Time
 	class       Class
 	holderCount int
 }
@@ -131,6 +136,7 @@ func (b *Budget) unlock() {
 			b.unlock()
 		})
 	}
+	b.trimRetainedBlocks()
 	evicted := b.evicted
 	b.evicted = nil
 	b.mutex.Unlock()
@@ -143,20 +149,24 @@ func (b *Budget) getUsedTotal() int {
 	return b.used[ClassRequest] + b.used[ClassPriorityRead] + b.used[ClassRead]
 }
 
-// addCharge replaces each block of added that another entry already holds with that entry's.
+// addCharge replaces each block of added whose Key is held or retained with that block.
 func (b *Budget) addCharge(added *entry) {
 	b.used[added.class] += added.size
 	for i, block := range added.blocks {
 		if existing := b.blocks[block.Key]; existing != nil {
-			added.blocks[i] = existing
+			block, added.blocks[i] = existing, existing
 		} else {
 			if b.blocks == nil {
 				b.blocks = make(map[any]*Block)
 			}
-			b.blocks[block.Key], block.class = block, added.class
+			if b.blocks[block.Key] = block; block.Retention != RetentionNone {
+				b.retainBlock(block)
+			}
+		}
+		if block.holderCount++; block.holderCount == 1 {
+			block.class = added.class
 			b.used[block.class] += block.Size
 		}
-		added.blocks[i].holderCount++
 	}
 }
 
@@ -165,7 +175,7 @@ func (b *Budget) removeCharge(removed *entry) {
 	for _, block := range removed.blocks {
 		if block.holderCount--; block.holderCount == 0 {
 			b.used[block.class] -= block.Size
-			delete(b.blocks, block.Key)
+			b.forgetBlockIfUnused(block)
 		}
 	}
 }

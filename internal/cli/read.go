@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -19,23 +18,26 @@ import (
 type readOptions struct {
 	connection  *connectionFlags
 	from, limit uint64
-	since       string
 	format      choice
-	keyPrefix   string
-	headers     []string
 }
 
 func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	options := &readOptions{connection: addConnectionFlags(command), format: choice{formatRaw, []string{formatRaw, formatJSONLines}}}
 	flags := command.Flags()
 	flags.Uint64Var(&options.from, "from", 0, "first `OFFSET` to print (default "+defaultStart+")")
-	flags.StringVar(&options.since, "since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
+	flags.String("since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
+	flags.String("until", "", "exit before the first event at or after this RFC 3339 `TIME`")
 	flags.Uint64Var(&options.limit, "limit", 0, "exit after `N` events (default no limit)")
 	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields, with bytes in base64")
-	flags.StringVar(&options.keyPrefix, "key-prefix", "", "print only events whose key starts with `PREFIX`")
-	flags.StringArrayVar(&options.headers, "header", nil, "print only events with this `NAME=VALUE` header, or NAME with any value; repeatable")
+	flags.String("topic", "", "print only events of the topic `NAME`")
+	flags.String("partition", "", "print only events of partition `INDEX/COUNT`, such as 0/4 or 0,1,2/12, so that workers can share them")
+	flags.String("key", "", "print only events whose key is this `TEXT`")
+	flags.String("key-base64", "", "the same for a binary key, in `BASE64`")
+	flags.String("key-prefix", "", "print only events whose key starts with `PREFIX`")
+	flags.StringArray("header", nil, "print only events with this `NAME=VALUE` header, or NAME with any value; repeatable")
 	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it beyond the end of its archive")
 	markAlternatives(command, "from", "since")
+	markAlternatives(command, "key", "key-base64")
 	return options
 }
 
@@ -43,15 +45,11 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 type printFunc func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error
 
 func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err error) {
-	start := client.ReadRequest{From: client.Offset(o.from), Consistency: client.ConsistencyLeader}
-	if start.Filter, err = event.ParseFilter(o.keyPrefix, o.headers); err != nil {
+	start, err := parseReadConditions(command.Flags())
+	if err != nil {
 		return err
 	}
-	if command.Flags().Changed("since") {
-		if start.Since, err = parseStartTime(o.since); err != nil {
-			return fmt.Errorf("--since is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", o.since)
-		}
-	}
+	start.From, start.Consistency = client.Offset(o.from), client.ConsistencyLeader
 	if !command.Flags().Changed("limit") {
 		o.limit = math.MaxUint64
 	} else if o.limit == 0 {
@@ -105,11 +103,11 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 	printPage := func(page client.Page) (isDone bool, err error) {
 		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= endOffset })
 		isDone, err = printer.printPage(page)
-		return isDone || page.NextOffset >= endOffset, err
+		return isDone || page.IsUntilReached || page.NextOffset >= endOffset, err
 	}
 	if isDone, err := printPage(first); err != nil || isDone {
 		return err
 	}
 	// A tail streams the remainder without a round trip for each page. Unlike a tail, a read that a signal ends has failed.
-	return cmp.Or(followTail(ctx, cluster, first.NextOffset, request.Filter, printPage), ctx.Err())
+	return cmp.Or(followTail(ctx, cluster, client.TailRequest{From: first.NextOffset, Until: request.Until, Filter: request.Filter}, printPage), ctx.Err())
 }

@@ -24,9 +24,7 @@ func newTailCommand() *cobra.Command {
 			if command.Flags().Changed("cursor") {
 				return printFromCursor(ctx, cluster, *cursorName, start, printer)
 			}
-			if !start.Since.IsZero() {
-				start.From, err = cluster.WaitForOffset(ctx, start.Since)
-			} else if !command.Flags().Changed("from") {
+			if start.Since.IsZero() && !command.Flags().Changed("from") {
 				start.From, err = findEndOffset(ctx, cluster)
 			}
 			if err != nil {
@@ -53,11 +51,11 @@ func ignoreAfterSignal(ctx context.Context, err error) error {
 
 func printTail(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) error {
 	printer.nextOffset = start.From
-	return followTail(ctx, cluster, start.From, start.Filter, printer.printPage)
+	return followTail(ctx, cluster, client.TailRequest{From: start.From, Since: start.Since, Until: start.Until, Filter: start.Filter}, printer.printPage)
 }
 
-func followTail(ctx context.Context, cluster *client.Client, from client.Offset, filter client.Filter, printPage func(client.Page) (isDone bool, err error)) error {
-	for page, err := range cluster.TailFiltered(ctx, from, filter) {
+func followTail(ctx context.Context, cluster *client.Client, request client.TailRequest, printPage func(client.Page) (isDone bool, err error)) error {
+	for page, err := range cluster.TailRange(ctx, request) {
 		if err != nil || ctx.Err() != nil {
 			return ignoreAfterSignal(ctx, err)
 		}

@@ -22,22 +22,24 @@ type decodePipeline struct {
 	decoders   sync.WaitGroup
 }
 
-// startDecodePipeline has one task for each batch with events in [from, end).
-func startDecodePipeline(batches []Batch, from, end Offset, shared map[Index]*SharedPayloads) *decodePipeline {
-	p, decodedBytes := &decodePipeline{tasks: make([]decodeTask, 0, len(batches))}, 0
-	for _, batch := range batches {
-		if max(from, batch.FirstOffset()) < min(end, batch.EndOffset()) {
-			p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}, shared: shared[batch.Index()]})
-			if batch.Codec() != CodecNone {
-				decodedBytes += batch.getPayloadBytes()
-			}
+// startDecodePipeline has one task for each batch with events in scan.
+func startDecodePipeline(scan *Scan) *decodePipeline {
+	p, decodedBytes, isFiltered := &decodePipeline{tasks: make([]decodeTask, 0, len(scan.Batches))}, 0, !scan.Filter.IsZero()
+	for _, batch := range scan.Batches {
+		if max(scan.From, batch.FirstOffset()) >= min(scan.End, batch.EndOffset()) {
+			continue
+		}
+		shared := scan.Decodings[batch.Index()]
+		p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}, shared: shared, needsSummaries: isFiltered})
+		if batch.Codec() != CodecNone && (shared == nil || !shared.isClaimed.Load()) {
+			decodedBytes += batch.getPayloadBytes()
 		}
 	}
 	if decodedBytes >= bytesPerDecoder {
 		for range min(1+decodedBytes/bytesPerDecoder, maxDecoderCount, len(p.tasks), runtime.GOMAXPROCS(0)) - 1 {
 			p.decoders.Go(func() {
 				for task := p.takeTask(); task != nil; task = p.takeTask() {
-					task.decodeOnce()
+					task.decodeUnlessClaimed()
 				}
 			})
 		}
@@ -54,16 +56,17 @@ func (p *decodePipeline) takeTask() *decodeTask {
 }
 
 // awaitBatch returns the result of tasks[index]. It blocks only if no other task is left to run.
-func (p *decodePipeline) awaitBatch(index int) (decodedBatch, error) {
+func (p *decodePipeline) awaitBatch(index int) (*decodedBatch, error) {
 	awaited := &p.tasks[index]
-	for !awaited.isDone.Load() {
+	for !awaited.isDone.Load() && (awaited.shared == nil || !awaited.shared.isDone.Load()) {
 		task := p.takeTask()
 		if task == nil {
-			task = awaited
+			break
 		}
-		task.decodeOnce()
+		task.decodeUnlessClaimed()
 	}
-	return awaited.batch, awaited.err
+	awaited.decodeOnce()
+	return &awaited.batch, awaited.err
 }
 
 // stopDecoders returns once no goroutine reads the batches, whose memory the caller may reuse.
@@ -76,35 +79,26 @@ func (p *decodePipeline) stopDecoders() {
 type decodeTask struct {
 	batch decodedBatch
 	// shared may be nil.
-	shared *SharedPayloads
-	err    error
-	once   sync.Once
-	isDone atomic.Bool
+	shared         *SharedDecoding
+	needsSummaries bool
+	err            error
+	once           sync.Once
+	isDone         atomic.Bool
+}
+
+// decodeUnlessClaimed leaves a batch to the reader that has started it, so that readers of the same batches divide them.
+func (t *decodeTask) decodeUnlessClaimed() {
+	if t.shared == nil || !t.shared.isClaimed.Swap(true) {
+		t.decodeOnce()
+	}
 }
 
 // decodeOnce returns when the task is done, by this goroutine or by another.
 func (t *decodeTask) decodeOnce() {
 	t.once.Do(func() {
-		t.batch.payloads, t.err = t.shared.decodePayloads(t.batch.Batch)
+		t.batch, t.err = t.shared.decodeBatch(t.batch.Batch, t.needsSummaries)
 		t.isDone.Store(true)
 	})
-}
-
-// SharedPayloads lets the readers of one batch use one decompressed copy, which none may modify.
-// The zero value is ready to use.
-type SharedPayloads struct {
-	once     sync.Once
-	payloads []byte
-	err      error
-}
-
-// decodePayloads is Batch.decodePayloads if s is nil.
-func (s *SharedPayloads) decodePayloads(batch Batch) ([]byte, error) {
-	if s == nil {
-		return batch.decodePayloads()
-	}
-	s.once.Do(func() { s.payloads, s.err = batch.decodePayloads() })
-	return s.payloads, s.err
 }
 
 // decodePayloads returns the uncompressed payloads, which alias b if it has CodecNone.

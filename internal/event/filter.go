@@ -2,10 +2,9 @@ package event
 
 import (
 	"bytes"
-	"strings"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Limits on a Filter.
@@ -20,47 +19,80 @@ type Filter struct {
 	KeyPrefix []byte
 	// Each of Headers must equal one of the event's. A nil Value matches any value.
 	Headers []Header
+	// Key, unless nil, must equal the event's key. An empty Key does not match an event without one.
+	Key []byte
+	// Topic, unless it is empty or "events", must equal the event's topic.
+	Topic string
+	// Partitions, unless zero, must contain the event's partition.
+	Partitions PartitionSet
 }
 
-// ParseFilter takes each header as NAME=VALUE, or as NAME for any value. Its errors are *problem.Error.
-func ParseFilter(keyPrefix string, headers []string) (filter Filter, err error) {
-	if keyPrefix != "" {
-		filter.KeyPrefix = []byte(keyPrefix)
-	}
-	for _, text := range headers {
-		name, value, hasValue := strings.Cut(text, "=")
-		if name == "" {
-			return Filter{}, problem.Errorf(problem.InvalidRequest, "header is %.100q; use NAME=VALUE, or NAME for any value", text)
-		}
-		header := Header{Name: name}
-		if hasValue {
-			header.Value = []byte(value)
-		}
-		filter.Headers = append(filter.Headers, header)
-	}
-	return filter, filter.Validate()
+// PartitionSet is some of Count partitions. Each event is in exactly one of the Count.
+type PartitionSet struct {
+	Count int
+	// Indexes are from 0 to Count-1.
+	Indexes []Partition
 }
 
-// Validate returns a *problem.Error if the filter exceeds a limit.
-func (f Filter) Validate() error {
-	if size := (Event{Key: f.KeyPrefix, Headers: f.Headers}).Size(); size > MaxFilterBytes || len(f.Headers) > MaxFilterHeaders {
-		return problem.Errorf(problem.InvalidRequest, "the filter has %d bytes and %d headers, and the limits are %d and %d; shorten it",
-			size, len(f.Headers), MaxFilterBytes, MaxFilterHeaders)
+// IsZero reports whether the set is no condition.
+func (s PartitionSet) IsZero() bool { return s.Count == 0 && len(s.Indexes) == 0 }
+
+func (s PartitionSet) validate() error {
+	if s.IsZero() {
+		return nil
+	}
+	if s.Count < 1 || s.Count > MaxPartitionCount {
+		return problem.Errorf(problem.InvalidRequest, "the partition count is %d; use 1 to %d", s.Count, MaxPartitionCount)
+	}
+	if len(s.Indexes) == 0 || len(s.Indexes) > s.Count {
+		return problem.Errorf(problem.InvalidRequest, "the filter has %d partition indexes; use 1 to %d", len(s.Indexes), s.Count)
+	}
+	for _, index := range s.Indexes {
+		if index < 0 || int(index) >= s.Count {
+			return problem.Errorf(problem.InvalidRequest, "a partition index is %d and the count is %d; use 0 to %d", index, s.Count, s.Count-1)
+		}
 	}
 	return nil
 }
 
-// IsZero reports whether the filter has no condition.
-func (f Filter) IsZero() bool { return len(f.KeyPrefix) == 0 && len(f.Headers) == 0 }
+func (s PartitionSet) containsHash(partitionHash uint32) bool {
+	return s.Count == 0 || slices.Contains(s.Indexes, Partition(partitionHash%uint32(s.Count)))
+}
 
-// Matches compares keys, names and values byte for byte.
+// Validate returns a *problem.Error if a condition is malformed or the filter exceeds a limit.
+func (f Filter) Validate() error {
+	if size := len(f.Key) + (Event{Key: f.KeyPrefix, Headers: f.Headers}).Size(); size > MaxFilterBytes || len(f.Headers) > MaxFilterHeaders {
+		return problem.Errorf(problem.InvalidRequest, "the filter has %d bytes and %d headers, and the limits are %d and %d; shorten it",
+			size, len(f.Headers), MaxFilterBytes, MaxFilterHeaders)
+	}
+	if f.HasTopic() {
+		if err := ValidateTopic(f.Topic); err != nil {
+			return err
+		}
+	}
+	return f.Partitions.validate()
+}
+
+// HasTopic reports whether Topic is a condition.
+func (f Filter) HasTopic() bool { return f.Topic != "" && f.Topic != WholeLogTopic }
+
+// IsZero reports whether the filter has no condition.
+func (f Filter) IsZero() bool {
+	return len(f.KeyPrefix) == 0 && len(f.Headers) == 0 && f.Key == nil && !f.HasTopic() && f.Partitions.IsZero()
+}
+
+// Matches compares keys, topics, names and values byte for byte.
 func (f Filter) Matches(candidate *RecordView) bool {
+	hasOtherKey := f.Key != nil && (candidate.Key == nil || !bytes.Equal(candidate.Key, f.Key))
+	if hasOtherKey || !bytes.HasPrefix(candidate.Key, f.KeyPrefix) || f.HasTopic() && candidate.Topic != f.Topic {
+		return false
+	}
 	for _, required := range f.Headers {
 		if !hasMatchingHeader(candidate, required) {
 			return false
 		}
 	}
-	return bytes.HasPrefix(candidate.Key, f.KeyPrefix)
+	return f.Partitions.IsZero() || f.Partitions.containsHash(candidate.GetPartitionHash())
 }
 
 func hasMatchingHeader(candidate *RecordView, required Header) bool {
@@ -70,44 +102,4 @@ func hasMatchingHeader(candidate *RecordView, required Header) bool {
 		}
 	}
 	return false
-}
-
-// Encode ends a message. It writes nothing for the zero Filter, and otherwise:
-//
-//	key prefix bytes | header count uvarint | (name bytes, has value bool, [value bytes])...
-func (f Filter) Encode(encoder *wire.Encoder) {
-	if f.IsZero() {
-		return
-	}
-	encoder.PutBytes(f.KeyPrefix)
-	encoder.PutUvarint(uint64(len(f.Headers)))
-	for _, header := range f.Headers {
-		encoder.PutString(header.Name)
-		if encoder.PutBool(header.Value != nil); header.Value != nil {
-			encoder.PutBytes(header.Value)
-		}
-	}
-}
-
-// DecodeFilter reads what Filter.Encode wrote. The result aliases the decoder's buffer.
-func DecodeFilter(decoder *wire.Decoder) (filter Filter) {
-	if decoder.Len() == 0 {
-		return filter
-	}
-	if prefix := decoder.ReadBytes(); len(prefix) > 0 {
-		filter.KeyPrefix = prefix
-	}
-	headerCount := decoder.ReadCount()
-	if headerCount > MaxFilterHeaders || headerCount == 0 && filter.IsZero() {
-		decoder.Failf("the filter has %d headers; use a key prefix or 1 to %d headers", headerCount, MaxFilterHeaders)
-		return Filter{}
-	}
-	for range headerCount {
-		header := Header{Name: decoder.ReadString()}
-		if decoder.ReadBool() {
-			header.Value = decoder.ReadBytes()
-		}
-		filter.Headers = append(filter.Headers, header)
-	}
-	return filter
 }

@@ -16,7 +16,7 @@ func (d *RecordDecoder) IterateRecords(batch Batch, from, end Offset) iter.Seq2[
 // IterateViews is IterateRecords that yields the same RecordView with new content each time.
 func (d *RecordDecoder) IterateViews(batch Batch, from, end Offset) iter.Seq2[*RecordView, error] {
 	if batch.Codec() == CodecNone {
-		return IterateViews([]Batch{batch}, from, end, nil)
+		return Scan{Batches: []Batch{batch}, From: from, End: end}.IterateViews()
 	}
 	return func(yield func(*RecordView, error) bool) {
 		length := batch.getPayloadBytes()

@@ -13,7 +13,7 @@ const MaxEventHeaders = MaxEventBytes / HeaderOverheadBytes
 
 // RecordView is a Record whose headers may still be encoded, so that it takes no memory of its own.
 // A header of 2 encoded bytes takes 48 as a Header. Use IterateHeaders, because Headers may be nil.
-// Topic and Writer alias the same memory as Data.
+// RequestID, Topic and Writer alias the batch or its payloads, as Data does.
 type RecordView struct {
 	Record
 	// encoded is the whole event. It is nil, like the other fields, unless scanEvent filled the view.
@@ -62,15 +62,16 @@ func (v *RecordView) decodeRecord() Record {
 // DecodeRecords converts views, which come from this package, to records with Headers.
 func DecodeRecords(views iter.Seq2[*RecordView, error]) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		var topic, writer string
+		var previous Record
 		for view, err := range views {
 			if err != nil {
 				yield(Record{}, err)
 				return
 			}
 			record := view.decodeRecord()
-			topic, writer = cloneIfChanged(topic, view.Topic), cloneIfChanged(writer, view.Writer)
-			if record.Topic, record.Writer = topic, writer; !yield(record, nil) {
+			record.RequestID = cloneIfChanged(previous.RequestID, view.RequestID)
+			record.Topic, record.Writer = cloneIfChanged(previous.Topic, view.Topic), cloneIfChanged(previous.Writer, view.Writer)
+			if previous = record; !yield(record, nil) {
 				return
 			}
 		}

@@ -21,7 +21,7 @@ func TestHeaderCountDoesNotAffectAllocations(t *testing.T) {
 			if _, err := DecodeAppend(wire.NewDecoder(encoder.Buffer)); err != nil {
 				t.Fatal(err)
 			}
-			for view, err := range IterateViews(batches, 0, 1, nil) {
+			for view, err := range (Scan{Batches: batches, From: 0, End: 1}).IterateViews() {
 				if err != nil || filter.Matches(view) || view.CountHeaders() != headerCount || view.Size() != headerCount*(2+HeaderOverheadBytes) {
 					t.Fatalf("the view has %d headers and error %v, expected %d headers", view.CountHeaders(), err, headerCount)
 				}

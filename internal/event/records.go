@@ -27,14 +27,22 @@ func (b Batch) AppendRecords(records []Record, from, end Offset) ([]Record, erro
 // IterateRecords is Batch.Records for consecutive batches. Other goroutines decompress the later
 // ones while it yields the earlier ones; LimitUncompressedBytes bounds the memory for that.
 func IterateRecords(batches []Batch, from, end Offset) iter.Seq2[Record, error] {
-	return DecodeRecords(IterateViews(batches, from, end, nil))
+	return DecodeRecords(Scan{Batches: batches, From: from, End: end}.IterateViews())
 }
 
-// IterateViews is IterateRecords that yields the same RecordView with new content each time. A batch
-// whose index is in shared is decompressed only if no other reader has done that.
-func IterateViews(batches []Batch, from, end Offset, shared map[Index]*SharedPayloads) iter.Seq2[*RecordView, error] {
+// Scan selects the events of Batches, which ascend, that have offsets in [From, End) and match Filter.
+type Scan struct {
+	Batches   []Batch
+	From, End Offset
+	Filter    Filter
+	// Decodings may name batches that are decoded only if no other reader has done that.
+	Decodings map[Index]*SharedDecoding
+}
+
+// IterateViews is IterateRecords that yields the same RecordView with new content each time.
+func (s Scan) IterateViews() iter.Seq2[*RecordView, error] {
 	return func(yield func(*RecordView, error) bool) {
-		pipeline, view := startDecodePipeline(batches, from, end, shared), new(RecordView)
+		pipeline, matcher, view := startDecodePipeline(&s), newMatcher(s.Filter), new(RecordView)
 		defer pipeline.stopDecoders()
 		for i := range pipeline.tasks {
 			current, err := pipeline.awaitBatch(i)
@@ -42,7 +50,7 @@ func IterateViews(batches []Batch, from, end Offset, shared map[Index]*SharedPay
 				yield(nil, err)
 				return
 			}
-			if !current.yieldViews(view, from, end, yield) {
+			if !matcher.yieldMatches(current, view, s.From, s.End, yield) {
 				return
 			}
 		}
@@ -65,6 +73,8 @@ func LimitUncompressedBytes(batches []Batch, maxBytes int) []Batch {
 type decodedBatch struct {
 	Batch
 	payloads []byte
+	// summaries is nil, or has one element for each event.
+	summaries []eventSummary
 }
 
 // yieldViews returns false if the iteration has ended.
@@ -86,7 +96,7 @@ func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(
 		if entryEnd <= next {
 			continue
 		}
-		view.RequestID, view.Timestamp, view.Writer = string(entry.RequestID), b.Timestamp(), writer
+		view.RequestID, view.Timestamp, view.Writer = aliasString(entry.RequestID), b.Timestamp(), writer
 		events := payloadReader{events: *wire.NewDecoder(payload), eventCount: entry.EventCount}
 		for offset := entry.Offset; offset < entryEnd; offset++ {
 			if err := events.readEvent(view); err != nil {

@@ -61,7 +61,7 @@ func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error]
 
 // scanSelected reads what Selection.Add wrote.
 func (v *RecordView) scanSelected(decoder *wire.Decoder) {
-	v.Offset, v.Timestamp, v.RequestID, v.Writer = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadString(), ""
+	v.Offset, v.Timestamp, v.RequestID, v.Writer = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadAliasedString(), ""
 	var target topicPartition
 	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == extensionMarker {
 		decoder.ReadUint8()

@@ -37,7 +37,7 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 	if err != nil {
 		return service.Page{}, err
 	}
-	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, IsLeaderRead: read.IsLeaderRead}
+	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp, IsLeaderRead: read.IsLeaderRead}
 	if from < tip.EndOffset {
 		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, tip); err != nil {
 			return service.Page{}, l.convertHistoryError(err)

@@ -113,7 +113,8 @@ func (r *tailReader) deliverBatches(batches []event.Batch) error {
 }
 
 func (r *tailReader) deliverPage(batches []event.Batch, nextOffset event.Offset) error {
-	r.deliveryError = r.deliver(service.Page{Batches: batches, From: r.next, NextOffset: nextOffset, EndOffset: r.log.Tip().EndOffset})
+	tip := r.log.Tip()
+	r.deliveryError = r.deliver(service.Page{Batches: batches, From: r.next, NextOffset: nextOffset, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp})
 	r.next, r.deliveryTime = nextOffset, time.Now()
 	return r.deliveryError
 }

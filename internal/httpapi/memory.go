@@ -17,8 +17,8 @@ var (
 )
 
 // addReadClient takes the context of a connection.
-func addReadClient(connCtx context.Context) context.Context {
-	return context.WithValue(connCtx, readClientKey{}, &readbudget.Client{Budget: budget.ClientMemory, Evict: func() { closeRequestConn(connCtx) }})
+func addReadClient(connCtx context.Context, support *service.ReadSupport) context.Context {
+	return context.WithValue(connCtx, readClientKey{}, &readbudget.Client{Budget: budget.ClientMemory, Support: support, Evict: func() { closeRequestConn(connCtx) }})
 }
 
 func (h *handler) newPageReader(requestCtx context.Context, format readbudget.Format) *readbudget.Reader {

@@ -13,7 +13,7 @@ import (
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
 // member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
 func needsEndConfirmation(query url.Values, request service.ReadRequest, page service.Page) bool {
-	if page.IsLeaderRead || query.Has("consistency") || query.Has("min_end_offset") {
+	if page.IsLeaderRead || page.IsUntilReached || query.Has("consistency") || query.Has("min_end_offset") {
 		return false
 	}
 	// The Reader itself confirms a page that covers no offset.

@@ -44,7 +44,7 @@ func parseReadRequest(query url.Values) (service.ReadRequest, error) {
 		return request, problem.Errorf(problem.InvalidRequest, "from and since are both set; give one of them")
 	}
 	var err error
-	if request.Filter, err = event.ParseFilter(query.Get("key_prefix"), query["header"]); err != nil {
+	if request.Filter, err = event.ParseFilter(func(name string) []string { return query[name] }); err != nil {
 		return request, err
 	}
 	for name := range query {
@@ -54,7 +54,9 @@ func parseReadRequest(query url.Values) (service.ReadRequest, error) {
 		case "min_end_offset":
 			request.MinEndOffset, err = parseOffset(name, value)
 		case "since":
-			request.Since, err = parseSince(value)
+			request.Since, err = parseTime(name, value)
+		case "until":
+			request.Until, err = parseTime(name, value)
 		case "limit":
 			request.Limit, err = parseLimit(value)
 		case "wait":
@@ -84,13 +86,17 @@ func parseOffset(name, value string) (event.Offset, error) {
 	return event.Offset(offset), nil
 }
 
-func parseSince(value string) (time.Time, error) {
+// parseTime never returns the zero time, which stands for an absent parameter.
+func parseTime(name, value string) (time.Time, error) {
 	// The "+" of a zone offset arrives as a space unless the client has percent-encoded it.
-	since, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(value, " ", "+")))
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(value, " ", "+")))
 	if err != nil {
-		return since, newParameterError("since", value, "an RFC 3339 time such as 2027-01-08T09:30:00Z")
+		return parsed, newParameterError(name, value, "an RFC 3339 time such as 2027-01-08T09:30:00Z")
 	}
-	return since, nil
+	if parsed.IsZero() {
+		return time.Unix(0, 0), nil
+	}
+	return parsed, nil
 }
 
 func parseLimit(value string) (int, error) {

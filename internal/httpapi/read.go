@@ -70,6 +70,9 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 		if page.IsLeaderRead {
 			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)
 		}
+		if page.IsUntilReached {
+			writer.buffer = append(writer.buffer, `,"until_reached":true`...)
+		}
 		if read.MustRepeatSince(page) {
 			writer.buffer = append(writer.buffer, `,"repeat_since":true`...)
 		}

@@ -27,7 +27,8 @@ type route struct {
 // routes replaces http.ServeMux, which redirects paths that contain "//" or "..", as request IDs may.
 var routes = map[string]*route{
 	"/v1/events": {
-		get:  endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset", "key_prefix", "header", "cluster_id"}},
+		get: endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset",
+			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id"}},
 		post: endpoint{serve: (*handler).serveEventAppend},
 	},
 	cursorPathPrefix: {
@@ -38,7 +39,7 @@ var routes = map[string]*route{
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
-	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "key_prefix", "header", "cluster_id"}}},
+	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id"}}},
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},

@@ -43,6 +43,9 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 		}
 		return writeTailPage(response, pages, page)
 	})
+	if err == nil {
+		return nil
+	}
 	if h.serving.Err() != nil {
 		err = errReadInterrupted
 	}
@@ -55,10 +58,13 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 }
 
 // runTail delivers only empty pages until an event at or after request.Since has committed.
+// It returns nil only at request.Until.
 func (h *handler) runTail(ctx context.Context, pages *readbudget.Reader, request service.ReadRequest, deliver func(service.Page) error) error {
 	for !request.Since.IsZero() {
-		page, err := h.backend.Read(ctx, service.ReadRequest{Since: request.Since, Limit: 1, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower})
-		if err != nil {
+		page, err := pages.Read(ctx, service.ReadRequest{
+			Since: request.Since, Until: request.Until, Filter: request.Filter, Limit: 1, Wait: keepAliveInterval, Consistency: service.ConsistencyFollower,
+		})
+		if pages.Release(); err != nil {
 			return err
 		}
 		if !request.MustRepeatSince(page) {
@@ -69,7 +75,7 @@ func (h *handler) runTail(ctx context.Context, pages *readbudget.Reader, request
 			return err
 		}
 	}
-	return pages.Tail(ctx, request.From, request.Filter, deliver)
+	return pages.Tail(ctx, request, deliver)
 }
 
 func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest, error) {
@@ -86,7 +92,7 @@ func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest
 
 func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page service.Page) error {
 	err := writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
-		if page.From == page.NextOffset {
+		if page.From == page.NextOffset && !page.IsUntilReached {
 			writer.buffer = append(writer.buffer, ": keep-alive\n\n"...)
 		}
 		nextOffset := page.From
@@ -97,7 +103,10 @@ func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page 
 		// This advances Last-Event-ID past the events that a filter skipped.
 		if nextOffset < page.NextOffset {
 			writer.buffer = appendMessagePrefix(append(writer.buffer, "event: position\n"...), page.NextOffset-1)
-			writer.buffer = append(appendIntegerField(writer.buffer, `{"next_offset":`, page.NextOffset), "}\n\n"...)
+			writer.buffer = appendPosition(writer.buffer, page.NextOffset)
+		}
+		if page.IsUntilReached {
+			writer.buffer = appendPosition(append(writer.buffer, "event: end\ndata: "...), page.NextOffset)
 		}
 		return err
 	})
@@ -109,4 +118,8 @@ func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page 
 
 func appendMessagePrefix(buffer []byte, offset event.Offset) []byte {
 	return append(appendIntegerField(buffer, "id: ", offset), "\ndata: "...)
+}
+
+func appendPosition(buffer []byte, nextOffset event.Offset) []byte {
+	return append(appendIntegerField(buffer, `{"next_offset":`, nextOffset), "}\n\n"...)
 }

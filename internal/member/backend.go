@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/topic"
@@ -20,7 +21,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.TopicRegistry = topic.NewRegistry(h.State)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
-	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, AdvanceLogTime: (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime}
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}

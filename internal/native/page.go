@@ -14,6 +14,8 @@ const maxPageBatchBytes = transport.MaxPayloadBytes - 64
 const (
 	flagLeaderRead = 1 << iota
 	flagFiltered
+	flagUntilReached
+	firstUnknownPageFlag
 )
 
 func getPageFlags(page *service.Page) (flags uint8) {
@@ -22,6 +24,9 @@ func getPageFlags(page *service.Page) (flags uint8) {
 	}
 	if page.Selection != nil {
 		flags |= flagFiltered
+	}
+	if page.IsUntilReached {
+		flags |= flagUntilReached
 	}
 	return flags
 }
@@ -33,7 +38,8 @@ func decodePage(decoder *wire.Decoder) service.Page {
 		EndOffset:  event.Offset(decoder.ReadUvarint()),
 	}
 	flags := decoder.ReadUint8()
-	if page.IsLeaderRead = flags&flagLeaderRead != 0; flags > flagLeaderRead|flagFiltered {
+	page.IsLeaderRead, page.IsUntilReached = flags&flagLeaderRead != 0, flags&flagUntilReached != 0
+	if flags >= firstUnknownPageFlag {
 		decoder.Failf("the page has unknown flags %#x", flags)
 	}
 	if flags&flagFiltered != 0 {

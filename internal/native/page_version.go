@@ -28,6 +28,7 @@ func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remai
 		readable.Batches, readable.NextOffset = page.Batches[:index], min(max(page.Batches[index].FirstOffset(), page.From), page.NextOffset)
 	}
 	prefix, _ = SplitPage(readable)
+	prefix.IsUntilReached = page.IsUntilReached && prefix.NextOffset == page.NextOffset
 	remainder = page
 	remainder.Batches, remainder.From = skipEmptyBatches(page.Batches[len(prefix.Batches):]), prefix.NextOffset
 	return prefix, remainder

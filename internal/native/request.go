@@ -20,8 +20,8 @@ import (
 //
 //	KindAppend  send time ms uvarint | event.Append | [chain.Link]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
-//	            wait ms uvarint | consistency u8 | min end offset uvarint | [event.Filter]
-//	KindTail    from uvarint | [event.Filter]
+//	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
+//	KindTail    from uvarint | see encodeReadConditions
 //	KindFind    request ID bytes
 //	KindAttest  attestation bytes
 //	KindTransfer  successor bytes
@@ -40,7 +40,7 @@ type Request struct {
 	// SendTime, unless 0, is from any monotonic clock of the client. It lets an overloaded member
 	// refuse an append that has been queued for too long.
 	SendTime clock.Instant
-	// Read must be normalized for KindRead. KindTail uses only Read.From and Read.Filter.
+	// Read must be normalized for KindRead. KindTail uses only From, Until and Filter.
 	Read service.ReadRequest
 	// RequestID is the subject of KindFind.
 	RequestID   string
@@ -64,7 +64,7 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encodeRead(&encoder, r.Read)
 	case KindTail:
 		encoder.PutUvarint(uint64(r.Read.From))
-		r.Read.Filter.Encode(&encoder)
+		encodeReadConditions(&encoder, r.Read)
 	case KindGetCursor, KindListCursors:
 		encoder.PutString(r.Cursor.Name)
 	case KindWriteCursor:
@@ -97,7 +97,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Read, err = decodeRead(decoder).Normalize()
 	case KindTail:
 		request.Read.From = event.Offset(decoder.ReadUvarint())
-		request.Read.Filter = event.DecodeFilter(decoder)
+		decodeReadConditions(decoder, &request.Read)
 		err = request.Read.Filter.Validate()
 	case KindGetCursor, KindListCursors:
 		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
@@ -153,27 +153,22 @@ func decodeSendTime(decoder *wire.Decoder) clock.Instant {
 
 func encodeRead(encoder *wire.Encoder, request service.ReadRequest) {
 	encoder.PutUvarint(uint64(request.From))
-	encoder.PutBool(!request.Since.IsZero())
-	if !request.Since.IsZero() {
-		encoder.PutUint64(uint64(request.Since.UnixNano()))
-	}
+	encodeOptionalTime(encoder, request.Since)
 	encoder.PutUvarint(uint64(request.Limit))
 	encodeDuration(encoder, request.Wait)
 	encoder.PutUint8(uint8(request.Consistency))
 	encoder.PutUvarint(uint64(request.MinEndOffset))
-	request.Filter.Encode(encoder)
+	encodeReadConditions(encoder, request)
 }
 
 func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
 	request.From = event.Offset(decoder.ReadUvarint())
-	if decoder.ReadBool() {
-		request.Since = event.Timestamp(decoder.ReadUint64()).Time()
-	}
+	request.Since = decodeOptionalTime(decoder)
 	request.Limit = int(min(decoder.ReadUvarint(), math.MaxInt32))
 	request.Wait = decodeDuration(decoder)
 	request.Consistency = service.Consistency(decoder.ReadUint8())
 	request.MinEndOffset = event.Offset(decoder.ReadUvarint())
-	request.Filter = event.DecodeFilter(decoder)
+	decodeReadConditions(decoder, &request)
 	return request
 }
 

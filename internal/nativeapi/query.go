@@ -42,7 +42,7 @@ type queryRunner struct {
 }
 
 func newQueryRunner(parent *connection) *queryRunner {
-	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: parent.conn.Abort}
+	client := &readbudget.Client{Budget: budget.ClientMemory, Support: parent.server.backend.ReadSupport, Evict: parent.conn.Abort}
 	runner := &queryRunner{connection: parent, pages: client.NewReader(parent.server.backend.Reader, pageFormat)}
 	runner.ctx, runner.cancel = context.WithCancel(parent.conn.Context())
 	runner.reads.SetLimit(1)
@@ -114,7 +114,7 @@ func (r *queryRunner) serveRead(request *native.Request) error {
 }
 
 func (r *queryRunner) serveTail(request *native.Request) error {
-	return r.pages.Tail(r.ctx, request.Read.From, request.Read.Filter, func(remainder service.Page) error {
+	return r.pages.Tail(r.ctx, request.Read, func(remainder service.Page) error {
 		for {
 			var page service.Page
 			page, remainder = native.SplitPageForVersion(remainder, r.conn.Version())

@@ -3,11 +3,19 @@ package readbudget
 import (
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
-// minSharedBytes is the size from which memory is charged once for all its readers. Below it, the
-// lookups would make each page hold the budget's mutex for too long.
-const minSharedBytes = 32 << 10
+const (
+	// A stored batch of minSharedBytes is charged once for all its readers, and so is a decoding of
+	// minSharedDecodingBytes. Below that, the lookups would make a replay's page hold the budget's mutex for too long.
+	minSharedBytes, minSharedDecodingBytes = 32 << 10, 4 << 10
+	// minLiveDecodingBytes replaces the latter near the end of the log, where pages are short and readers many.
+	// It excludes uncompressed batches of a few events, which take less time to parse than to look up.
+	minLiveDecodingBytes = 256
+	// blockOverheadBytes is the bookkeeping of one shared decoding.
+	blockOverheadBytes = 384
+)
 
 // charge is the memory that one page occupies.
 type charge struct {
@@ -35,28 +43,30 @@ func (c *charge) addStoredBatches(batches []event.Batch) {
 	}
 }
 
-// addPayloads identifies a batch by its tip, because all its copies have the same payloads.
-func (c *charge) addPayloads(batches []event.Batch) {
-	for _, batch := range batches {
-		switch length := batch.UncompressedLength(); {
-		case batch.Codec() == event.CodecNone:
-		case length < minSharedBytes:
-			c.privateBytes += length
-		default:
-			c.blocks = append(c.blocks, &budget.Block{Key: batch.Tip(), Size: length, Value: new(event.SharedPayloads)})
+// addDecodings identifies a batch by its tip, because all its copies have the same decoding.
+func (c *charge) addDecodings(page *service.Page) {
+	retention, minBytes := budget.RetentionReplay, minSharedDecodingBytes
+	if page.From+maxLiveLagEvents >= page.EndOffset {
+		retention, minBytes = budget.RetentionLive, minLiveDecodingBytes
+	}
+	for _, batch := range page.Batches {
+		if size := batch.CountDecodingBytes(); size < minBytes {
+			c.privateBytes += size
+		} else {
+			c.blocks = append(c.blocks, &budget.Block{Key: batch.Tip(), Size: size + blockOverheadBytes, Value: new(event.SharedDecoding), Retention: retention})
 		}
 	}
 }
 
-// getSharedPayloads may be called once the charge is reserved.
-func (c *charge) getSharedPayloads() (shared map[event.Index]*event.SharedPayloads) {
+// getDecodings may be called once the charge is reserved.
+func (c *charge) getDecodings() (decodings map[event.Index]*event.SharedDecoding) {
 	for _, block := range c.blocks {
-		if tip, isPayloads := block.Key.(event.Tip); isPayloads {
-			if shared == nil {
-				shared = make(map[event.Index]*event.SharedPayloads)
+		if tip, isDecoding := block.Key.(event.Tip); isDecoding {
+			if decodings == nil {
+				decodings = make(map[event.Index]*event.SharedDecoding, len(c.blocks))
 			}
-			shared[tip.Index] = block.Value.(*event.SharedPayloads)
+			decodings[tip.Index] = block.Value.(*event.SharedDecoding)
 		}
 	}
-	return shared
+	return decodings
 }

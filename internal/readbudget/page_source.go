@@ -30,7 +30,7 @@ func (s *pageSource) decodesEvents() bool { return s.isFiltered || s.owner.forma
 func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) bool {
 	var required charge
 	if required.addStoredBatches(heldBatches); s.decodesEvents() {
-		required.addPayloads(page.Batches)
+		required.addDecodings(page)
 	}
 	eventBytes := page.CountUncompressedBytes()
 	if s.isFiltered {
@@ -45,7 +45,7 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 	if page.NextOffset >= page.EndOffset {
 		s.owner.client.hasReachedEnd.Store(true)
 	}
-	page.SharedPayloads = required.getSharedPayloads()
+	page.Decodings = required.getDecodings()
 	return true
 }
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/readfilter"
 	"github.com/quorlog/quorlog/internal/service"
@@ -35,6 +34,8 @@ const (
 // Client is what the reads of one connection have in common. It is safe for concurrent use.
 type Client struct {
 	Budget *budget.Budget
+	// Support may be nil.
+	Support *service.ReadSupport
 	// Evict closes the connection without blocking.
 	Evict     func()
 	sentBytes atomic.Int64
@@ -66,8 +67,7 @@ func (c *Client) NewReader(log service.Reader, format Format) *Reader {
 // Read is readfilter.Read. The page is charged until Release or the next call. Read returns
 // budget.ErrMemoryExhausted if ctx ends while it waits for memory.
 func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
-	source := &pageSource{Reader: r.log, owner: r, isFiltered: !request.Filter.IsZero()}
-	page, err := readfilter.Read(ctx, source, request)
+	page, err := readfilter.Read(ctx, r.newPageSource(request), request)
 	if err != nil {
 		r.Release()
 	} else if page.Selection != nil {
@@ -78,9 +78,13 @@ func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service
 }
 
 // Tail is readfilter.Tail. A page is charged until deliver returns.
-func (r *Reader) Tail(ctx context.Context, from event.Offset, filter event.Filter, deliver func(service.Page) error) error {
+func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver func(service.Page) error) error {
 	defer r.Release()
-	return readfilter.Tail(ctx, &pageSource{Reader: r.log, owner: r, isFiltered: !filter.IsZero()}, from, filter, deliver)
+	return readfilter.Tail(ctx, r.newPageSource(request), request, deliver)
+}
+
+func (r *Reader) newPageSource(request service.ReadRequest) *pageSource {
+	return &pageSource{Reader: readfilter.NewSource(r.log, r.client.Support, request), owner: r, isFiltered: !request.Filter.IsZero()}
 }
 
 // ReserveBytes replaces the charge for a page with byteCount, for an API that has copied the page.

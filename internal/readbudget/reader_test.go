@@ -69,7 +69,7 @@ func (f *fixture) startStalledTails(count int) *atomic.Int32 {
 	for i := range count {
 		ctx, reader := f.newReader()
 		go func() {
-			_ = reader.Tail(ctx, event.Offset(i)%f.endOffset, event.Filter{}, func(page service.Page) error {
+			_ = reader.Tail(ctx, service.ReadRequest{From: event.Offset(i) % f.endOffset}, func(page service.Page) error {
 				if page.From < page.NextOffset {
 					holderCount.Add(1)
 					<-ctx.Done()
@@ -86,7 +86,7 @@ func (f *fixture) startStalledTails(count int) *atomic.Int32 {
 // replayLog checks that a tail delivers each offset once. It returns the longest time between pages.
 func (f *fixture) replayLog(ctx context.Context, reader *Reader, filter event.Filter) (maxGap time.Duration) {
 	next, deliveryTime := event.Offset(0), time.Now()
-	err := reader.Tail(ctx, 0, filter, func(page service.Page) error {
+	err := reader.Tail(ctx, service.ReadRequest{Filter: filter}, func(page service.Page) error {
 		maxGap, deliveryTime = max(maxGap, time.Since(deliveryTime)), time.Now()
 		for view, err := range page.IterateViews() {
 			if err != nil || view.Offset != next || len(view.Data) != eventBytes {

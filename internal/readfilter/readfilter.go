@@ -1,4 +1,4 @@
-// Package readfilter applies an event.Filter to the reads and tails of a service.Reader.
+// Package readfilter applies an event.Filter and an end time to the reads and tails of a service.Reader.
 package readfilter
 
 import (
@@ -9,22 +9,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// maxScanBytes and maxScanDuration bound one read's work, in uncompressed batches and in
-	// time beyond its wait. The reader continues from the position that it reached.
-	maxScanBytes    = 32 << 20
-	maxScanDuration = 500 * time.Millisecond
-	// maxSelectionBytes ends a page. Its last event may exceed it.
-	maxSelectionBytes = 1 << 20
-	// scanGrowthFactor multiplies the event limit from each underlying read to the next, so that
-	// a read of one matching event stays small.
-	scanGrowthFactor = 8
-	// positionInterval is the least time between a tail's pages without events.
-	positionInterval = 250 * time.Millisecond
-)
-
 // Read is reader.Read that honours request.Filter. request.Limit counts matching events, and
-// request.Wait applies to the first of them.
+// request.Wait applies to the first of them. reader is, or wraps, the result of NewSource.
 func Read(ctx context.Context, reader service.Reader, request service.ReadRequest) (service.Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
 	source, err := reader.Read(ctx, request)
@@ -32,7 +18,7 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 		return source, err
 	}
 	builder := newPageBuilder(source, request.Filter, request.Limit)
-	for source.From < source.NextOffset {
+	for {
 		if err := builder.scanPage(source); err != nil {
 			return service.Page{}, err
 		}
@@ -43,7 +29,7 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 		if builder.matchCount == 0 {
 			next.Wait = max(time.Until(waitEnd), 0)
 		}
-		isAtEnd := builder.NextOffset >= builder.EndOffset && next.Wait == 0
+		isAtEnd := source.From == source.NextOffset || builder.IsUntilReached || builder.NextOffset >= builder.EndOffset && next.Wait == 0
 		if isAtEnd || builder.isFull() || builder.scannedBytes >= maxScanBytes || time.Since(waitEnd) >= maxScanDuration {
 			break
 		}
@@ -56,9 +42,10 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 	return builder.Page, nil
 }
 
-// Tail is reader.Tail with only the events that match filter. While none does, it delivers
-// pages without events whose NextOffset advances.
-func Tail(ctx context.Context, reader service.Reader, from event.Offset, filter event.Filter, deliver func(service.Page) error) error {
+// Tail is reader.Tail with only the events that match request.Filter. While none does, it delivers
+// pages without events whose NextOffset advances. It returns nil only at request.Until.
+func Tail(ctx context.Context, reader service.Reader, request service.ReadRequest, deliver func(service.Page) error) error {
+	from, filter := request.From, request.Filter
 	if filter.IsZero() {
 		return reader.Tail(ctx, from, deliver)
 	}
@@ -86,9 +73,12 @@ func Tail(ctx context.Context, reader service.Reader, from event.Offset, filter 
 // BoundSelectionBytes returns an upper bound on the length of a selection that has at most
 // previousBytes, after events of source are added to it.
 func BoundSelectionBytes(previousBytes int, source service.Page) int {
-	// Each selected event repeats its offset, its timestamp and its request ID.
-	const maxPrefixBytes = 20 + event.MaxRequestIDBytes
-	addedBytes := source.CountUncompressedBytes() + int(source.NextOffset-source.From)*maxPrefixBytes
+	// Each selected event repeats its offset, timestamp, request ID, topic, partition and writer.
+	const maxPrefixBytes = 32 + event.MaxRequestIDBytes + event.MaxTopicBytes + event.MaxWriterBytes
+	addedBytes := source.CountUncompressedBytes()
+	for _, batch := range source.Batches {
+		addedBytes += batch.EventCount() * maxPrefixBytes
+	}
 	return min(previousBytes+addedBytes, maxSelectionBytes+maxPrefixBytes+event.MaxEventBytes)
 }
 
@@ -111,17 +101,18 @@ func (b *pageBuilder) isFull() bool {
 // scanPage advances NextOffset to the end of source, or until the page is full.
 func (b *pageBuilder) scanPage(source service.Page) error {
 	b.EndOffset = max(b.EndOffset, source.EndOffset)
-	for record, err := range source.IterateViews() {
+	b.NextOffset = source.NextOffset
+	for record, err := range source.IterateMatches(b.filter) {
 		if err != nil {
 			return err
 		}
-		if b.NextOffset++; b.filter.Matches(record) {
-			b.Selection.Add(record)
-			if b.matchCount++; b.isFull() {
-				break
-			}
+		b.Selection.Add(record)
+		if b.matchCount++; b.isFull() {
+			b.NextOffset = record.Offset + 1
+			break
 		}
 	}
+	b.IsUntilReached = source.IsUntilReached && b.NextOffset == source.NextOffset
 	for _, batch := range source.Batches {
 		if b.scannedBytes += batch.UncompressedLength(); batch.EventCount() > 0 {
 			b.Selection.Tip = batch.Tip()

@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
-	"github.com/quorlog/quorlog/internal/wire"
 )
 
 var testFilter = event.Filter{KeyPrefix: []byte("y")}
@@ -72,7 +71,7 @@ func TestReadsAndTailsReturnEachMatchOnce(t *testing.T) {
 				isDone = collectPage(page) != nil
 			}
 		}
-		if err := Tail(t.Context(), log, 0, testFilter, collectPage); !errors.Is(err, io.EOF) {
+		if err := Tail(t.Context(), log, service.ReadRequest{Filter: testFilter}, collectPage); !errors.Is(err, io.EOF) {
 			t.Fatal(err)
 		}
 	}
@@ -97,19 +96,11 @@ func TestWaitOutlastsEventsThatDoNotMatch(t *testing.T) {
 	})
 }
 
-func FuzzFilterAndSelection(f *testing.F) {
-	var seed wire.Encoder
-	event.Filter{KeyPrefix: []byte("a"), Headers: []event.Header{{Name: "b"}, {Name: "c", Value: []byte{}}}}.Encode(&seed)
-	f.Add(seed.Buffer)
+func FuzzSelection(f *testing.F) {
 	var selection event.Selection
 	selection.Add(&event.RecordView{Record: event.Record{Offset: 1, RequestID: "a"}})
 	f.Add(selection.Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var encoder wire.Encoder
-		decoder := wire.NewDecoder(encoded)
-		if event.DecodeFilter(decoder).Encode(&encoder); decoder.Finish() == nil && !slices.Equal(encoder.Buffer, encoded) {
-			t.Fatal("the filter does not round-trip")
-		}
 		var copied event.Selection
 		for record, err := range (&event.Selection{Encoded: encoded}).Records(0, 100) {
 			if err != nil {

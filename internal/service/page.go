@@ -11,7 +11,8 @@ const decodeBytes = 2 << 20
 
 // Page holds the committed events with offsets in [From, NextOffset).
 type Page struct {
-	// Batches are consecutive and cover the page. The first and last may hold other events too.
+	// Batches are consecutive and cover the page. They may hold other events too. Below a filter
+	// by key, those without that key may be omitted.
 	Batches []event.Batch
 	// Selection replaces Batches in a filtered page, and is otherwise nil.
 	Selection  *event.Selection
@@ -19,10 +20,14 @@ type Page struct {
 	NextOffset event.Offset
 	// EndOffset is the exclusive end of the committed log as the member knows it.
 	EndOffset event.Offset
+	// EndTimestamp is at most the timestamp of any event at or after EndOffset. It is not sent to clients.
+	EndTimestamp event.Timestamp
+	// IsUntilReached is true if no event at or after NextOffset is, or will be, before the request's Until.
+	IsUntilReached bool
 	// IsLeaderRead is true when the read had ConsistencyLeader.
 	IsLeaderRead bool
-	// SharedPayloads may name batches whose decompression IterateViews shares with other readers.
-	SharedPayloads map[event.Index]*event.SharedPayloads
+	// Decodings may name batches whose decoding is shared with other readers.
+	Decodings map[event.Index]*event.SharedDecoding
 }
 
 // CountBytes returns the total size of the page's batches, or of its selection.
@@ -54,6 +59,7 @@ func (p Page) Split(batchCount int) (prefix, remainder Page) {
 	if remainder.Batches, remainder.From = nil, p.NextOffset; batchCount < len(p.Batches) {
 		boundary := min(max(p.Batches[batchCount].FirstOffset(), p.From), p.NextOffset)
 		prefix.Batches, prefix.NextOffset = p.Batches[:batchCount], boundary
+		prefix.IsUntilReached = p.IsUntilReached && boundary == p.NextOffset
 		remainder.Batches, remainder.From = p.Batches[batchCount:], boundary
 	}
 	return prefix, remainder
@@ -68,11 +74,16 @@ func (p Page) IterateViews() iter.Seq2[*event.RecordView, error] {
 	if p.Selection != nil {
 		return p.Selection.IterateViews(p.From, p.NextOffset)
 	}
+	return p.IterateMatches(event.Filter{})
+}
+
+// IterateMatches is IterateViews for the events that match filter. The page must not have a Selection.
+func (p Page) IterateMatches(filter event.Filter) iter.Seq2[*event.RecordView, error] {
 	return func(yield func(*event.RecordView, error) bool) {
 		for remaining := p.Batches; len(remaining) > 0; {
 			group := event.LimitUncompressedBytes(remaining, decodeBytes)
 			remaining = remaining[len(group):]
-			for view, err := range event.IterateViews(group, p.From, p.NextOffset, p.SharedPayloads) {
+			for view, err := range (event.Scan{Batches: group, From: p.From, End: p.NextOffset, Filter: filter, Decodings: p.Decodings}).IterateViews() {
 				if !yield(view, err) || err != nil {
 					return
 				}

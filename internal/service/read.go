@@ -26,6 +26,8 @@ type ReadRequest struct {
 	From event.Offset
 	// Since, unless zero, replaces From with the first offset whose timestamp is not before it.
 	Since time.Time
+	// Until, unless zero, ends the read before the first event whose timestamp is not before it.
+	Until time.Time
 	// Limit is the maximum event count, at least 1. A page is also bounded in bytes.
 	Limit int
 	// Wait is how long to wait for the first event before returning an empty page.
@@ -33,11 +35,13 @@ type ReadRequest struct {
 	Consistency Consistency
 	// MinEndOffset delays the answer until the member's committed log reaches it.
 	MinEndOffset event.Offset
-	// Filter selects events on the server. Package readfilter applies it; a Reader ignores it.
+	// Filter selects events on the server. Package readfilter applies it and Until; a Reader ignores both.
 	Filter event.Filter
+	// OmitsEvents permits a Reader to return only From and the end of the log. Clients cannot send it.
+	OmitsEvents bool
 }
 
-// Normalize validates a user's request, and brings Limit and Since into the ranges that a
+// Normalize validates a user's request, and brings Limit, Since and Until into the ranges that a
 // Reader accepts. Its errors are *problem.Error.
 func (r ReadRequest) Normalize() (ReadRequest, error) {
 	switch {
@@ -47,16 +51,23 @@ func (r ReadRequest) Normalize() (ReadRequest, error) {
 		return r, problem.Errorf(problem.InvalidRequest, "wait is %s; use 0s to %s", r.Wait, MaxWait)
 	case r.Consistency > ConsistencyFollower:
 		return r, problem.Errorf(problem.InvalidRequest, "consistency is %d; use default (0), leader (1) or follower (2)", r.Consistency)
+	case !r.Until.IsZero() && r.Until.Before(r.Since):
+		return r, problem.Errorf(problem.InvalidRequest, "until is %s, before since at %s; swap them",
+			r.Until.UTC().Format(time.RFC3339Nano), r.Since.UTC().Format(time.RFC3339Nano))
 	}
-	r.Limit = min(r.Limit, MaxPageEvents)
-	// Outside this range UnixNano overflows, and a time in the year 9999 would select old events.
-	earliest, latest := time.Unix(0, 0).UTC(), time.Unix(0, math.MaxInt64).UTC()
-	if r.Since.After(latest) {
-		r.Since = latest
-	} else if !r.Since.IsZero() && r.Since.Before(earliest) {
-		r.Since = earliest
-	}
+	r.Limit, r.Since, r.Until = min(r.Limit, MaxPageEvents), clampTime(r.Since), clampTime(r.Until)
 	return r, r.Filter.Validate()
+}
+
+// clampTime keeps UnixNano from overflowing, with which a time in the year 9999 would select old events.
+func clampTime(value time.Time) time.Time {
+	earliest, latest := time.Unix(0, 0).UTC(), time.Unix(0, math.MaxInt64).UTC()
+	if value.After(latest) {
+		return latest
+	} else if !value.IsZero() && value.Before(earliest) {
+		return earliest
+	}
+	return value
 }
 
 // sinceClockTolerance is how far the clock that a Since was read from may be ahead.
@@ -75,5 +86,5 @@ func (r ReadRequest) CheckSince(now time.Time) error {
 // MustRepeatSince reports whether page, the answer to r, found no event at or after Since. Events
 // before Since may then still commit at page.NextOffset.
 func (r ReadRequest) MustRepeatSince(page Page) bool {
-	return !r.Since.IsZero() && page.NextOffset == page.From
+	return !r.Since.IsZero() && page.NextOffset == page.From && !page.IsUntilReached
 }

@@ -138,7 +138,8 @@ func (l *Log) getPage(request service.ReadRequest) (service.Page, <-chan struct{
 			request.From = l.batches[index].FirstOffset()
 		}
 	}
-	page := service.Page{From: request.From, NextOffset: request.From, EndOffset: l.tip.EndOffset, IsLeaderRead: request.Consistency != service.ConsistencyFollower}
+	page := service.Page{From: request.From, NextOffset: request.From, EndOffset: l.tip.EndOffset, EndTimestamp: l.tip.Timestamp}
+	page.IsLeaderRead = request.Consistency != service.ConsistencyFollower
 	first := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].EndOffset() > request.From })
 	end, byteCount := request.From+event.Offset(request.Limit), 0
 	for _, batch := range l.batches[first:] {

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+)
+
+// parseReadConditions returns a request with the Filter, Since and Until of the flags of `read` or `tail`.
+func parseReadConditions(flags *pflag.FlagSet) (request client.ReadRequest, err error) {
+	request.Filter, err = event.ParseFilter(func(name string) []string { return listFlagValues(flags.Lookup(strings.ReplaceAll(name, "_", "-"))) })
+	if err == nil {
+		request.Since, err = parseTimeFlag(flags.Lookup("since"))
+	}
+	if err == nil {
+		request.Until, err = parseTimeFlag(flags.Lookup("until"))
+	}
+	return request, err
+}
+
+// listFlagValues returns nothing for a flag that the user did not set.
+func listFlagValues(flag *pflag.Flag) []string {
+	if repeated, isRepeatable := flag.Value.(pflag.SliceValue); isRepeatable {
+		return repeated.GetSlice()
+	}
+	if !flag.Changed {
+		return nil
+	}
+	return []string{flag.Value.String()}
+}
+
+// parseTimeFlag returns the zero time for a flag that the user did not set.
+func parseTimeFlag(flag *pflag.Flag) (time.Time, error) {
+	if !flag.Changed {
+		return time.Time{}, nil
+	}
+	parsed, err := parseStartTime(flag.Value.String())
+	if err != nil {
+		return parsed, fmt.Errorf("--%s is %q; use an RFC 3339 time such as 2027-01-31T08:00:00Z", flag.Name, flag.Value)
+	}
+	return parsed, nil
+}
