@@ -11,7 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// ErrVersionConflict means that another client has changed the cursor.
+// ErrVersionConflict means that another client has changed the cursor, or that a topic has another partition count.
 var ErrVersionConflict error = problem.VersionConflict
 
 type (

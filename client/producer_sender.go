@@ -108,6 +108,7 @@ func (p *Producer) sendWaitingAppends() {
 				p.client.sessions.reportError(current, err)
 				p.recordResult(sent, reply.Receipt, err, true)
 			})
+			p.client.sessions.reportError(current, err)
 		}
 		if err != nil {
 			p.recordResult(sent, Receipt{}, err, false)

@@ -111,6 +111,9 @@ func (s *session) queueLocked(request *native.Request) error {
 	if s.failure != nil {
 		return s.failure
 	}
+	if err := s.checkTopicSupport(request); err != nil {
+		return err
+	}
 	s.lastID++
 	request.ID = s.lastID
 	payload := request.Encode(s.buffer[:0])

@@ -10,14 +10,14 @@ type (
 	Offset = event.Offset
 	// Timestamp is nanoseconds since the Unix epoch. Its Time method returns a time.Time.
 	Timestamp = event.Timestamp
-	// Event is what a producer stores: Data, and an optional Key, Headers and ProducerTime.
+	// Event is what a producer stores: Data, and an optional Key, Topic, Headers, ProducerTime and ProducerPartition.
 	// Nil Data is stored as empty; IsDataNull makes it a tombstone. A nil Key is none.
 	Event = event.Event
 	// ProducerTime is the time that a producer states for an event. The zero value is none.
 	ProducerTime = event.ProducerTime
 	// Header is a Name and a Value, which is null if it is empty and IsValueNull is set. Names may repeat.
 	Header = event.Header
-	// Record is a committed Event with its Offset, RequestID and Timestamp.
+	// Record is a committed Event with its Offset, RequestID, Timestamp and Writer, which is the name of the token that appended it.
 	Record = event.Record
 	// Receipt locates a committed append by its first Offset and its event Count. Duplicate is
 	// true if an earlier attempt stored it, which may be an attempt of the same call.

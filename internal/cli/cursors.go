@@ -44,14 +44,17 @@ func newCursorCommand(usage, summary string, checkArguments cobra.PositionalArgs
 	command := &cobra.Command{Use: usage, Short: summary}
 	connection := addConnectionFlags(command)
 	command.Flags().Var(&connection.clusterID, "cluster-id", "fail on any other cluster; a restored cluster needs it for an OFFSET beyond the end of its archive")
-	command.Args = func(_ *cobra.Command, arguments []string) error {
+	command.Args, command.RunE = addUsageToError(checkArguments), connection.bindVoterClient(action)
+	return command
+}
+
+func addUsageToError(checkArguments cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
 		if err := checkArguments(command, arguments); err != nil {
 			return fmt.Errorf("%w; use `%s`", err, command.UseLine())
 		}
 		return nil
 	}
-	command.RunE = connection.bindVoterClient(action)
-	return command
 }
 
 func setCursor(command *cobra.Command, cluster *client.Client, arguments []string) error {

@@ -17,20 +17,21 @@ type DirectoryEntry struct {
 	payloadLength int
 }
 
-func appendDirectory(buffer []byte, writerRunsLength int, appends []Append) []byte {
+func appendDirectory(buffer, topicList []byte, writerRunsLength int, appends []Append) []byte {
 	encoder := wire.Encoder{Buffer: buffer}
-	if writerRunsLength > 0 {
-		encodeDirectoryEntry(&encoder, "", 0, writerRunsLength, 0)
+	if len(topicList) > 0 || writerRunsLength > 0 {
+		encoder.PutBytes(topicList)
+		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
 	}
 	for i := range appends {
 		request := &appends[i]
-		encodeDirectoryEntry(&encoder, request.RequestID, request.EventCount, len(request.Payload), request.HashContent())
+		encoder.PutString(request.RequestID)
+		finishDirectoryEntry(&encoder, request.EventCount, len(request.Payload), request.HashContent())
 	}
 	return encoder.Buffer
 }
 
-func encodeDirectoryEntry(encoder *wire.Encoder, requestID string, eventCount, payloadLength int, hash ContentHash) {
-	encoder.PutString(requestID)
+func finishDirectoryEntry(encoder *wire.Encoder, eventCount, payloadLength int, hash ContentHash) {
 	encoder.PutUvarint(uint64(eventCount))
 	encoder.PutUvarint(uint64(payloadLength))
 	encoder.PutUint64(uint64(hash))
@@ -47,14 +48,6 @@ func decodeDirectoryEntry(decoder *wire.Decoder, offset Offset) DirectoryEntry {
 }
 
 func (b Batch) getDirectoryEnd() int { return BatchHeaderBytes + b.readUint32(directoryLengthField) }
-
-// getWriterRunsLength returns the byte count that precedes the first append's payload; see appendWriterRuns.
-func (b Batch) getWriterRunsLength() int {
-	if first := decodeDirectoryEntry(wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()]), 0); first.EventCount == 0 {
-		return first.payloadLength
-	}
-	return 0
-}
 
 // Directory iterates over the batch's appends in log order, without decoding events.
 func (b Batch) Directory() iter.Seq[DirectoryEntry] {

@@ -81,7 +81,7 @@ type decodedBatch struct {
 func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(*RecordView, error) bool) bool {
 	next, end := max(from, b.FirstOffset()), min(end, b.EndOffset())
 	payloads := wire.NewDecoder(b.payloads)
-	writers := writerReader{runs: *wire.NewDecoder(payloads.ReadRaw(b.getWriterRunsLength()))}
+	writers := writerReader{runs: *wire.NewDecoder(payloads.ReadRaw(b.getExtension().payloadLength))}
 	for entry := range b.Directory() {
 		if next >= end {
 			break

@@ -36,6 +36,8 @@ var routes = map[string]*route{
 		put:    endpoint{(*handler).serveCursorWrite, []string{"if_version", "cluster_id"}},
 		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
 	},
+	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
+	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
@@ -55,7 +57,7 @@ var routes = map[string]*route{
 }
 
 func findRoute(path string) *route {
-	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
 		if strings.HasPrefix(path, prefix) {
 			return routes[prefix]
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const testDirectory = "/data/index"
@@ -54,6 +55,9 @@ func (v *fakeVoter) startPipeline() {
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
 	config.GroupReplies = func(deliver func()) { deliver() }
 	config.SelectTimestamp = func(_ clock.Instant, logTime event.Timestamp) event.Timestamp { return logTime + 1 }
+	if config.GetFeatureLevel == nil {
+		config.GetFeatureLevel = getMaxFeatureLevel
+	}
 	config.Scheduler = new(background.Scheduler)
 	config.Logger = slog.New(slog.DiscardHandler)
 	pipeline, err := New(config)
@@ -68,6 +72,8 @@ func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) 
 	t.Cleanup(stop)
 	return pipeline, stop
 }
+
+func getMaxFeatureLevel() wire.FeatureLevel { return wire.MaxFeatureLevel }
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

@@ -25,7 +25,7 @@ func measureAppendCall(pipeline *Pipeline, index int) time.Duration {
 func TestAppendBlocksOnlyWhileTheInboxHasABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Without Run, nothing takes requests from the inbox.
-		pipeline, err := New(Config{FS: vfs.NewMemory(), IndexDirectory: testDirectory})
+		pipeline, err := New(Config{FS: vfs.NewMemory(), IndexDirectory: testDirectory, GetFeatureLevel: getMaxFeatureLevel})
 		requireNoError(t, err)
 		defer pipeline.index.Close()
 		pipeline.ApplyControl(node.Control{Kind: node.ControlLead})

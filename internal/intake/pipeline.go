@@ -8,6 +8,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -28,6 +29,7 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Distances between the log and the index, for IsIndexCurrent.
@@ -66,6 +68,8 @@ type Config struct {
 	Scheduler *background.Scheduler
 	// Codec compresses the batches that this voter builds.
 	Codec event.Codec
+	// GetFeatureLevel returns the highest committed level. It must not block.
+	GetFeatureLevel func() wire.FeatureLevel
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
@@ -158,7 +162,7 @@ func (p *Pipeline) Append(request event.Append, deadline time.Time, callback ser
 
 // AppendLinked implements chain.Appender.
 func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	if err := p.inbox.checkAdmission(link); err != nil {
+	if err := cmp.Or(p.inbox.checkAdmission(link), p.applyFeatureLevel(&request)); err != nil {
 		callback(event.Receipt{}, err)
 		return
 	}

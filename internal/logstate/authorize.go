@@ -3,6 +3,7 @@ package logstate
 import (
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -14,7 +15,9 @@ func AuthorizeCall(role service.Role, request []byte) error {
 	if role == "" || role == service.RoleVoter || operation != operationWrite {
 		return nil
 	}
-	if !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) {
+	// Members cache topics for ever, so none may change or delete one.
+	isTopicCreation := strings.HasPrefix(record.Key, TopicPrefix) && record.Condition == event.StateCondition{Key: record.Key}
+	if !isTopicCreation && !strings.HasPrefix(record.Key, CursorPrefix) && !strings.HasPrefix(record.Key, KafkaPrefix) {
 		return problem.Errorf(problem.Forbidden, "only a voter may write the key %.100q, and the caller is a %s", record.Key, role)
 	}
 	return nil

@@ -82,6 +82,7 @@ func (m *Machine) Apply(batch event.Batch) error {
 		return err
 	}
 	m.tip, m.featureLevel = batch.Tip(), max(m.featureLevel, batch.FeatureLevel())
+	m.registerTopics(batch)
 	for _, record := range records {
 		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
 			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.tip.Index})

@@ -44,6 +44,18 @@ const (
 	KindWriteCursor                              // KindDocument: service.Cursor
 )
 
+// The requests about topics, from wire version 2.
+const (
+	KindCreateTopic transport.Kind = iota + 24 // KindDocument: service.Topic
+	KindGetTopic                               // KindDocument: service.Topic
+	KindListTopics                             // KindDocument: []service.Topic
+)
+
+// IsTopicRequest reports whether kind is one of those.
+func IsTopicRequest(kind transport.Kind) bool {
+	return KindCreateTopic <= kind && kind <= KindListTopics
+}
+
 // The kinds of reply. Any request may be answered with KindProblem.
 const (
 	KindReceipt transport.Kind = iota + 64

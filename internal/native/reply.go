@@ -46,7 +46,7 @@ func (r *Reply) Answers(requestKind transport.Kind) bool {
 		return requestKind == KindRead || requestKind == KindTail
 	case KindDocument:
 		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
-			requestKind >= KindTicket && requestKind <= KindWriteCursor ||
+			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
 			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
 	case KindDone:
 		return requestKind == KindAttest || requestKind == KindPing

@@ -27,6 +27,7 @@ import (
 //	KindTransfer  successor bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
 //	KindWriteCursor  see encodeCursorWrite
+//	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
 //	other kinds have an empty body
 type Request struct {
 	Kind transport.Kind
@@ -46,7 +47,9 @@ type Request struct {
 	RequestID   string
 	Attestation service.Attestation
 	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor and KindListCursors.
-	Cursor    *service.CursorWrite
+	Cursor *service.CursorWrite
+	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
+	Topic     *service.Topic
 	Successor string
 }
 
@@ -69,6 +72,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutString(r.Cursor.Name)
 	case KindWriteCursor:
 		encodeCursorWrite(&encoder, r.Cursor)
+	case KindCreateTopic, KindGetTopic:
+		encoder.PutString(r.Topic.Name)
+		encoder.PutUvarint(uint64(r.Topic.PartitionCount))
 	case KindFind:
 		encoder.PutString(r.RequestID)
 	case KindTransfer:
@@ -103,6 +109,8 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
 	case KindWriteCursor:
 		request.Cursor = decodeCursorWrite(decoder)
+	case KindCreateTopic, KindGetTopic:
+		request.Topic = &service.Topic{Name: decoder.ReadString(), PartitionCount: int(min(decoder.ReadUvarint(), math.MaxInt32))}
 	case KindFind:
 		request.RequestID = decoder.ReadString()
 		err = event.ValidateRequestID("request ID", request.RequestID)
@@ -114,7 +122,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
 				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
 		}
-	case KindTicket, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
+	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
 	default:
 		decoder.Failf("frame kind %d is not a request", frame.Kind)
 	}

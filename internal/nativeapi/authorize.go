@@ -18,6 +18,8 @@ var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
 	native.KindGetCursor:      auth.ScopeRead,
 	native.KindListCursors:    auth.ScopeRead,
 	native.KindWriteCursor:    auth.ScopeRead,
+	native.KindGetTopic:       auth.ScopeAny,
+	native.KindListTopics:     auth.ScopeAny,
 	native.KindFind:           auth.ScopeAny,
 	native.KindStatus:         auth.ScopeAny,
 	native.KindMembers:        auth.ScopeAny,

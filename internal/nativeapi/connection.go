@@ -79,6 +79,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case native.KindAppend:
 		c.startAppend(request.ID, request.Append, request.Link, arrivalTime.Add(request.Timeout))
 	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer,
+		native.KindCreateTopic, native.KindGetTopic, native.KindListTopics,
 		native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
 		if c.queries == nil {
 			c.queries = newQueryRunner(c)

@@ -62,6 +62,8 @@ func (r *queryRunner) startQuery(request native.Request) {
 		serve = r.serveTransfer
 	case native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
+	case native.KindCreateTopic, native.KindGetTopic, native.KindListTopics:
+		group, serve = &r.finds, r.serveTopicRequest
 	case native.KindFind:
 		group, serve = &r.finds, r.serveFind
 	}

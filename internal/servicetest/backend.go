@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/topic"
@@ -46,7 +45,7 @@ func (l *Log) NewBackend() service.Backend {
 		Status:  service.Status{Name: "gateway-1", Role: service.RoleGateway, State: service.StateServing, HasQuorum: true, IsReady: true, WaitingFor: []string{}},
 		Members: []service.Member{},
 	}
-	topics := topic.NewRegistry(NewState(logstate.MaxTopicKeys))
+	topics := topic.NewRegistry(l.topics, l)
 	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -35,13 +36,14 @@ type Log struct {
 	batches  []event.Batch
 	tip      event.Tip
 	requests map[string]storedRequest
+	topics   *State
 	// extended is notified on each commit.
 	extended notify.Broadcast
 }
 
 // NewLog returns an empty Log.
 func NewLog() *Log {
-	return &Log{PageBytes: 1 << 20, requests: make(map[string]storedRequest)}
+	return &Log{PageBytes: 1 << 20, requests: make(map[string]storedRequest), topics: NewState(logstate.MaxTopicKeys)}
 }
 
 // Append implements service.Appender.
@@ -80,8 +82,20 @@ func (l *Log) commitLocked(appends []event.Append) {
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
 	}
+	for name := range batch.IterateTopics {
+		key, created := logstate.TopicPrefix+name, service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
+		// The write fails if the topic exists.
+		_, _ = l.topics.WriteState(context.Background(), service.StateWrite{Key: key, Value: logstate.EncodeTopic(created), Condition: event.StateCondition{Key: key}})
+	}
 	l.batches, l.tip = append(l.batches, batch), batch.Tip()
 	l.extended.Notify()
+}
+
+// ConfirmCommit implements service.CommitConfirmer.
+func (l *Log) ConfirmCommit(context.Context) (event.Tip, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.tip, nil
 }
 
 // ListRequestIDs returns the stored request IDs in log order.

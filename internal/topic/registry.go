@@ -5,21 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/wire"
 )
-
-// MaxAutomaticTopics is the number of registered topics from which ResolveTopic adds no more. Any
-// client can cause that call, so it must leave most of logstate.MaxTopicKeys to admins.
-const MaxAutomaticTopics = 1000
 
 // State is the part of logstate.Client that a Registry uses.
 type State interface {
@@ -28,9 +22,10 @@ type State interface {
 	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
 }
 
-// Registry implements service.TopicRegistry. It is safe for concurrent use.
+// Registry implements service.TopicRegistry, within the topic limit of each context's grant. It is safe for concurrent use.
 type Registry struct {
 	state State
+	log   service.CommitConfirmer
 	// known maps names to service.Topic values. They are never stale, because a topic is neither changed nor deleted.
 	known sync.Map
 }
@@ -38,14 +33,17 @@ type Registry struct {
 var wholeLog = service.Topic{Name: event.WholeLogTopic, PartitionCount: 1}
 
 // NewRegistry returns the Registry that is stored in state.
-func NewRegistry(state State) *Registry {
-	registry := &Registry{state: state}
+func NewRegistry(state State, log service.CommitConfirmer) *Registry {
+	registry := &Registry{state: state, log: log}
 	registry.known.Store(wholeLog.Name, wholeLog)
 	return registry
 }
 
 // GetTopic implements service.TopicRegistry.
 func (r *Registry) GetTopic(ctx context.Context, name string) (service.Topic, error) {
+	if err := auth.GetGrant(ctx).AuthorizeTopic(name); err != nil {
+		return service.Topic{}, err
+	}
 	if known, exists := r.known.Load(name); exists {
 		return known.(service.Topic), nil
 	}
@@ -54,8 +52,7 @@ func (r *Registry) GetTopic(ctx context.Context, name string) (service.Topic, er
 	}
 	entry, err := r.state.GetEntry(ctx, logstate.TopicPrefix+name)
 	if errors.Is(err, problem.NotFound) {
-		return service.Topic{}, problem.Errorf(problem.NotFound,
-			"topic %q has no partition count yet, though it may have events; `quorlog topics create` sets one", name)
+		return service.Topic{}, problem.Errorf(problem.NotFound, "topic %q does not exist; `quorlog topics` and GET /v1/topics list those that do", name)
 	} else if err != nil {
 		return service.Topic{}, err
 	}
@@ -77,19 +74,17 @@ func (r *Registry) ListTopics(ctx context.Context) ([]service.Topic, error) {
 		topics = append(topics, decoded)
 	}
 	slices.SortFunc(topics, func(a, b service.Topic) int { return cmp.Compare(a.Name, b.Name) })
-	return topics, nil
+	grant := auth.GetGrant(ctx)
+	return slices.DeleteFunc(topics, func(listed service.Topic) bool { return !grant.PermitsTopic(listed.Name) }), nil
 }
 
 // CreateTopic implements service.TopicRegistry.
 func (r *Registry) CreateTopic(ctx context.Context, requested service.Topic) (registered service.Topic, isCreated bool, err error) {
-	requested.PartitionCount = cmp.Or(requested.PartitionCount, service.DefaultPartitionCount)
-	if requested.PartitionCount < 1 || requested.PartitionCount > event.MaxPartitionCount {
-		return registered, false, problem.Errorf(problem.InvalidRequest, "the partition count is %d; use 1 to %d", requested.PartitionCount, event.MaxPartitionCount)
+	if requested, err = requested.Normalize(); err != nil {
+		return registered, false, err
 	}
-	if registered, err = r.GetTopic(ctx, requested.Name); errors.Is(err, problem.NotFound) {
-		registered, isCreated, err = r.insertTopic(ctx, requested)
-	}
-	if err == nil && registered != requested {
+	registered, isCreated, err = r.getOrInsertTopic(ctx, requested, logstate.MaxTopicKeys)
+	if err == nil && registered.PartitionCount != requested.PartitionCount {
 		err = problem.Errorf(problem.VersionConflict, "topic %q already has a partition count of %d, and a change to %d would move keys between partitions; use that count or another name",
 			requested.Name, registered.PartitionCount, requested.PartitionCount)
 	}
@@ -98,53 +93,57 @@ func (r *Registry) CreateTopic(ctx context.Context, requested service.Topic) (re
 
 // ResolveTopic implements service.TopicRegistry.
 func (r *Registry) ResolveTopic(ctx context.Context, name string) (service.Topic, error) {
-	registered, err := r.GetTopic(ctx, name)
-	if !errors.Is(err, problem.NotFound) {
-		return registered, err
-	}
-	entries, err := r.state.ListState(ctx, logstate.TopicPrefix)
-	if err != nil {
-		return registered, err
-	} else if len(entries) >= MaxAutomaticTopics {
-		return registered, problem.Errorf(problem.TooLarge,
-			"topic %q is not created automatically, because %d topics exist; use `quorlog topics create`", name, len(entries))
-	}
-	registered, _, err = r.insertTopic(ctx, service.Topic{Name: name, PartitionCount: service.DefaultPartitionCount})
+	registered, _, err := r.getOrInsertTopic(ctx, service.Topic{Name: name, PartitionCount: service.DefaultPartitionCount}, event.MaxAutomaticTopics)
 	return registered, err
 }
 
-// insertTopic returns the winner's topic if another writer registers the name first.
-func (r *Registry) insertTopic(ctx context.Context, requested service.Topic) (registered service.Topic, isCreated bool, err error) {
-	key := logstate.TopicPrefix + requested.Name
-	var value wire.Encoder
-	value.PutUvarint(uint64(requested.PartitionCount))
-	switch _, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: value.Buffer, Condition: event.StateCondition{Key: key}}); {
+// getOrInsertTopic inserts only while fewer than maxTopicCount exist.
+func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic, maxTopicCount int) (registered service.Topic, isCreated bool, err error) {
+	if registered, err = r.GetTopic(ctx, requested.Name); !errors.Is(err, problem.NotFound) {
+		return registered, false, err
+	}
+	switch registered, err = r.insertTopic(ctx, requested, maxTopicCount); {
 	case err == nil:
-		return requested, true, nil
+		return registered, true, nil
 	case errors.Is(err, problem.VersionConflict):
 		registered, err = r.GetTopic(ctx, requested.Name)
 	case errors.Is(err, problem.InvalidRequest):
 		// A leader of v0.1.0 says that the key's prefix is unknown.
 		err = event.ErrTopicsUnsupported
 	case errors.Is(err, problem.TooLarge):
-		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit of %d topics in %d bytes; use an existing topic", requested.Name, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
+		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`",
+			requested.Name, event.MaxAutomaticTopics, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
 	}
 	return registered, false, err
 }
 
-// decodeEntry adds the topic to known. The entry's value is:
-//
-//	partition count uvarint
+// insertTopic returns problem.VersionConflict if a writer or an event registers the name first.
+func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxTopicCount int) (service.Topic, error) {
+	commit, err := r.log.ConfirmCommit(ctx)
+	if err != nil {
+		return service.Topic{}, err
+	}
+	switch entries, err := r.state.ListState(ctx, logstate.TopicPrefix); {
+	case err != nil:
+		return service.Topic{}, err
+	case len(entries) >= maxTopicCount:
+		return service.Topic{}, problem.TooLarge
+	case len(entries) < event.MaxAutomaticTopics:
+		// Every event before commit has registered its topic, so the write fails if one has this topic.
+		inserted.FirstOffset = commit.EndOffset
+	default:
+		inserted.FirstOffset = 0
+	}
+	key := logstate.TopicPrefix + inserted.Name
+	_, err = r.state.WriteState(ctx, service.StateWrite{Key: key, Value: logstate.EncodeTopic(inserted), Condition: event.StateCondition{Key: key}})
+	return inserted, err
+}
+
+// decodeEntry adds the topic to known.
 func (r *Registry) decodeEntry(entry service.StateEntry) (service.Topic, error) {
-	decoder := wire.NewDecoder(entry.Value)
-	count := decoder.ReadUvarint()
-	if count < 1 || count > event.MaxPartitionCount {
-		decoder.Failf("the partition count is %d", count)
+	decoded, err := logstate.DecodeTopic(entry)
+	if err == nil {
+		r.known.LoadOrStore(decoded.Name, decoded)
 	}
-	if err := decoder.Finish(); err != nil {
-		return service.Topic{}, fmt.Errorf("decode %q: %w", entry.Key, err)
-	}
-	decoded := service.Topic{Name: strings.TrimPrefix(entry.Key, logstate.TopicPrefix), PartitionCount: int(count)}
-	r.known.LoadOrStore(decoded.Name, decoded)
-	return decoded, nil
+	return decoded, err
 }

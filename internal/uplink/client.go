@@ -64,6 +64,8 @@ type Client struct {
 	relay        relayLink
 	pacer        flushPacer
 	verdict      slowgateway.Verdict
+	// unsupportedCopies is empty outside applyInput.
+	unsupportedCopies []forward.CopyID
 	// slowEvidence is the last argument of ReportSlowness.
 	slowEvidence string
 	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.
@@ -189,6 +191,7 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 	now := clock.Now()
 	input(now)
 	c.queueEffects(now, work)
+	c.refuseUnsupportedCopies(now, work)
 	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
 	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline && c.timer != nil {
 		c.timerDeadline = deadline
@@ -203,7 +206,7 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
 		link := c.links[effects.Sends[i].Voter]
-		queueRequest(link.conn, effects.Sends[i].Request)
+		c.queueRequest(link.conn, effects.Sends[i].Request)
 		c.pacer.addRequest(link.conn, work)
 	}
 	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)

@@ -267,10 +267,3 @@ func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode
 		encoderPool.Put(encoder)
 	}
 }
-
-func queueRequest(conn *transport.Conn, request forward.Request) {
-	if conn.Version() < wire.Version2 {
-		request.Append.Writer = ""
-	}
-	queueMessage(conn, kindRequest, encodeRequest, request)
-}

@@ -171,7 +171,7 @@ func (c *Client) getLeaderHashLocked() uint64 {
 
 func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {
 	for i := range effects.RelaySends {
-		queueRequest(c.relay.conn, effects.RelaySends[i])
+		c.queueRequest(c.relay.conn, effects.RelaySends[i])
 		work.addFlush(c.relay.conn)
 	}
 	if effects.PingsRelay {

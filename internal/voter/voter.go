@@ -143,7 +143,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = intake.New(intake.Config{
 		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
-		FS: host.NewFileSystem(), Scheduler: host.Scheduler,
+		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
