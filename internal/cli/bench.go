@@ -36,6 +36,8 @@ append failed.`,
 	flags.StringVar((*string)(&config.Protocol), "protocol", string(loadgen.ProtocolNative), "protocol of the producers: native, http with one request at a time on each connection, or client for a Go client with default settings each")
 	var eventSize eventSizeFlag
 	flags.Var(&eventSize, "event-size", "size of every event, such as 4KiB (default a mix of 200 to 4,096 bytes)")
+	flags.StringSliceVar(&config.Topics, "topics", nil, "give each event one of these `NAMES`, the earlier ones more often")
+	flags.IntVar(&config.KeyCount, "keys", 0, "give each event one of `N` keys parcel-0, parcel-1 and so on, with a Zipf distribution")
 	flags.BoolVar(&config.ConnectsUnderLoad, "connect-under-load", false, "start the load before the producers have connected, as in a reconnect storm")
 	flags.BoolVar(&config.SkipsRetries, "no-retry", false, "fail an append after one attempt, so that an overloaded cluster is offered exactly --rate")
 	flags.StringVar(&config.MemberHost, "member-host", "", "use only the gateways and followers that advertise `HOST`, to run one instance on each host")

@@ -55,6 +55,7 @@ func DigestRecord(record *event.Record) Digest {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	hash := xxh3.Hash(record.Data) + uint64(record.Offset)*oddMultiplier + uint64(record.Timestamp)
 	hash = xxh3.HashSeed(record.Key, xxh3.HashStringSeed(record.RequestID, hash))
+	hash = xxh3.HashStringSeed(record.Topic, xxh3.HashStringSeed(record.Writer, hash))
 	for _, header := range record.Headers {
 		hash = xxh3.HashSeed(header.Value, xxh3.HashStringSeed(header.Name, hash))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -45,6 +46,7 @@ const (
 	minDefaultProducers = 16
 	minEventBytes       = 200
 	maxRate             = 10_000_000
+	maxKeyCount         = 1_000_000_000
 	defaultTimeout      = 30 * time.Second
 	// maxAppendCount keeps history.AppendNumber from overflowing.
 	maxAppendCount = 4_000_000_000
@@ -76,6 +78,10 @@ type Config struct {
 	Protocol Protocol
 	// EventBytes, unless 0, is the size of every event. The default is a mix with a mean of MeanEventBytes.
 	EventBytes int
+	// Topics, unless empty, are the events' topics. Earlier ones are more frequent.
+	Topics []string
+	// KeyCount, unless 0, gives each append one of the keys parcel-0, parcel-1 and so on. Lower ones are more frequent.
+	KeyCount int
 	// Timeout bounds the retries of one append, and every other wait for progress.
 	Timeout time.Duration
 	// Seed determines request IDs and contents, and defaults to a random value. Two runs on one
@@ -132,6 +138,15 @@ func (c *Config) validate() error {
 		return fmt.Errorf("event size is %d; use %d to %d bytes", c.EventBytes, minEventBytes, event.MaxEventBytes)
 	case c.Timeout < 0:
 		return fmt.Errorf("timeout is %v; use a positive duration", c.Timeout)
+	case c.KeyCount < 0 || c.KeyCount > maxKeyCount:
+		return fmt.Errorf("keys is %d; use 0 to %d", c.KeyCount, maxKeyCount)
+	case slices.Contains(c.Topics, event.WholeLogTopic):
+		return fmt.Errorf("topics has %q, which names the whole log; use another name", event.WholeLogTopic)
+	}
+	for _, topic := range c.Topics {
+		if err := event.ValidateTopic(topic); err != nil {
+			return err
+		}
 	}
 	return c.checkDescriptorLimit()
 }

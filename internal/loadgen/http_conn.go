@@ -64,8 +64,21 @@ func dialHTTP(ctx context.Context, client *credentials.Client, server service.Me
 func (c *httpConn) queueAppend(id native.CorrelationID, requestID string, events []event.Event, _ *connBuffers) {
 	c.inFlightID = id
 	body := events[0].Data
-	c.request = fmt.Appendf(c.request[:0], "POST /v1/events HTTP/1.1\r\nHost: %s\r\n%sIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+	c.request = appendQuery(append(c.request[:0], "POST /v1/events"...), &events[0])
+	c.request = fmt.Appendf(c.request, " HTTP/1.1\r\nHost: %s\r\n%sIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
 		c.host, c.authorizationHeader, requestID, len(body), body)
+}
+
+// appendQuery escapes nothing, because neither a topic nor a generated key has a reserved character.
+func appendQuery(target []byte, sent *event.Event) []byte {
+	separator := byte('?')
+	if sent.Topic != "" {
+		target, separator = append(append(append(target, separator), "topic="...), sent.Topic...), '&'
+	}
+	if sent.Key != nil {
+		target = append(append(append(target, separator), "key="...), sent.Key...)
+	}
+	return target
 }
 
 // flush leaves a request that may exceed the socket's empty buffer to another goroutine.

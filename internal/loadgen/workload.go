@@ -2,8 +2,10 @@ package loadgen
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+	"strconv"
 
 	"github.com/google/uuid"
 
@@ -43,6 +45,9 @@ type workload struct {
 	// eventBytes, unless 0, replaces the standard size mix.
 	eventBytes        int
 	hasMultipleEvents bool
+	// topics and keyCount are as in Config.
+	topics   []string
+	keyCount int
 }
 
 // The domains of deriveValue.
@@ -50,6 +55,8 @@ const (
 	domainTag = iota + 1
 	domainMask
 	domainContent
+	domainKey
+	domainTopic
 )
 
 func (w *workload) deriveValue(domain, input uint64) uint64 {
@@ -84,8 +91,8 @@ func (w *workload) parseRequestID(requestID string) history.AppendNumber {
 
 // eventBuffer is reusable memory for the events of one append.
 type eventBuffer struct {
-	events []event.Event
-	data   []byte
+	events    []event.Event
+	data, key []byte
 }
 
 // generateEvents returns the events of an append. They alias buffer.
@@ -103,14 +110,37 @@ func (w *workload) generateEvents(number history.AppendNumber, buffer *eventBuff
 		} else {
 			buffer.data = appendRandomBytes(buffer.data, size, &random)
 		}
-		generated := event.Event{Data: buffer.data[start:]}
-		if index > 0 {
+		generated := event.Event{Data: buffer.data[start:], Topic: w.selectTopic(number, index)}
+		if index == 0 {
+			generated.Key = w.generateKey(number, buffer)
+		} else {
 			generated.Key = generated.Data[12:24]
 			generated.Headers = []event.Header{{Name: "trace", Value: generated.Data[24:32]}}
 		}
 		buffer.events = append(buffer.events, generated)
 	}
 	return buffer.events
+}
+
+// drawRank maps a uniform value to [0, count), with a probability near Zipf's 1/(rank+1).
+func drawRank(uniform uint64, count int) int {
+	return min(int(math.Exp(float64(uniform>>11)/(1<<53)*math.Log1p(float64(count)))), count) - 1
+}
+
+func (w *workload) selectTopic(number history.AppendNumber, eventIndex int) string {
+	if len(w.topics) == 0 {
+		return ""
+	}
+	return w.topics[drawRank(w.deriveValue(domainTopic, uint64(number)*maxEventCount+uint64(eventIndex)), len(w.topics))]
+}
+
+func (w *workload) generateKey(number history.AppendNumber, buffer *eventBuffer) []byte {
+	if w.keyCount == 0 {
+		return nil
+	}
+	rank := drawRank(w.deriveValue(domainKey, uint64(number)), w.keyCount)
+	buffer.key = strconv.AppendInt(append(buffer.key[:0], "parcel-"...), int64(rank), 10)
+	return buffer.key
 }
 
 // MeanEventBytes is the mean of the standard size mix.
