@@ -1,6 +1,7 @@
-import { formatNumber, getElement } from "./dom.js";
+import { getElement } from "./dom.js";
+import { formatNumber } from "./format.js";
+import { chartWindowMilliseconds, staleMilliseconds } from "./tuning.js";
 
-const windowMilliseconds = 60_000;
 const margin = { left: 62, top: 8, bottom: 18 };
 
 function createShape(tag, attributes, text = "") {
@@ -16,7 +17,7 @@ function getAxisLimit(value) {
   return unit * [1, 2, 4, 6, 8, 10].find((factor) => factor * unit >= value);
 }
 
-// Chart plots the last minute of one or more series. An undefined value leaves a gap.
+// Chart plots the last minute of several series. It shades the time that no sample covers, and draws no line across it.
 export class Chart {
   #samples = [];
   #element;
@@ -25,28 +26,46 @@ export class Chart {
     this.#element = getElement(id);
   }
 
-  addSample(time, values) {
-    this.#samples = [...this.#samples.filter((sample) => sample.time > time - windowMilliseconds), { time, values }];
+  // addSample takes the values of an interval, by the CSS class of their series. An undefined value interrupts its line.
+  addSample(startTime, endTime, values) {
+    this.#samples.push({ startTime, endTime, values });
+  }
+
+  #listGaps(now) {
+    const coveredUntil = [now - chartWindowMilliseconds, ...this.#samples.map((sample) => sample.endTime)];
+    const gaps = this.#samples.map((sample, index) => [coveredUntil[index], sample.startTime]).filter(([start, end]) => start < end);
+    return now - coveredUntil.at(-1) > staleMilliseconds ? [...gaps, [coveredUntil.at(-1), now]] : gaps;
+  }
+
+  drawSamples() {
+    const now = Date.now();
+    this.#samples = this.#samples.filter((sample) => sample.endTime > now - chartWindowMilliseconds && sample.endTime <= now);
     const { width, height } = this.#element.getBoundingClientRect();
-    const limit = getAxisLimit(Math.max(2, ...this.#samples.flatMap((sample) => sample.values.map((value) => value ?? 0))));
-    const getX = (sample) => width - ((time - sample.time) / windowMilliseconds) * (width - margin.left);
+    if (width <= margin.left) return;
+    const limit = getAxisLimit(Math.max(2, ...this.#samples.flatMap((sample) => Object.values(sample.values).map((value) => value ?? 0))));
+    const getX = (time) => width - ((now - time) / chartWindowMilliseconds) * (width - margin.left);
     const getY = (value) => margin.top + (1 - value / limit) * (height - margin.top - margin.bottom);
+    const gaps = this.#listGaps(now).map(([start, end]) => createShape("rect", {
+      class: "gap", x: getX(start), y: margin.top, width: getX(end) - getX(start), height: getY(0) - margin.top,
+    }));
     const grid = [0, limit / 2, limit].flatMap((value) => [
       createShape("path", { class: "grid", d: `M${margin.left} ${getY(value)}H${width}` }),
       createShape("text", { x: margin.left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
     ]);
-    const lines = values.map((_, seriesIndex) => {
-      const commands = this.#samples.map((sample, index) => {
-        if (sample.values[seriesIndex] === undefined) return "";
-        const point = `${getX(sample)} ${getY(sample.values[seriesIndex])}`;
-        return this.#samples[index - 1]?.values[seriesIndex] === undefined ? `M${point}h0` : `L${point}`;
+    const lines = Object.keys(this.#samples[0]?.values ?? {}).map((series) => {
+      const commands = this.#samples.map(({ startTime, endTime, values }, index) => {
+        if (values[series] === undefined) return "";
+        const previous = this.#samples[index - 1];
+        const point = `${getX(endTime)} ${getY(values[series])}`;
+        return previous?.endTime === startTime && previous.values[series] !== undefined ? `L${point}` : `M${point}h0`;
       });
-      return createShape("path", { class: `series-${seriesIndex}`, d: commands.join("") });
+      return createShape("path", { class: series, d: commands.join("") });
     });
     this.#element.replaceChildren(
+      ...gaps,
       ...grid,
       ...lines,
-      createShape("text", { x: margin.left, y: height - 2 }, "60 s ago"),
+      createShape("text", { x: margin.left, y: height - 2 }, `${chartWindowMilliseconds / 1000} s ago`),
       createShape("text", { x: width, y: height - 2, "text-anchor": "end" }, "now"),
     );
   }

@@ -1,20 +1,55 @@
-// All text enters the page as text nodes, so names and messages are never parsed as HTML.
+// All text enters the page as text nodes, so names, messages and events are never parsed as HTML.
 
 export function getElement(id) {
   return document.getElementById(id);
 }
 
-export function createElement(tag, properties, ...children) {
+export function createElement(tag, { dataset, ...properties }, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
+  Object.assign(element.dataset, dataset);
   element.append(...children);
   return element;
 }
 
-export function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));
-  getElement(id).replaceChildren(createRow("th", rows.length ? headings : ["None"]), ...rows.map((cells) => createRow("td", cells)));
+export function createState(state) {
+  return createElement("span", { className: state }, state);
 }
 
-export function formatNumber(value, maximumFractionDigits = 0) {
-  return value?.toLocaleString("en-US", { maximumFractionDigits });
+// setText leaves equal text alone, because replacing a text node clears its selection.
+export function setText(id, text) {
+  const element = getElement(id);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function getKey(element) {
+  return element.dataset.key ?? element.textContent;
+}
+
+// updateChildren is replaceChildren, except that it keeps each child that is unchanged or has selected text.
+// Children are matched by data-key, or else by text. A selected child that has changed gets data-outdated.
+export function updateChildren(parent, children) {
+  const selection = getSelection();
+  const range = selection.isCollapsed ? undefined : selection.getRangeAt(0);
+  const selected = new Set([...parent.children].filter((child) => range?.intersectsNode(child)));
+  const existingByKey = new Map([...parent.children].map((child) => [getKey(child), child]));
+  const outdated = new Set(selected);
+  for (const child of parent.children) delete child.dataset.outdated;
+  const updated = new Set(children.map((child) => {
+    const existing = existingByKey.get(getKey(child));
+    existingByKey.delete(getKey(child));
+    const isUnchanged = child.isEqualNode(existing ?? null);
+    if (isUnchanged) outdated.delete(existing);
+    return isUnchanged || selected.has(existing) ? existing : child;
+  }));
+  for (const child of outdated) child.dataset.outdated = "";
+  for (const child of [...parent.children]) {
+    if (!updated.has(child) && !selected.has(child)) child.remove();
+  }
+  // Moving a node clears its selection, so the other children move around the selected ones.
+  let previous;
+  for (const child of updated) {
+    const next = previous ? previous.nextSibling : parent.firstChild;
+    if (child !== next && !selected.has(child)) parent.insertBefore(child, next);
+    previous = child;
+  }
 }

@@ -1,0 +1,54 @@
+import { createElement, createState, getElement, setText, updateChildren } from "./dom.js";
+import { compareNames, formatCount, formatNames, formatNumber } from "./format.js";
+import { SlownessTracker } from "./slowness.js";
+import { Table } from "./table.js";
+
+export const roles = ["voter", "follower", "gateway"];
+// A member's health is its gossip state, or "slow" if it is alive and there is evidence of that.
+const healthsByUrgency = ["dead", "suspect", "slow", "left", "alive"];
+
+export function createMemberLink({ name, http_url: url }) {
+  return createElement("a", /^https?:\/\//.test(url) ? { href: url } : {}, name);
+}
+
+function compareUrgency(a, b) {
+  return healthsByUrgency.indexOf(a.health) - healthsByUrgency.indexOf(b.health) || roles.indexOf(a.role) - roles.indexOf(b.role) || compareNames(a, b);
+}
+
+function renderRole(role, members, { leadership, isReduced }) {
+  const aliveCount = members.filter((member) => member.state === "alive").length;
+  setText(`${role}-count`, isReduced ? `The ${role}s are unknown` : `${aliveCount} of ${formatCount(members.length, role)} alive`);
+  updateChildren(getElement(`${role}-tiles`), members.toSorted(compareNames).map(({ name, health, address }) => createElement("i", {
+    className: health === "alive" && name === leadership?.leader ? "leader" : health, title: `${name}: ${health}, ${address}`, dataset: { key: name },
+  })));
+  updateChildren(getElement(`${role}-names`), healthsByUrgency.flatMap((health) => {
+    const names = members.filter((member) => member.health === health).map((member) => member.name);
+    return health !== "alive" && names.length ? createElement("p", { dataset: { key: health } }, createState(health), `: ${formatNames(names)}`) : [];
+  }));
+}
+
+export class MemberPanels {
+  #slowness = new SlownessTracker();
+  #table = new Table("health", [
+    { heading: "Member", getText: (member) => member.name, createContent: (_, member) => createMemberLink(member) },
+    { heading: "Role", getText: (member) => member.role },
+    { heading: "State", getText: (member) => member.health, createContent: createState },
+    { heading: "Phi", getText: (member) => formatNumber(member.phi, 2) },
+    { heading: "Evidence", getText: (member) => member.evidence.join("\n") },
+  ]);
+
+  #addHealth(member) {
+    if (member.state !== "alive") {
+      return { ...member, health: member.state, evidence: member.accusations?.map(({ accuser, reason }) => `${reason} (${accuser})`) ?? [] };
+    }
+    const evidence = this.#slowness.listEvidence(member);
+    return { ...member, health: evidence.length ? "slow" : "alive", evidence };
+  }
+
+  renderSnapshot(snapshot) {
+    this.#slowness.addSnapshot(snapshot);
+    const members = snapshot.members.map((member) => this.#addHealth(member)).sort(compareUrgency);
+    for (const role of roles) renderRole(role, members.filter((member) => member.role === role), snapshot);
+    this.#table.setRows(members, snapshot.isReduced ? "The other members are unknown: no voter answers." : "");
+  }
+}

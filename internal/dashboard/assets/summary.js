@@ -1,0 +1,66 @@
+import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { formatNames } from "./format.js";
+
+const remediesByBlockerCause = {
+  unreachable: "is unreachable. Start it, or repair the network.",
+  catching_up: "is catching up. Wait; Replicas shows its progress.",
+  disk_full: "has a full disk. Repair the archive if a warning names it, or else enlarge the disk. Never delete files in the data directory.",
+  disk_stalled: "has a disk whose writes do not finish. Repair the disk.",
+};
+
+// setSummary takes the severity "healthy", "warning" or "error".
+export function setSummary(severity, text) {
+  getElement("summary").className = severity;
+  setText("summary", text);
+}
+
+// listMissingVoters omits a voter that another still waits for, but that answers and is not recovering.
+function listMissingVoters({ statuses, replicas, voters }) {
+  const silentNames = replicas.filter((reply) => reply.role === "voter" && !reply.status).map((reply) => reply.name);
+  return [...new Set([...silentNames, ...statuses.flatMap((status) => status.waiting_for ?? [])])]
+    .filter((name) => !voters.some((voter) => voter.name === name && voter.state !== "recovering"));
+}
+
+function describeLostQuorum(snapshot) {
+  const missingNames = listMissingVoters(snapshot);
+  const silentNames = missingNames.filter((name) => !snapshot.voters.some((voter) => voter.name === name));
+  return {
+    severity: "error",
+    text: missingNames.length ? `No quorum: waiting for ${formatNames(missingNames)}` : "No quorum",
+    steps: [
+      `Start ${formatNames(silentNames) || "every voter"}, or repair the network. That is always safe, and appends then resume by themselves.`,
+      `If the voters run, ${snapshot.source.name} may be cut off from them. Open another member's dashboard to compare.`,
+      "If voters still wait, `quorlog recover` shows why, and what you can attest.",
+      "Never empty a voter's data directory while there is no quorum: it may hold the last copy of an event.",
+    ],
+  };
+}
+
+function describeCluster(snapshot) {
+  const { leadership, voters } = snapshot;
+  if (!leadership) return describeLostQuorum(snapshot);
+  const leads = `${leadership.leader} leads term ${leadership.term}`;
+  if (leadership.commit_stalled) {
+    const steps = leadership.commit_blockers?.map(({ name, cause }) => `${name} ${remediesByBlockerCause[cause] ?? cause}`);
+    return { severity: "error", text: `Commits are stalled: ${leads}, but no majority stores its batches`, steps: steps ?? ["Run `quorlog status` for the cause."] };
+  }
+  if (!voters.some((voter) => voter.name === leadership.leader)) return { severity: "warning", text: `${leads}, but does not answer` };
+  return { severity: "healthy", text: `${leads} with a quorum` };
+}
+
+// renderWarnings lists a warning once, with all members that report it.
+function renderWarnings(statuses) {
+  const reports = statuses.flatMap(({ name, warnings = [] }) => warnings.map((warning) => ({ name, warning })));
+  const items = [...Map.groupBy(reports, (report) => report.warning)]
+    .map(([warning, group]) => createElement("li", {}, `${formatNames(group.map((report) => report.name))}: ${warning}`));
+  updateChildren(getElement("warnings"), items);
+}
+
+export function renderSummary(snapshot) {
+  const { severity, text, steps = [] } = describeCluster(snapshot);
+  setSummary(severity, text);
+  setText("source", [`As ${snapshot.source.name} sees it`, snapshot.source.version].filter(Boolean).join(" · "));
+  getElement("remedy").hidden = steps.length === 0;
+  updateChildren(getElement("remedy-steps"), steps.map((step) => createElement("li", {}, step)));
+  renderWarnings(snapshot.statuses);
+}

@@ -1,0 +1,60 @@
+//go:build integration
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorlog/quorlog/client"
+)
+
+func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
+	t.Parallel()
+	const (
+		markup    = `<img src=x onerror="throw 1">`
+		requestID = "scan/ü 1+?#%" + markup
+		key       = "DE 1+2&ü"
+	)
+	cluster := startDashboardCluster(t)
+	events := []client.Event{
+		{Key: []byte(markup), Data: []byte(`{"cents":9007199254740993,"note":"</dd><script>"}`), Headers: []client.Header{{Name: markup, Value: []byte("Köln")}}},
+		{Data: []byte{0xff, 0, 1}},
+		{Key: []byte(key + "0"), Data: []byte(strings.Repeat("x", 5000) + "end")},
+	}
+	producer := connectClient(t, client.Config{Servers: cluster.ListMembers().ListAddresses()})
+	_, err := producer.Append(newWaitContext(t), requestID, events...)
+	requireNoError(t, err)
+	for index := range 25 {
+		_, err := producer.Append(newWaitContext(t), fmt.Sprint("scan-", index), client.Event{Key: []byte(key), Data: fmt.Append(nil, "depot ", index)})
+		requireNoError(t, err)
+	}
+	page := openPage(t, cluster.GetMember("follower-1").HTTPURL)
+
+	page.findEvents("Request ID", requestID)
+	page.waitForText("#lookup-status", "has 3 events, from offset 0")
+	page.waitForText("#lookup-events", "Request ID\n"+requestID, "Key\n"+markup, markup+": Köln", string(events[0].Data), "3 bytes in base64: /wAB")
+	page.waitForElementCount("#lookup-events dl", 3)
+	page.waitForElementCount("#lookup :is(img, script)", 0)
+	page.checkLayout("request-id")
+	page.clickElement("#lookup-events button")
+	page.waitForText("#lookup-events", string(events[2].Data))
+	page.findEvents("Request ID", "absent")
+	page.waitForText("#lookup-status", `No append with the request ID "absent"`)
+
+	page.findEvents("Offset", "7")
+	page.waitForText("#lookup-events", "Offset\n7", "Data\ndepot 4")
+	page.findEvents("Offset", "1,000")
+	page.waitForText("#lookup-status", "No event has committed at offset 1000")
+	page.findEvents("Offset", "-1")
+	page.waitForText("#lookup-error", "an offset is an integer")
+
+	//KEY
+	requireNoError(t, cluster.Kill("voter-1", "voter-2"))
+	page.waitForText("#summary", "No quorum")
+	page.findEvents("Offset", "8")
+	page.waitForText("#lookup-events", "Data\ndepot 5")
+	page.findEvents("Request ID", "scan-1")
+	page.waitForText("#lookup-error", "The lookup is incomplete")
+}
