@@ -81,6 +81,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Cursor {{ $labels.cursor }} is over 15 minutes behind the log."
+      - alert: QuorlogConnectionsNearLimit
+        expr: quorlog_client_connections / quorlog_client_connection_limit > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its client connections. Find a client that leaks them, or raise the descriptor limit."
       - alert: QuorlogCertificateExpiring
         expr: quorlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

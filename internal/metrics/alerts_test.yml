@@ -19,6 +19,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cursor: billing}
             exp_annotations: {summary: Cursor billing is over 15 minutes behind the log.}
+  - name: client connections approach the limit
+    interval: 1m
+    input_series:
+      - {series: 'quorlog_client_connection_limit{instance="a"}', values: 1000x20}
+      - {series: 'quorlog_client_connections{instance="a"}', values: 800x9 900x10}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: QuorlogConnectionsNearLimit}
+      - eval_time: 16m
+        alertname: QuorlogConnectionsNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a uses over 80% of its client connections. Find a client that leaks them, or raise the descriptor limit."}
   - name: commits stall under a leader
     interval: 1m
     input_series:
