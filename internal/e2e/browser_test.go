@@ -108,6 +108,8 @@ func (p testPage) checkLayout(name string) {
 		if len(overflowing) > 0 {
 			p.t.Errorf("at a width of %d px, these elements overflow: %v", width, overflowing)
 		}
-		p.MustScreenshotFullPage(filepath.Join(p.t.ArtifactDir(), fmt.Sprintf("%s-%d.png", name, width)))
+		screenshot, err := p.Screenshot(false, &proto.PageCaptureScreenshot{CaptureBeyondViewport: true})
+		requireNoError(p.t, err)
+		requireNoError(p.t, os.WriteFile(filepath.Join(p.t.ArtifactDir(), fmt.Sprintf("%s-%d.png", name, width)), screenshot, 0o644))
 	}
 }

@@ -16,7 +16,7 @@ const hasGapInLine = `(selector => {
 	const line = document.querySelector(selector);
 	const gap = [...line.parentNode.querySelectorAll(".gap")].at(-1).getBBox();
 	const firstCommand = [...line.getAttribute("d").matchAll(/([ML])([\d.]+)/g)].find(command => command[2] > gap.x + 1);
-	return gap.x > line.getBBox().x - 1 && firstCommand?.[1] === "M" && firstCommand[2] > gap.x + gap.width;
+	return gap.x > line.getBBox().x - 1 && firstCommand?.[1] === "M" && firstCommand[2] > gap.x + gap.width - 1;
 })`
 
 func TestDashboardShowsAnOutageOfItsOwnMember(t *testing.T) {

@@ -50,7 +50,6 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	page.findEvents("Offset", "-1")
 	page.waitForText("#lookup-error", "an offset is an integer")
 
-	//KEY
 	requireNoError(t, cluster.Kill("voter-1", "voter-2"))
 	page.waitForText("#summary", "No quorum")
 	page.findEvents("Offset", "8")

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
 	"github.com/quorlog/quorlog/internal/localcluster"
 )
 
@@ -68,6 +69,7 @@ func TestDashboardGivesTheRemedyForStalledCommits(t *testing.T) {
 	t.Parallel()
 	cluster := startSyncFaultCluster(t)
 	page := openPage(t, cluster.GetMember("voter-1").HTTPURL)
+	cluster.setSyncMode(fsyncfault.Stall)
 	cluster.appendUntilSyncsStall("stalled")
 	page.waitForText("#summary.error", "Commits are stalled")
 	page.waitForText("#remedy", "Repair the disk")
@@ -116,13 +118,13 @@ func TestDashboardKeepsATextSelectionThroughRefreshes(t *testing.T) {
 
 	// The last selection is in a row that changes its values and its position.
 	for index, selector := range []string{"#source", "#elections tr:last-child td:last-child", `#replicas [data-key="voter-2"] td`, `#cursors [data-key="billing"]`} {
-		selected := page.MustEval(`selector => { getSelection().selectAllChildren(document.querySelector(selector)); return String(getSelection()); }`, selector).Str()
+		selected := page.MustEval(`selector => { getSelection().selectAllChildren(document.querySelector(selector)); return String(getSelection()).trim(); }`, selector).Str()
 		requireStatusCode(t, postEvent(t, gateway, fmt.Sprint("scan-", index)), http.StatusCreated)
 		if strings.Contains(selector, "billing") {
 			putCursor(t, gateway, "analytics", index+1)
 		}
 		page.waitForText(`#cursors [data-key="analytics"]`, fmt.Sprint("\t", index+1))
-		if actual := page.MustEval(`() => String(getSelection())`).Str(); selected == "" || actual != selected {
+		if actual := page.MustEval(`() => String(getSelection()).trim()`).Str(); selected == "" || actual != selected {
 			t.Errorf("the selection in %s is %q after a refresh, expected %q", selector, actual, selected)
 		}
 	}

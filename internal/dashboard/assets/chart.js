@@ -57,7 +57,7 @@ export class Chart {
         if (values[series] === undefined) return "";
         const previous = this.#samples[index - 1];
         const point = `${getX(endTime)} ${getY(values[series])}`;
-        return previous?.endTime === startTime && previous.values[series] !== undefined ? `L${point}` : `M${point}h0`;
+        return previous?.endTime === startTime && previous.values[series] !== undefined ? `L${point}` : `M${Math.max(margin.left, getX(startTime))} ${getY(values[series])}L${point}`;
       });
       return createShape("path", { class: series, d: commands.join("") });
     });
