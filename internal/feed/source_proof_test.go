@@ -116,6 +116,21 @@ func TestFeedRejectsForkThatExtendsTheLog(t *testing.T) {
 	requireWarningAbout(t, follower, fork)
 }
 
+func TestUnprovenWatchDeliversNoBatchOfAFork(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1<<20)
+	c.commitBatches(sharedBatchCount, 1, 50)
+	follower, watched := c.startMember(service.RoleFollower, "follower-1"), c.replicas[2]
+	c.waitForChildCounts(c.replicas, 0, 1, 0)
+	count := follower.confirmationCount.Load()
+	c.waitUntil("three more confirmations", func() bool { return follower.confirmationCount.Load() >= count+3 })
+	requireNoError(t, watched.installBatches([]event.Batch{buildBatch(t, watched.Tip(), 2, 1, 50)}))
+	c.waitUntil("the follower accepts or rejects the fork", func() bool { return follower.IsForeign(watched.Endpoint) || follower.Tip() != c.getTip() })
+	if actual := follower.Tip(); actual != c.getTip() {
+		t.Errorf("the follower has batch %d, expected %d", actual.Index, c.getTip().Index)
+	}
+}
+
 func TestStalledFeedIsReportedUntilItResumes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1<<20)

@@ -38,6 +38,9 @@ func TestFullQueuesAndCachesFitTheLimit(t *testing.T) {
 				// A leader has a second queue of appends, and caches batch directories.
 				liveBytes += plan.PendingBytes + plan.IndexBytes/8
 			}
+			if role == service.RoleFollower {
+				liveBytes += 20 * mib // The tables and buffers of the key index do not depend on the limit.
+			}
 			if liveBytes > plan.HeapBytes || plan.HeapBytes+plan.IndexBytes >= limitBytes {
 				t.Fatalf("a %s can have %d live bytes, which do not fit its plan %+v", role, liveBytes, plan)
 			}
