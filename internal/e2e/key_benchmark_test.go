@@ -85,9 +85,13 @@ func (w keyWorkload) measureLookups(b *testing.B, lookup keyLookup, firstClass, 
 	for b.Loop() {
 		offset := rand.N(w.eventCount/keyClassCount)*keyClassCount + firstClass + rand.N(classCount)
 		startTime := time.Now()
-		page := lookup(b, w.getKey(offset))
+		page := lookup(b, w.getKey(offset), 0)
+		for w.checkCoverage(page) != nil {
+			next := lookup(b, w.getKey(offset), page.NextOffset)
+			page = keyPage{append(page.Events, next.Events...), next.NextOffset}
+		}
 		durations = append(durations, time.Since(startTime))
-		requireNoError(b, errors.Join(w.checkEvents(offset, page), w.checkCoverage(page)))
+		requireNoError(b, w.checkEvents(offset, page))
 	}
 	slices.Sort(durations)
 	for _, percentile := range []int{50, 99} {

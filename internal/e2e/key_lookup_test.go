@@ -27,7 +27,7 @@ func TestKeyLookupUsesTheIndexOnEveryMember(t *testing.T) {
 		for _, offset := range []client.Offset{workload.eventCount - keyClassCount, 1, 3, depotClass} {
 			// On a loaded machine a page can end early, but it must never be wrong.
 			waitUntil(t, func() error {
-				page := lookup(t, workload.getKey(offset))
+				page := lookup(t, workload.getKey(offset), 0)
 				requireNoError(t, workload.checkEvents(offset, page))
 				return workload.checkCoverage(page)
 			})
@@ -81,7 +81,7 @@ func TestNewFollowerFindsArchivedKeysWithoutAScan(t *testing.T) {
 	}
 	for _, member := range cluster.ListMembers() {
 		waitUntil(t, func() error {
-			page := newHTTPKeyLookup(member)(t, "parcel-7")
+			page := newHTTPKeyLookup(member)(t, "parcel-7", 0)
 			count, _ := slices.BinarySearch(expected, page.NextOffset)
 			if !slices.EqualFunc(page.Events, expected[:count], func(actual keyEvent, offset client.Offset) bool { return actual.Offset == offset }) {
 				t.Fatalf("%s returned %+v, expected the offsets %v", member.Name, page, expected)

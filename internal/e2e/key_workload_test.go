@@ -54,7 +54,7 @@ func (w keyWorkload) fillLog(t testing.TB, member localcluster.Member, from clie
 	requireNoError(t, producer.Close(t.Context()))
 }
 
-// keyPage is the answer to a lookup from offset 0, in the form of the HTTP API.
+// keyPage is the answer to a lookup, in the form of the HTTP API.
 type keyPage struct {
 	Events     []keyEvent    `json:"events"`
 	NextOffset client.Offset `json:"next_offset"`
@@ -73,7 +73,7 @@ func (w keyWorkload) checkCoverage(page keyPage) error {
 	return nil
 }
 
-// checkEvents verifies that page has exactly the events with the key of offset.
+// checkEvents verifies that page has exactly the events with the key of offset, from the start of the log.
 func (w keyWorkload) checkEvents(offset client.Offset, page keyPage) error {
 	key, period := w.getKey(offset), w.getPeriod(offset)
 	next := offset % period
@@ -89,12 +89,12 @@ func (w keyWorkload) checkEvents(offset client.Offset, page keyPage) error {
 	return nil
 }
 
-// keyLookup fetches the first page of a key through one interface.
-type keyLookup func(t testing.TB, key string) keyPage
+// keyLookup fetches one page of a key through one interface.
+type keyLookup func(t testing.TB, key string, from client.Offset) keyPage
 
 func newHTTPKeyLookup(member localcluster.Member) keyLookup {
-	return func(t testing.TB, key string) (page keyPage) {
-		response, err := httpClient.Get(member.HTTPURL + "/v1/events?key=" + key)
+	return func(t testing.TB, key string, from client.Offset) (page keyPage) {
+		response, err := httpClient.Get(fmt.Sprintf("%s/v1/events?key=%s&from=%d", member.HTTPURL, key, from))
 		requireNoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
@@ -108,8 +108,8 @@ func newHTTPKeyLookup(member localcluster.Member) keyLookup {
 
 func newClientKeyLookup(t testing.TB, member localcluster.Member) keyLookup {
 	reader := connectToMember(t, member)
-	return func(t testing.TB, key string) keyPage {
-		received, err := reader.Read(t.Context(), client.ReadRequest{Limit: keyPageEvents, Filter: client.Filter{Key: []byte(key)}})
+	return func(t testing.TB, key string, from client.Offset) keyPage {
+		received, err := reader.Read(t.Context(), client.ReadRequest{From: from, Limit: keyPageEvents, Filter: client.Filter{Key: []byte(key)}})
 		requireNoError(t, err)
 		page := keyPage{NextOffset: received.NextOffset}
 		for _, record := range received.Records {
@@ -121,9 +121,9 @@ func newClientKeyLookup(t testing.TB, member localcluster.Member) keyLookup {
 
 // newCommandKeyLookup runs `quorlog read`, whose exit shows that it has covered the workload or reached its limit.
 func (w keyWorkload) newCommandKeyLookup(cluster testCluster) keyLookup {
-	return func(t testing.TB, key string) (page keyPage) {
+	return func(t testing.TB, key string, from client.Offset) (page keyPage) {
 		output, err := exec.Command(cluster.config.Executable, "read", "--cluster-file", cluster.ManifestPath(),
-			"--key", key, "--limit", fmt.Sprint(keyPageEvents), "--format", "jsonl").Output()
+			"--key", key, "--from", fmt.Sprint(from), "--limit", fmt.Sprint(keyPageEvents), "--format", "jsonl").Output()
 		requireNoError(t, err)
 		for line := range bytes.Lines(output) {
 			page.Events = append(page.Events, keyEvent{})

@@ -38,7 +38,7 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 		return service.Page{}, err
 	}
 	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp, IsLeaderRead: read.IsLeaderRead}
-	if from < tip.EndOffset {
+	if from < tip.EndOffset && !request.OmitsEvents {
 		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, tip); err != nil {
 			return service.Page{}, l.convertHistoryError(err)
 		}
@@ -64,7 +64,8 @@ func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendi
 	isReceiving, endOffset := l.isReceivingLocked(), l.view.Tip().EndOffset
 	l.mutex.Unlock()
 	hasFullPage := request.Since.IsZero() && endOffset >= max(request.From+event.Offset(request.Limit), request.MinEndOffset)
-	if !isReceiving && !hasFullPage && !read.IsLeaderRead {
+	needsNewEnd := request.OmitsEvents && request.MinEndOffset == 0
+	if !isReceiving && (!hasFullPage || needsNewEnd) && !read.IsLeaderRead {
 		if tip, err := l.confirmCommitBy(ctx, now.Add(refreshTimeout)); err == nil {
 			read.Confirmed = &tip
 		}
