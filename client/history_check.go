@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // acknowledgedAppend is evidence of a history for a client that does not read.
@@ -61,8 +62,13 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 	if a.requestID == "" {
 		return nil
 	}
-	reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: a.requestID})
-	if errors.Is(err, ErrNotFound) || err == nil && reply.Receipt.Offset != a.offset {
+	request := native.Request{Kind: native.KindFind, RequestID: a.requestID}
+	if current.conn.Version() >= wire.Version2 {
+		request.ExpectedOffset = &a.offset
+	}
+	reply, err := current.roundTrip(ctx, request)
+	// The token's limits apply only if the append has another offset.
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForbidden) || err == nil && reply.Receipt.Offset != a.offset {
 		return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether it is in a copy of the cluster",
 			ErrHistoryMismatch, current.address, a.requestID, a.offset)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -47,9 +48,23 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
+	if request.Filter.IsZero() && received.Selection != nil && received.CountBytes() == 0 && received.From < received.NextOffset {
+		return Page{}, problem.Errorf(problem.Forbidden, "the token is limited to topics, and the request has no topic; name one of them")
+	}
 	page, err := decodePage(received)
 	page.RepeatSince = request.MustRepeatSince(received)
 	return page, err
+}
+
+// FindOffset returns the offset of the first event whose timestamp is not before since. If there is
+// none yet, it returns the end of the log, and isFound is false. It is a leader read.
+func (c *Client) FindOffset(ctx context.Context, since time.Time) (offset Offset, isFound bool, err error) {
+	request, err := ReadRequest{Since: since, Limit: 1, Consistency: ConsistencyLeader}.Normalize()
+	if err != nil {
+		return 0, false, err
+	}
+	page, err := c.readPage(ctx, request)
+	return page.From, page.From < page.NextOffset, err
 }
 
 // WaitForOffset returns the offset of the first event whose timestamp is not before since, for

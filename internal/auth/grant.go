@@ -89,6 +89,11 @@ func WithGrant(ctx context.Context, grant *Grant) context.Context {
 	return context.WithValue(ctx, grantKey{}, grant)
 }
 
+// WithoutGrant returns a context for work whose result the client does not receive.
+func WithoutGrant(ctx context.Context) context.Context {
+	return context.WithValue(ctx, grantKey{}, nil)
+}
+
 // GetGrant returns the argument of WithGrant, or the nil Grant.
 func GetGrant(ctx context.Context) *Grant {
 	grant, _ := ctx.Value(grantKey{}).(*Grant)

@@ -64,7 +64,7 @@ resumes a failed run. The first event has the request ID itself, the next ID#2, 
 func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	hasRequestID := command.Flags().Changed("request-id")
 	if !hasRequestID {
-		o.requestID = uuid.Must(uuid.NewV7()).String()
+		o.requestID = o.connection.readRequestIDPrefix() + uuid.Must(uuid.NewV7()).String()
 	}
 	if err := event.ValidateRequestID("--request-id", o.requestID); err != nil {
 		return err

@@ -32,9 +32,9 @@ func resolvePosition(command *cobra.Command, cluster *client.Client, position st
 // findCursorPosition returns the first offset at or after since, or else the end of the log, unless since is in the future.
 func findCursorPosition(ctx context.Context, cluster *client.Client, since time.Time) (client.Offset, error) {
 	isInFuture := since.After(time.Now())
-	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Limit: 1, Consistency: client.ConsistencyLeader})
-	if err == nil && page.RepeatSince && isInFuture {
+	offset, isFound, err := cluster.FindOffset(ctx, since)
+	if err == nil && !isFound && isInFuture {
 		err = errTimeInFuture
 	}
-	return page.NextOffset - client.Offset(len(page.Records)), err
+	return offset, err
 }

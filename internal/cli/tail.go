@@ -37,8 +37,8 @@ func newTailCommand() *cobra.Command {
 }
 
 func findEndOffset(ctx context.Context, cluster *client.Client) (client.Offset, error) {
-	page, err := cluster.Read(ctx, client.ReadRequest{Since: time.Unix(0, math.MaxInt64), Limit: 1, Consistency: client.ConsistencyLeader})
-	return page.NextOffset, err
+	endOffset, _, err := cluster.FindOffset(ctx, time.Unix(0, math.MaxInt64))
+	return endOffset, err
 }
 
 // ignoreAfterSignal returns nil once ctx has ended, because a signal is the usual way to end a tail.

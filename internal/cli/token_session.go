@@ -72,6 +72,12 @@ func loadTokenSession(connection *connectionFlags) (session tokenSession, err er
 	return session, err
 }
 
+// readRequestIDPrefix returns the prefix to which the command's token is limited, or "".
+func (f *connectionFlags) readRequestIDPrefix() string {
+	session, _ := loadTokenSession(f) // newClient reports invalid credentials.
+	return session.ownClaims.RequestIDPrefix
+}
+
 // createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked,
 // and once the members know it, so that it works without a quorum.
 func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPath string) (string, error) {

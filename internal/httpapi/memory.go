@@ -13,7 +13,7 @@ type readClientKey struct{}
 
 var (
 	jsonFormat = readbudget.Format{DecodesEvents: true, GetBufferBytes: func(_ service.Page, eventBytes int) int { return selectBufferBytes(eventBytes) }}
-	rawFormat  = readbudget.Format{DecodesEvents: true, GetBufferBytes: func(service.Page, int) int { return 0 }}
+	rawFormat  = readbudget.Format{DecodesEvents: true, AuthorizesTopics: true, GetBufferBytes: func(service.Page, int) int { return 0 }}
 )
 
 // addReadClient takes the context of a connection.

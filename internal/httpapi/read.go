@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/readbudget"
@@ -98,6 +99,9 @@ func (h *handler) serveEvent(response http.ResponseWriter, request *http.Request
 	pages := h.newPageReader(request.Context(), rawFormat)
 	defer pages.Release()
 	page, err := h.readPage(request.Context(), pages, response, query, read)
+	if err == nil {
+		err = page.AuthorizeTopics(auth.GetGrant(request.Context()))
+	}
 	if err != nil {
 		return err
 	}
@@ -128,7 +132,7 @@ func (h *handler) serveReceipt(response http.ResponseWriter, request *http.Reque
 	}
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	receipt, err := h.backend.FindRequest(ctx, requestID)
+	receipt, err := ctx.Value(readClientKey{}).(*readbudget.Client).FindRequest(ctx, &h.backend, requestID)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/readbudget"
@@ -22,7 +23,7 @@ const keepAliveInterval = time.Second
 // after a closed stream but not after another status.
 func (h *handler) serveTail(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseTailRequest(request.Header, query)
-	if err = cmp.Or(err, h.checkHistory(response, query, read.From)); err != nil {
+	if err = cmp.Or(err, auth.GetGrant(request.Context()).AuthorizeTopic(read.Filter.Topic), h.checkHistory(response, query, read.From)); err != nil {
 		return err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")

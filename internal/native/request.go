@@ -22,7 +22,7 @@ import (
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
 //	KindTail    from uvarint | see encodeReadConditions
-//	KindFind    request ID bytes
+//	KindFind    request ID bytes | [expected offset plus 1, uvarint; wire version 2]
 //	KindAttest  attestation bytes
 //	KindTransfer  successor bytes
 //	KindGetCursor, KindListCursors  name or prefix bytes
@@ -44,8 +44,10 @@ type Request struct {
 	// Read must be normalized for KindRead. KindTail uses only From, Until and Filter.
 	Read service.ReadRequest
 	// RequestID is the subject of KindFind.
-	RequestID   string
-	Attestation service.Attestation
+	RequestID string
+	// ExpectedOffset, unless nil, is the offset in the client's receipt for RequestID.
+	ExpectedOffset *event.Offset
+	Attestation    service.Attestation
 	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor and KindListCursors.
 	Cursor *service.CursorWrite
 	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
@@ -77,6 +79,9 @@ func (r *Request) Encode(buffer []byte) []byte {
 		encoder.PutUvarint(uint64(r.Topic.PartitionCount))
 	case KindFind:
 		encoder.PutString(r.RequestID)
+		if r.ExpectedOffset != nil {
+			encoder.PutUvarint(uint64(*r.ExpectedOffset) + 1)
+		}
 	case KindTransfer:
 		encoder.PutString(r.Successor)
 	case KindAttest:
@@ -112,7 +117,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 	case KindCreateTopic, KindGetTopic:
 		request.Topic = &service.Topic{Name: decoder.ReadString(), PartitionCount: int(min(decoder.ReadUvarint(), math.MaxInt32))}
 	case KindFind:
-		request.RequestID = decoder.ReadString()
+		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
 		err = event.ValidateRequestID("request ID", request.RequestID)
 	case KindTransfer:
 		request.Successor = decoder.ReadString()
@@ -148,6 +153,17 @@ func PeekAppend(frame transport.Frame) (header AppendHeader, hasSendTime bool) {
 	decoder := wire.NewDecoder(frame.Payload)
 	header = AppendHeader{ID: CorrelationID(decoder.ReadUvarint()), Timeout: decodeTimeout(decoder), SendTime: decodeSendTime(decoder)}
 	return header, decoder.Err() == nil && header.SendTime != 0
+}
+
+func decodeExpectedOffset(decoder *wire.Decoder) *event.Offset {
+	if decoder.Len() == 0 {
+		return nil
+	}
+	offsetPlusOne := decoder.ReadUvarint()
+	if offsetPlusOne == 0 {
+		decoder.Failf("the expected offset plus 1 is 0")
+	}
+	return new(event.Offset(offsetPlusOne - 1))
 }
 
 func decodeTimeout(decoder *wire.Decoder) time.Duration {

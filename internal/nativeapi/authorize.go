@@ -1,12 +1,16 @@
 package nativeapi
 
 import (
+	"context"
 	"errors"
 	"math"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // scopesByKind omits the requests that need the admin scope.
@@ -39,4 +43,25 @@ func (c *connection) authorizeRequest(request *native.Request) error {
 		err = c.conn.Grant().AuthorizeAppend(&request.Append)
 	}
 	return err
+}
+
+// readPermittedPage lets a token that is limited to topics find an offset by time and verify a
+// server's history. Clients do both with an unfiltered read of one event. A client of wire version 1
+// would report that page as empty, so it is refused.
+func (r *queryRunner) readPermittedPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if r.conn.Grant().HasTopicLimit() && request.Limit == 1 && request.Filter.IsZero() && r.conn.Version() >= wire.Version2 {
+		return r.pages.ReadPosition(ctx, request)
+	}
+	return r.pages.Read(ctx, request)
+}
+
+// findPermittedRequest confirms an offset that the client already knows without checking the token's
+// limits. Each producer asks for that on a new connection, and must not wait for a read of the log.
+func (r *queryRunner) findPermittedRequest(ctx context.Context, request *native.Request) (event.Receipt, error) {
+	if request.ExpectedOffset != nil {
+		if receipt, err := r.server.backend.FindRequest(ctx, request.RequestID); err != nil || receipt.Offset == *request.ExpectedOffset {
+			return receipt, err
+		}
+	}
+	return r.client.FindRequest(ctx, &r.server.backend, request.RequestID)
 }

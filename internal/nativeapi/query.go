@@ -37,13 +37,14 @@ type queryRunner struct {
 	cancel context.CancelFunc
 	reads  errgroup.Group
 	finds  errgroup.Group
+	client *readbudget.Client
 	// pages belongs to the goroutine of reads.
 	pages *readbudget.Reader
 }
 
 func newQueryRunner(parent *connection) *queryRunner {
 	client := &readbudget.Client{Budget: budget.ClientMemory, Support: parent.server.backend.ReadSupport, Evict: parent.conn.Abort}
-	runner := &queryRunner{connection: parent, pages: client.NewReader(parent.server.backend.Reader, pageFormat)}
+	runner := &queryRunner{connection: parent, client: client, pages: client.NewReader(parent.server.backend.Reader, pageFormat)}
 	runner.ctx, runner.cancel = context.WithCancel(parent.conn.Context())
 	runner.reads.SetLimit(1)
 	runner.finds.SetLimit(maxConcurrentFinds)
@@ -83,7 +84,7 @@ func (r *queryRunner) stop() {
 func (r *queryRunner) serveFind(request *native.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
 	defer cancel()
-	receipt, err := r.server.backend.FindRequest(ctx, request.RequestID)
+	receipt, err := r.findPermittedRequest(ctx, request)
 	if err == nil {
 		r.sendReply(&native.Reply{Kind: native.KindReceipt, ID: request.ID, Receipt: receipt})
 	}
@@ -107,7 +108,7 @@ func (r *queryRunner) serveRead(request *native.Request) error {
 	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout+request.Read.Wait)
 	defer cancel()
 	defer r.pages.Release()
-	page, err := r.pages.Read(ctx, request.Read)
+	page, err := r.readPermittedPage(ctx, request.Read)
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type Client struct {
 type Format struct {
 	// DecodesEvents is false if the API sends batches as they are stored.
 	DecodesEvents bool
+	// AuthorizesTopics is true if the API itself checks the topic of each event that it sends.
+	AuthorizesTopics bool
 	// GetBufferBytes returns the size of the API's buffers for page, whose events have at most eventBytes.
 	GetBufferBytes func(page service.Page, eventBytes int) int
 }
@@ -67,6 +69,13 @@ func (c *Client) NewReader(log service.Reader, format Format) *Reader {
 // Read is readfilter.Read. The page is charged until Release or the next call. Read returns
 // budget.ErrMemoryExhausted if ctx ends while it waits for memory.
 func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if err := r.authorizeFilter(ctx, request.Filter); err != nil {
+		return service.Page{}, err
+	}
+	return r.readPage(ctx, request)
+}
+
+func (r *Reader) readPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	page, err := readfilter.Read(ctx, r.newPageSource(request), request)
 	if err != nil {
 		r.Release()
@@ -79,6 +88,9 @@ func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service
 
 // Tail is readfilter.Tail. A page is charged until deliver returns.
 func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver func(service.Page) error) error {
+	if err := r.authorizeFilter(ctx, request.Filter); err != nil {
+		return err
+	}
 	defer r.Release()
 	return readfilter.Tail(ctx, r.newPageSource(request), request, deliver)
 }

@@ -51,3 +51,19 @@ func authorizePage(grant *auth.Grant, page Page) error {
 	}
 	return err
 }
+
+// AuthorizeTopics returns problem.Forbidden unless grant permits the topic of each event of the page.
+func (p Page) AuthorizeTopics(grant *auth.Grant) error {
+	if !grant.HasTopicLimit() {
+		return nil
+	}
+	for record, err := range p.IterateViews() {
+		if err != nil {
+			return err
+		}
+		if !grant.PermitsTopic(record.Topic) {
+			return problem.Errorf(problem.Forbidden, "the token %q is limited to topics, and the request selects an event outside them", grant.GetTokenName())
+		}
+	}
+	return nil
+}
