@@ -39,7 +39,7 @@ func (g *Grant) Authorize(required Scope) error {
 	if g == nil || required == ScopePublic || g == MemberGrant && required == ScopeAny {
 		return nil
 	}
-	if required != ScopeAny && !slices.Contains(g.claims.Scopes, required) && !g.IsAdmin() {
+	if !g.HasScope(required) {
 		return problem.Errorf(problem.Forbidden, "this request needs the scope %s, and the token %q has %v; create another with `quorlog token create`",
 			cmp.Or(required, ScopeAdmin), g.claims.Name, g.claims.Scopes)
 	}
@@ -52,6 +52,11 @@ func (g *Grant) Authorize(required Scope) error {
 	}
 	// A revocation is applied before the lease that confirms it, so this check comes last.
 	return cmp.Or(context.Cause(g.ctx), err)
+}
+
+// HasScope is the part of Authorize that depends only on the token. It never blocks.
+func (g *Grant) HasScope(scope Scope) bool {
+	return scope == ScopeAny || g.IsAdmin() || slices.Contains(g.claims.Scopes, scope)
 }
 
 // AuthorizeEvents is Authorize for events before endOffset that the caller has already read.

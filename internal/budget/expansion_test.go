@@ -15,7 +15,6 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
@@ -42,7 +41,7 @@ func newFilteredNativeRead(kind transport.Kind) startRead {
 
 func startKafkaFetch(server *serverProcess, from int) net.Conn {
 	partition := kmsg.FetchRequestTopicPartition{FetchOffset: int64(from), CurrentLeaderEpoch: -1, PartitionMaxBytes: 4 << 20}
-	fetch := &kmsg.FetchRequest{Version: 4, MaxBytes: 4 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: kafkaapi.Topic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
+	fetch := &kmsg.FetchRequest{Version: 4, MaxBytes: 4 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
 	return server.sendAndStall(server.kafkaAddress, kmsg.NewRequestFormatter().AppendRequest(nil, fetch, 1))
 }
 

@@ -13,7 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/metrics"
+	runtimemetrics "runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +26,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/nativeapi"
 	"github.com/quorlog/quorlog/internal/service"
@@ -85,15 +86,15 @@ func runServer() {
 	backend.Reader = copyingReader{backend.Reader}
 	_ = identity.AdoptClusterID(event.ClusterID{1})
 	go func() { _ = httpapi.Serve(ctx, httpListener, backend, nil, logger) }()
-	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Logger: logger})
+	go kafkaapi.Serve(ctx, kafkaListener, kafkaapi.Config{Role: service.RoleFollower, Backend: backend, Logger: logger, Registry: metrics.NewRegistry()})
 	go transport.Serve(ctx, nativeListener, identity, transport.Handlers{
 		transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn,
 		transport.ChannelRaft: func(conn *transport.Conn) {
 			requireValue(os.Open(os.Args[0])).Close()
 			runtime.GC()
 			runtime.GC() // The second collection empties the pools.
-			samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-			metrics.Read(samples)
+			samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+			runtimemetrics.Read(samples)
 			_ = conn.Send(1, binary.LittleEndian.AppendUint64(nil, samples[0].Value.Uint64()))
 		},
 	})

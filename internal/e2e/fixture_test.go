@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
 )
 
 func TestDataOfEveryReleasedVersionOpens(t *testing.T) {
@@ -88,7 +87,7 @@ func requireGroupsToResume(t *testing.T, cluster kafkaCluster) {
 		if !strings.HasSuffix(cursor.Name, "-group") {
 			continue
 		}
-		consumer := cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup(cursor.Name))
+		consumer := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(cursor.Name))
 		if offset := pollRecords(t, consumer, 1)[0].Offset; offset != int64(cursor.NextOffset) {
 			t.Errorf("group %s resumed at offset %d, expected %d", cursor.Name, offset, cursor.NextOffset)
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 var fixtureVersion = flag.String("write-fixture", "", "write the fixture of this `version` to "+fixtureDirectory)
@@ -91,7 +91,7 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 	}
 	cluster.runCommand("token", "revoke", name+"-revoked")
 
-	kafka := cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup(name+"-group"), kgo.DisableAutoCommit())
+	kafka := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(name+"-group"), kgo.DisableAutoCommit())
 	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("key", "kafka")).FirstErr())
 	requireNoError(t, kafka.CommitRecords(ctx, pollRecords(t, kafka, 2)...))
 	kafka.Close()

@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/loadgen"
 )
 
@@ -136,7 +136,7 @@ func BenchmarkKafkaReplay(b *testing.B) {
 	}
 	b.SetBytes(int64(byteCount))
 	for b.Loop() {
-		consumer, ctx := cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic)), newWaitContext(b)
+		consumer, ctx := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic)), newWaitContext(b)
 		for next := 0; next < len(events); {
 			fetches := consumer.PollFetches(ctx)
 			requireNoError(b, fetches.Err())

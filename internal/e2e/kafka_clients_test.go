@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,11 +9,15 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 const (
 	kafkaGroup       = "billing"
+	kafkaTopic       = "parcel-scans"
 	kafkaValuePrefix = "value-"
+	// kafkaKeyBytes of a value are its key.
+	kafkaKeyBytes = len(kafkaValuePrefix) + 1
 	// kafkaInterval is that of the consumers' heartbeats and commits.
 	kafkaInterval = 200 * time.Millisecond
 )
@@ -25,58 +30,90 @@ type kafkaLibrary struct {
 	startConsumer func(t *testing.T, c kafkaCluster) (stop func() []string)
 }
 
+func getKafkaKey(value string) string { return value[:kafkaKeyBytes] }
+
+// formatKafkaValue spreads consecutive numbers over ten keys.
+func formatKafkaValue(number int, padding string) string {
+	return fmt.Sprintf("%s%d-%05d%s", kafkaValuePrefix, number%10, number, padding)
+}
+
+// sortByKafkaKey keeps the order of each key's values.
+func sortByKafkaKey(values []string) []string {
+	return slices.SortedStableFunc(slices.Values(values), func(a, b string) int { return strings.Compare(getKafkaKey(a), getKafkaKey(b)) })
+}
+
 func testKafkaLibrary(t *testing.T, library kafkaLibrary) {
 	t.Parallel()
-	t.Run("retries", func(t *testing.T) {
-		t.Parallel()
-		testKafkaRetries(t, library)
-	})
-	for _, isSecure := range []bool{false, true} {
-		t.Run(fmt.Sprint("secure=", isSecure), func(t *testing.T) {
+	for name, test := range map[string]func(*testing.T){
+		"retries":     func(t *testing.T) { testKafkaRetries(t, library, false) },
+		"request IDs": func(t *testing.T) { testKafkaRetries(t, library, true) },
+		"whole log":   func(t *testing.T) { testKafkaGroup(t, library, event.WholeLogTopic, false) },
+		"partitions":  func(t *testing.T) { testKafkaGroup(t, library, kafkaTopic, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testKafkaGroup(t, startKafkaCluster(t, isSecure), library)
+			test(t)
 		})
 	}
 }
 
-func testKafkaGroup(t *testing.T, cluster kafkaCluster, library kafkaLibrary) {
-	var expected []string
-	produceValues := func(codec string) {
-		values := make([]string, 50)
-		for i := range values {
-			values[i] = fmt.Sprint(kafkaValuePrefix, len(expected)+i, strings.Repeat(codec, 20))
-		}
-		library.produceValues(t, cluster, codec, values)
-		expected = append(expected, values...)
-		page, err := cluster.native.Read(t.Context(), client.ReadRequest{Limit: 1, Consistency: client.ConsistencyLeader})
-		if int(page.EndOffset) != len(expected) {
-			t.Fatalf("the log ends at offset %d after the codec %s, expected %d; error %v", page.EndOffset, codec, len(expected), err)
-		}
+// appendGap stores events that are not in the cluster's topic, unless that is the whole log. It returns the end of the log.
+func (c kafkaCluster) appendGap(eventCount int) client.Offset {
+	for ; eventCount > 0 && c.topic != event.WholeLogTopic; eventCount -= event.MaxAppendEvents {
+		_, err := c.native.Append(c.t.Context(), rand.Text(), make([]client.Event, min(eventCount, event.MaxAppendEvents))...)
+		requireNoError(c.t, err)
 	}
-	produceValues("none")
+	page, err := c.native.Read(c.t.Context(), client.ReadRequest{Limit: 1, Consistency: client.ConsistencyLeader})
+	requireNoError(c.t, err)
+	return page.EndOffset
+}
+
+func testKafkaGroup(t *testing.T, library kafkaLibrary, topic string, isSecure bool) {
+	// After longGapEvents, consumers get batches without records.
+	const valueCount, longGapEvents = 50, 140_000
+	cluster := startKafkaCluster(t, isSecure)
+	cluster.topic = topic
+	var expected []string
+	produceValues := func(codec string) []client.Record {
+		for range valueCount {
+			expected = append(expected, formatKafkaValue(len(expected), strings.Repeat(codec, 20)))
+		}
+		from := cluster.appendGap(3)
+		library.produceValues(t, cluster, codec, expected[len(expected)-valueCount:])
+		page, err := cluster.native.Read(t.Context(), client.ReadRequest{From: from, Limit: 2 * valueCount, Consistency: client.ConsistencyLeader})
+		if len(page.Records) != valueCount {
+			t.Fatalf("the log has %d new events after the codec %s, expected %d; error %v", len(page.Records), codec, valueCount, err)
+		}
+		return page.Records
+	}
+	records := produceValues("none")
 	stopFirst := library.startConsumer(t, cluster)
-	cluster.waitForGroupCursor(len(expected))
+	cluster.waitForGroupCursors(records)
 
 	stopSecond := library.startConsumer(t, cluster)
 	cluster.waitForGroupSize(2)
-	produceValues("gzip")
-	cluster.waitForGroupCursor(len(expected))
+	cluster.waitForGroupCursors(produceValues("gzip"))
 	consumed := stopFirst()
+	if topic != event.WholeLogTopic && (len(consumed) == valueCount || len(consumed) == 2*valueCount) {
+		t.Errorf("the first consumer read %d values, so it did not share the partitions", len(consumed))
+	}
 	cluster.waitForGroupSize(1)
-	produceValues("snappy")
-	cluster.waitForGroupCursor(len(expected))
+	cluster.appendGap(longGapEvents)
+	cluster.waitForGroupCursors(produceValues("snappy"))
 	consumed = append(consumed, stopSecond()...)
 	cluster.waitForGroupSize(0)
 
-	produceValues("lz4")
+	records = produceValues("lz4")
 	stopThird := library.startConsumer(t, cluster)
-	cluster.waitForGroupCursor(len(expected))
+	cluster.waitForGroupCursors(records)
 	for _, name := range []string{"follower-1", "follower-2"} {
 		requireNoError(t, cluster.Kill(name))
-		produceValues("zstd")
-		cluster.waitForGroupCursor(len(expected))
+		cluster.waitForGroupCursors(produceValues("zstd"))
 	}
-	if consumed = append(consumed, stopThird()...); !slices.Equal(consumed, expected) {
-		t.Errorf("the group read %d values, expected %d in order: %.12q", len(consumed), len(expected), consumed)
+	if consumed = append(consumed, stopThird()...); topic != event.WholeLogTopic {
+		consumed, expected = sortByKafkaKey(consumed), sortByKafkaKey(expected)
+	}
+	if !slices.Equal(consumed, expected) {
+		t.Errorf("the group read %d values, expected %d in order: %.13q", len(consumed), len(expected), consumed)
 	}
 }

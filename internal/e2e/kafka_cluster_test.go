@@ -3,13 +3,16 @@ package e2e
 import (
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/localcluster"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // kafkaCluster is a cluster with what a Kafka client needs to reach it.
@@ -17,6 +20,9 @@ type kafkaCluster struct {
 	testCluster
 	native *client.Client
 	seed   string
+	topic  string
+	// hasRequestIDs makes a kafkaLibrary use each value as its request ID.
+	hasRequestIDs bool
 	// tlsConfig is nil unless the cluster is secure.
 	tlsConfig   *tls.Config
 	token       string
@@ -31,7 +37,7 @@ func startKafkaCluster(t testing.TB, isSecure bool) kafkaCluster {
 func connectToKafka(cluster testCluster) kafkaCluster {
 	source := cluster.GetClientSource()
 	native := connectClient(cluster.t, client.Config{Servers: []string{cluster.GetMember("voter-1").Address}, Credentials: source})
-	c := kafkaCluster{testCluster: cluster, native: native, credentials: source, seed: cluster.GetMember("gateway-1").KafkaAddress}
+	c := kafkaCluster{testCluster: cluster, native: native, credentials: source, topic: event.WholeLogTopic, seed: cluster.GetMember("gateway-1").KafkaAddress}
 	if source.CAFile != "" {
 		token, err := source.ReadToken()
 		requireNoError(c.t, err)
@@ -55,13 +61,20 @@ func (c kafkaCluster) waitForGroupSize(expected int) {
 	})
 }
 
-func (c kafkaCluster) waitForGroupCursor(expected int) {
+// waitForGroupCursors waits until the group has committed records.
+func (c kafkaCluster) waitForGroupCursors(records []client.Record) {
 	c.t.Helper()
-	waitUntil(c.t, func() error {
-		stored, err := c.native.GetCursor(c.t.Context(), kafkaGroup)
-		if err == nil && int(stored.NextOffset) != expected {
-			err = fmt.Errorf("the group's cursor is at %d, expected %d", stored.NextOffset, expected)
+	for _, record := range slices.Backward(records) {
+		name := kafkaGroup
+		if c.topic != event.WholeLogTopic {
+			name = fmt.Sprintf("%s@%s:%d", kafkaGroup, c.topic, record.GetPartition(service.DefaultPartitionCount))
 		}
-		return err
-	})
+		waitUntil(c.t, func() error {
+			stored, err := c.native.GetCursor(c.t.Context(), name)
+			if err == nil && stored.NextOffset <= record.Offset {
+				err = fmt.Errorf("the cursor %s is at %d, expected above %d", name, stored.NextOffset, record.Offset)
+			}
+			return err
+		})
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
-	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/member"
 )
 
@@ -16,7 +15,7 @@ func TestKafkaWithFranz(t *testing.T) {
 }
 
 func (c kafkaCluster) newFranzClient(options ...kgo.Opt) *kgo.Client {
-	defaults := []kgo.Opt{kgo.SeedBrokers(c.seed), kgo.DefaultProduceTopic(kafkaapi.Topic)}
+	defaults := []kgo.Opt{kgo.SeedBrokers(c.seed), kgo.DefaultProduceTopic(c.topic), kgo.AllowAutoTopicCreation()}
 	if c.tlsConfig != nil {
 		defaults = append(defaults, kgo.DialTLSConfig(c.tlsConfig), kgo.SASL(plain.Auth{User: "franz", Pass: c.token}.AsMechanism()))
 	}
@@ -30,13 +29,17 @@ func produceWithFranz(t *testing.T, c kafkaCluster, codec string, values []strin
 	codecs := map[string]kgo.CompressionCodec{"gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression()}
 	var records []*kgo.Record
 	for _, value := range values {
-		records = append(records, kgo.StringRecord(value))
+		record := newIdentifiedRecord(value, value)
+		if record.Key = []byte(getKafkaKey(value)); !c.hasRequestIDs {
+			record.Headers = nil
+		}
+		records = append(records, record)
 	}
 	requireNoError(t, c.newFranzClient(kgo.ProducerBatchCompression(codecs[codec])).ProduceSync(newWaitContext(t), records...).FirstErr())
 }
 
 func startFranzConsumer(_ *testing.T, c kafkaCluster) func() []string {
-	consumer := c.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup(kafkaGroup),
+	consumer := c.newFranzClient(kgo.ConsumeTopics(c.topic), kgo.ConsumerGroup(kafkaGroup),
 		kgo.HeartbeatInterval(kafkaInterval), kgo.AutoCommitInterval(kafkaInterval), kgo.MetadataMinAge(kafkaInterval))
 	var values []string
 	stopPolling := member.StartComponent(func(ctx context.Context) {

@@ -3,13 +3,14 @@
 package e2e
 
 import (
+	"cmp"
+	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/quorlog/quorlog/internal/kafkaapi"
 )
 
 func runProducerProcess(t *testing.T, process *testProcess, values []string) {
@@ -43,29 +44,58 @@ func startKcat(t *testing.T, c kafkaCluster, arguments ...string) *testProcess {
 func TestKafkaWithKcat(t *testing.T) {
 	testKafkaLibrary(t, kafkaLibrary{
 		produceValues: func(t *testing.T, c kafkaCluster, codec string, values []string) {
-			runProducerProcess(t, startKcat(t, c, "-P", "-t", kafkaapi.Topic, "-X", "enable.idempotence=true", "-X", "compression.codec="+codec), values)
+			if c.hasRequestIDs {
+				t.Skip("kcat gives all records the same headers")
+			}
+			var lines []string
+			for _, value := range values {
+				lines = append(lines, getKafkaKey(value)+":"+value)
+			}
+			runProducerProcess(t, startKcat(t, c, "-P", "-t", c.topic, "-K:", "-X", "enable.idempotence=true", "-X", "compression.codec="+codec), lines)
 		},
 		startConsumer: func(t *testing.T, c kafkaCluster) func() []string {
-			return watchConsumerProcess(t, startKcat(t, c, "-G", kafkaGroup, "-X", "auto.offset.reset=earliest", "-X", "heartbeat.interval.ms=200", kafkaapi.Topic))
+			return watchConsumerProcess(t, startKcat(t, c, "-G", kafkaGroup, "-X", "auto.offset.reset=earliest", "-X", "heartbeat.interval.ms=200", c.topic))
 		},
 	})
 }
 
-// startKafkaJS needs `npm ci` in testdata/kafkajs.
-func startKafkaJS(t *testing.T, c kafkaCluster, action, argument string) *testProcess {
-	script, err := filepath.Abs("testdata/kafkajs/client.js")
+// kafkaScript is a client program in testdata.
+type kafkaScript struct{ interpreter, path string }
+
+func (s kafkaScript) startAction(t *testing.T, c kafkaCluster, action, argument string) *testProcess {
+	path, err := filepath.Abs(s.path)
 	requireNoError(t, err)
-	source := c.credentials
-	return startProcess(t, []string{"node", script, c.seed, action, argument}, "CA_FILE="+source.CAFile, "TOKEN_FILE="+source.TokenFile)
+	return startProcess(t, []string{s.interpreter, path, c.seed, c.topic, action, argument},
+		"CA_FILE="+c.credentials.CAFile, "TOKEN_FILE="+c.credentials.TokenFile, fmt.Sprint("REQUEST_IDS=", c.hasRequestIDs))
 }
 
-func TestKafkaWithKafkaJS(t *testing.T) {
-	testKafkaLibrary(t, kafkaLibrary{
+func (s kafkaScript) getLibrary() kafkaLibrary {
+	return kafkaLibrary{
 		produceValues: func(t *testing.T, c kafkaCluster, codec string, values []string) {
-			runProducerProcess(t, startKafkaJS(t, c, "produce", codec), values)
+			runProducerProcess(t, s.startAction(t, c, "produce", codec), values)
 		},
 		startConsumer: func(t *testing.T, c kafkaCluster) func() []string {
-			return watchConsumerProcess(t, startKafkaJS(t, c, "consume", kafkaGroup))
+			return watchConsumerProcess(t, s.startAction(t, c, "consume", kafkaGroup))
 		},
-	})
+	}
+}
+
+// This test needs `npm ci` in testdata/kafkajs.
+func TestKafkaWithKafkaJS(t *testing.T) {
+	testKafkaLibrary(t, kafkaScript{"node", "testdata/kafkajs/client.js"}.getLibrary())
+}
+
+// getKafkaPythonScript takes the interpreter that has kafka-python and its codecs from KAFKA_PYTHON.
+func getKafkaPythonScript() kafkaScript {
+	return kafkaScript{cmp.Or(os.Getenv("KAFKA_PYTHON"), "python3"), "testdata/kafka-python/client.py"}
+}
+
+func TestKafkaWithKafkaPython(t *testing.T) { testKafkaLibrary(t, getKafkaPythonScript().getLibrary()) }
+
+func TestKafkaPythonAdminClient(t *testing.T) {
+	t.Parallel()
+	cluster := startKafkaCluster(t, true)
+	cluster.topic = kafkaTopic
+	getKafkaPythonScript().startAction(t, cluster, "inspect", kafkaGroup).waitForExit(0,
+		`{"topics": ["events", "parcel-scans"], "partition_count": 3, "has_brokers": true, "retention_ms": "-1", "groups": ["billing"], "state": "Stable", "lag": 0}`)
 }

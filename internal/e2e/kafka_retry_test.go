@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/kafkaapi"
 	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/member"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
@@ -33,12 +36,15 @@ func (l breakableListener) Accept() (net.Conn, error) {
 	return socket, err
 }
 
-// testKafkaRetries loses the acknowledgement of a stored batch twice: with its connection, and then
+// testKafkaRetries loses the acknowledgement of a stored append twice: with its connection, and then
 // as an unknown outcome. The member is in memory, because faults of processes cannot be timed so.
-func testKafkaRetries(t *testing.T, library kafkaLibrary) {
+func testKafkaRetries(t *testing.T, library kafkaLibrary, hasRequestIDs bool) {
+	const valueCount = 20_000
+	lostValue := []byte(formatKafkaValue(valueCount/2, ""))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	log, address := servicetest.NewLog(), listener.Addr().String()
+	log.PageBytes = math.MaxInt
 	broken, breakConnections := context.WithCancel(t.Context())
 	defer breakConnections()
 	backend := log.NewBackend()
@@ -47,7 +53,7 @@ func testKafkaRetries(t *testing.T, library kafkaLibrary) {
 	var attemptCount atomic.Int64
 	backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
 		log.Append(request, deadline, func(receipt event.Receipt, err error) {
-			if request.After != "" || attemptCount.Add(1) > 2 {
+			if err != nil && !errors.Is(err, problem.RequestIDConflict) || !bytes.Contains(request.Payload, lostValue) || attemptCount.Add(1) > 2 {
 				callback(receipt, err)
 				return
 			}
@@ -57,22 +63,23 @@ func testKafkaRetries(t *testing.T, library kafkaLibrary) {
 	})
 	t.Cleanup(member.StartComponent(func(ctx context.Context) {
 		kafkaapi.Serve(ctx, breakableListener{listener, broken}, kafkaapi.Config{
-			Name: "g", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(10)}, Logger: slog.New(slog.DiscardHandler),
+			Name: "g", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(10)},
+			Logger: slog.New(slog.DiscardHandler), Registry: metrics.NewRegistry(),
 		})
 	}))
 
 	var expected, stored []string
-	for number := range 5000 {
-		expected = append(expected, strconv.Itoa(number))
+	for number := range valueCount {
+		expected = append(expected, formatKafkaValue(number, ""))
 	}
-	library.produceValues(t, kafkaCluster{testCluster: testCluster{t: t}, seed: address}, "gzip", expected)
+	library.produceValues(t, kafkaCluster{testCluster: testCluster{t: t}, seed: address, topic: kafkaTopic, hasRequestIDs: hasRequestIDs}, "gzip", expected)
 	page, err := log.Read(t.Context(), service.ReadRequest{Limit: service.MaxPageEvents})
 	requireNoError(t, err)
 	for record, err := range page.Records() {
 		requireNoError(t, err)
 		stored = append(stored, string(record.Data))
 	}
-	if !slices.Equal(stored, expected) || attemptCount.Load() != 3 {
-		t.Errorf("the log has %d events after %d attempts of the first batch, expected %d in order after 3", len(stored), attemptCount.Load(), len(expected))
+	if !slices.Equal(sortByKafkaKey(stored), sortByKafkaKey(expected)) || attemptCount.Load() != 3 {
+		t.Errorf("the log has %d events after %d attempts of one append, expected %d in order after 3", len(stored), attemptCount.Load(), len(expected))
 	}
 }

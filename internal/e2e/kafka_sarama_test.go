@@ -2,20 +2,34 @@ package e2e
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/IBM/sarama"
 
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/member"
 )
 
+// saramaLibrary negotiates versions unless isPinned.
+type saramaLibrary struct{ isPinned bool }
+
 func TestKafkaWithSarama(t *testing.T) {
-	testKafkaLibrary(t, kafkaLibrary{produceWithSarama, startSaramaConsumer})
+	var library saramaLibrary
+	testKafkaLibrary(t, kafkaLibrary{library.produceValues, library.startConsumer})
 }
 
-func (c kafkaCluster) newSaramaConfig() *sarama.Config {
+// A pinned client needs Metadata 11, and a flexible version of most other APIs.
+func TestKafkaWithSaramaPinnedToKafka4(t *testing.T) {
+	library := saramaLibrary{isPinned: true}
+	testKafkaLibrary(t, kafkaLibrary{library.produceValues, library.startConsumer})
+}
+
+func (s saramaLibrary) newConfig(c kafkaCluster) *sarama.Config {
 	config := sarama.NewConfig()
+	if s.isPinned {
+		config.Version, config.ApiVersionsRequest = sarama.V4_0_0_0, false
+	}
 	if c.tlsConfig != nil {
 		config.Net.TLS.Enable, config.Net.TLS.Config = true, c.tlsConfig
 		config.Net.SASL.Enable, config.Net.SASL.User, config.Net.SASL.Password = true, "sarama", c.token
@@ -23,8 +37,8 @@ func (c kafkaCluster) newSaramaConfig() *sarama.Config {
 	return config
 }
 
-func produceWithSarama(t *testing.T, c kafkaCluster, codec string, values []string) {
-	config := c.newSaramaConfig()
+func (s saramaLibrary) produceValues(t *testing.T, c kafkaCluster, codec string, values []string) {
+	config := s.newConfig(c)
 	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Producer.Return.Successes, config.Net.MaxOpenRequests = true, sarama.WaitForAll, true, 1
 	requireNoError(t, config.Producer.Compression.UnmarshalText([]byte(codec)))
 	producer, err := sarama.NewSyncProducer([]string{c.seed}, config)
@@ -32,26 +46,35 @@ func produceWithSarama(t *testing.T, c kafkaCluster, codec string, values []stri
 	defer producer.Close()
 	var messages []*sarama.ProducerMessage
 	for _, value := range values {
-		messages = append(messages, &sarama.ProducerMessage{Topic: kafkaapi.Topic, Value: sarama.StringEncoder(value)})
+		message := &sarama.ProducerMessage{Topic: c.topic, Key: sarama.StringEncoder(getKafkaKey(value)), Value: sarama.StringEncoder(value)}
+		if c.hasRequestIDs {
+			message.Headers = []sarama.RecordHeader{{Key: []byte(kafkarecord.RequestIDHeader), Value: []byte(value)}}
+		}
+		messages = append(messages, message)
 	}
 	requireNoError(t, producer.SendMessages(messages))
 }
 
-type saramaHandler struct{ values []string }
+type saramaHandler struct {
+	mutex  sync.Mutex
+	values []string
+}
 
 func (*saramaHandler) Setup(sarama.ConsumerGroupSession) error   { return nil }
 func (*saramaHandler) Cleanup(sarama.ConsumerGroupSession) error { return nil }
 
 func (h *saramaHandler) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
 	for message := range claim.Messages() {
+		h.mutex.Lock()
 		h.values = append(h.values, string(message.Value))
+		h.mutex.Unlock()
 		session.MarkMessage(message, "")
 	}
 	return nil
 }
 
-func startSaramaConsumer(t *testing.T, c kafkaCluster) func() []string {
-	config, handler := c.newSaramaConfig(), new(saramaHandler)
+func (s saramaLibrary) startConsumer(t *testing.T, c kafkaCluster) func() []string {
+	config, handler := s.newConfig(c), new(saramaHandler)
 	config.Consumer.Offsets.Initial, config.Consumer.Retry.Backoff = sarama.OffsetOldest, kafkaInterval
 	config.Consumer.Offsets.AutoCommit.Interval, config.Consumer.Group.Heartbeat.Interval = kafkaInterval, kafkaInterval
 	group, err := sarama.NewConsumerGroup([]string{c.seed}, kafkaGroup, config)
@@ -59,7 +82,7 @@ func startSaramaConsumer(t *testing.T, c kafkaCluster) func() []string {
 	stopConsuming := member.StartComponent(func(ctx context.Context) {
 		defer group.Close()
 		for ctx.Err() == nil {
-			if err := group.Consume(ctx, []string{kafkaapi.Topic}, handler); err != nil {
+			if err := group.Consume(ctx, []string{c.topic}, handler); err != nil {
 				t.Log(err)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -17,7 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 func pollRecords(t *testing.T, consumer *kgo.Client, count int) (records []*kgo.Record) {
@@ -44,7 +43,7 @@ func TestKafkaHTTPAndNativeEventsReadBackAlike(t *testing.T) {
 	asNative := client.Event{IsDataNull: true, Key: empty, Headers: []client.Header{{Name: "a", Value: empty}, {Name: "a", IsValueNull: true}}, ProducerTime: client.NewProducerTime(1250)}
 	asKafka := kgo.Record{Key: empty, Headers: []kgo.RecordHeader{{Key: "a", Value: empty}, {Key: "a"}}, Timestamp: time.UnixMilli(1250)}
 	cluster := startKafkaCluster(t, false)
-	gateway, kafka := cluster.GetMember("gateway-1"), cluster.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic))
+	gateway, kafka := cluster.GetMember("gateway-1"), cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic))
 
 	const copyCount = 4
 	requireNoError(t, kafka.ProduceSync(newWaitContext(t), new(asKafka)).FirstErr())
@@ -83,7 +82,7 @@ func TestKafkaHTTPAndNativeEventsReadBackAlike(t *testing.T) {
 func TestKafkaAcceptsADefaultSizeBatchOfTheSmallestRecords(t *testing.T) {
 	t.Parallel()
 	const recordCount = 150_000
-	kafka := startKafkaCluster(t, false).newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ManualFlushing(), kgo.MaxBufferedRecords(recordCount))
+	kafka := startKafkaCluster(t, false).newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ManualFlushing(), kgo.MaxBufferedRecords(recordCount))
 	var result kgo.FirstErrPromise
 	for range recordCount {
 		kafka.Produce(t.Context(), new(kgo.Record), result.Promise())
@@ -115,24 +114,17 @@ func TestKafkaDescribesAndDeletesACursorAsAGroup(t *testing.T) {
 func TestKafkaNeedsAValidTokenWithTheScope(t *testing.T) {
 	t.Parallel()
 	cluster := startKafkaCluster(t, true)
-	useNewToken := func(scope string) kafkaCluster {
-		limited := cluster
-		token, err := os.ReadFile(cluster.createToken(scope))
-		requireNoError(t, err)
-		limited.token = string(token)
-		return limited
-	}
 	produceRecord := func(producer *kgo.Client) error {
 		return producer.ProduceSync(newWaitContext(t), kgo.StringRecord("a")).FirstErr()
 	}
-	appender, reader := useNewToken("append"), useNewToken("read")
-	producer, consumer := appender.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic)), reader.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic))
+	appender, reader := cluster.useNewToken("append", "--scope=append"), cluster.useNewToken("read", "--scope=read")
+	producer, consumer := appender.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic)), reader.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic))
 	requireNoError(t, produceRecord(producer))
 	pollRecords(t, consumer, 1)
 	requireKafkaError(t, producer.PollFetches(newWaitContext(t)).Err(), kerr.TopicAuthorizationFailed)
 	requireKafkaError(t, produceRecord(consumer), kerr.ClusterAuthorizationFailed)
 	requireKafkaError(t, produceRecord(reader.newFranzClient(kgo.DisableIdempotentWrite())), kerr.TopicAuthorizationFailed)
-	requireKafkaError(t, appender.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.ConsumerGroup("g")).PollFetches(newWaitContext(t)).Err(), kerr.GroupAuthorizationFailed)
+	requireKafkaError(t, appender.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup("g")).PollFetches(newWaitContext(t)).Err(), kerr.GroupAuthorizationFailed)
 
 	anonymous, err := kgo.NewClient(kgo.SeedBrokers(cluster.seed), kgo.DialTLSConfig(cluster.tlsConfig), kgo.RequestRetries(0))
 	requireNoError(t, err)
@@ -157,7 +149,7 @@ func TestKafkaConsumersDoNotContinueSilentlyAfterARestore(t *testing.T) {
 	// Four filler events fill one object, and the one that follows is never archived.
 	cluster.waitForStatus(hasArchived(cluster.appendFiller(4)))
 	kafka := connectToKafka(cluster)
-	running := kafka.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic), kgo.MetadataMinAge(kafkaInterval))
+	running := kafka.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.MetadataMinAge(kafkaInterval))
 	requireNoError(t, running.ProduceSync(newWaitContext(t), kgo.StringRecord("lost")).FirstErr())
 	pollRecords(t, running, 5)
 	cluster.loseAllDisks()
@@ -169,7 +161,7 @@ func TestKafkaConsumersDoNotContinueSilentlyAfterARestore(t *testing.T) {
 	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](err); !isLoss || loss.ResetTo != 4 {
 		t.Errorf("the running consumer got the error %v, expected the loss of the events from offset 4", err)
 	}
-	fromOldOffset := kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{kafkaapi.Topic: {0: kgo.NewOffset().At(5)}})
+	fromOldOffset := kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{event.WholeLogTopic: {0: kgo.NewOffset().At(5)}})
 	requireKafkaError(t, kafka.newFranzClient(fromOldOffset).PollFetches(newWaitContext(t)).Err(), kerr.PolicyViolation)
 	pollRecords(t, kafka.newFranzClient(fromOldOffset, kgo.ClientID("billing-"+cluster.waitForStatus(hasArchived(4)).ClusterID)), 2)
 

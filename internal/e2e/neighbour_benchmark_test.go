@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/loadgen"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/service"
@@ -109,7 +109,7 @@ func (c *backlogCluster) scanOnLeader(ctx context.Context, _ int) {
 
 func (c *backlogCluster) consumeWithKafka(ctx context.Context, _ int) {
 	for ctx.Err() == nil {
-		consumer := c.newFranzClient(kgo.ConsumeTopics(kafkaapi.Topic))
+		consumer := c.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic))
 		for readCount := 0; readCount < backlogEventCount && ctx.Err() == nil; {
 			fetches := consumer.PollFetches(ctx)
 			readCount += fetches.NumRecords()

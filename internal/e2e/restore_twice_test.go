@@ -11,7 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkaapi"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
@@ -61,7 +61,7 @@ func checkKafkaRestoreOffset(t *testing.T, address string, expected int64) {
 	requireNoError(t, err)
 	defer consumer.Close()
 	epochRequest := kmsg.OffsetForLeaderEpochRequest{ReplicaID: -1, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{
-		Topic: kafkaapi.Topic, Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: -1}},
+		Topic: event.WholeLogTopic, Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: -1}},
 	}}}
 	epochs, err := epochRequest.RequestWith(t.Context(), consumer.SeedBrokers()[0])
 	requireNoError(t, err)
@@ -69,7 +69,7 @@ func checkKafkaRestoreOffset(t *testing.T, address string, expected int64) {
 		t.Errorf("epoch 0 has the result %+v, expected the end offset %d", result, expected)
 	}
 	fetchRequest := kmsg.FetchRequest{ReplicaID: -1, MaxBytes: 1, Topics: []kmsg.FetchRequestTopic{{
-		Topic: kafkaapi.Topic, Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: -1, FetchOffset: expected + 1, PartitionMaxBytes: 1}},
+		Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: -1, FetchOffset: expected + 1, PartitionMaxBytes: 1}},
 	}}}
 	fetched, err := fetchRequest.RequestWith(t.Context(), consumer.SeedBrokers()[0])
 	requireNoError(t, err)

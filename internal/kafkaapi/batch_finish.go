@@ -1,98 +1,119 @@
 package kafkaapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
+// unknownBaseOffset answers a batch whose records are not at consecutive offsets. Kafka's -1 would
+// not do: librdkafka and sarama add each record's index to it, and would report the offsets of other events.
+const unknownBaseOffset = -event.MaxKafkaAppendEvents
+
 var errSequenceReused = fmt.Errorf("other records are stored under the batch's sequence: %w", kerr.OutOfOrderSequenceNumber)
 
-// finishBatch returns the batch's offset. The responder calls it in the order of the batches.
-func (s *server) finishBatch(ctx context.Context, pending *pendingBatch) (event.Offset, error) {
-	if pending.done == nil {
+// conflictError lists the records of a batch whose request IDs are stored with other content.
+type conflictError struct {
+	firstRequestID string
+	records        []kmsg.ProduceResponseTopicPartitionErrorRecord
+}
+
+func (e *conflictError) Error() string {
+	return fmt.Sprintf("request ID %q is stored with another topic, key, value or headers; give each event its own ID. The batch has %d such records, and all its others are stored",
+		e.firstRequestID, len(e.records))
+}
+
+func (*conflictError) Unwrap() error { return kerr.InvalidRecord }
+
+// finishBatch returns the batch's base offset. The responder calls it in the order of the batches.
+func (s *server) finishBatch(ctx context.Context, pending *pendingBatch) (int64, error) {
+	if pending.err != nil {
 		return 0, pending.err
 	}
 	// The leader may hold this batch until its deadline, and producers retry only once all their batches are answered.
 	if pending.run.chainError != nil {
 		return 0, pending.run.chainError
 	}
-	if <-pending.done; pending.err == nil {
-		pending.run.settledCount.Add(1)
-		return pending.receipt.Offset, nil
+	refusal := <-pending.outcome
+	if refusal == nil {
+		pending.run.settledCount.Add(uint64(len(pending.appends)))
+		return s.combineReceipts(ctx, pending)
 	}
-	if errors.Is(pending.err, problem.OutcomeUnknown) {
-		return 0, pending.err
+	if errors.Is(refusal, problem.OutcomeUnknown) {
+		return 0, refusal
 	}
-	offset, err := s.resolveRefusal(ctx, pending)
+	offset, err := s.resolveRefusal(ctx, pending, refusal)
 	// successorError may come from a later batch, which the receiver rejected before this one failed.
-	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, pending.err))
+	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, refusal))
 	if errors.Is(err, errSequenceReused) {
 		pending.run.recordSequenceReuse(pending.endSequence)
 	}
-	return offset, err
+	return int64(offset), err
+}
+
+// combineReceipts takes a batch all of whose request IDs are in the log.
+func (s *server) combineReceipts(ctx context.Context, pending *pendingBatch) (baseOffset int64, err error) {
+	var resends []*resend
+	for i, receipt := range pending.receipts {
+		if receipt.Count == 0 {
+			resends = append(resends, &resend{request: pending.appends[i]})
+		}
+	}
+	if err := s.compareResends(ctx, resends); err != nil {
+		return 0, err
+	}
+	var conflicts conflictError
+	recordIndex := 0
+	for i, receipt := range pending.receipts {
+		if receipt.Count == 0 {
+			if !resends[0].isEqual {
+				conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, pending.appends[i].RequestID)
+				conflicts.records = append(conflicts.records, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: int32(recordIndex)})
+			}
+			receipt, resends = resends[0].stored, resends[1:]
+		}
+		if i == 0 {
+			baseOffset = int64(receipt.Offset)
+		} else if int64(receipt.Offset) != baseOffset+int64(recordIndex) {
+			baseOffset = unknownBaseOffset
+		}
+		recordIndex += pending.appends[i].EventCount
+	}
+	if conflicts.records != nil {
+		return 0, new(conflicts)
+	}
+	return baseOffset, nil
 }
 
 // resolveRefusal returns the offset of a refused batch that is in fact stored, or else its error for the producer.
-func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch) (event.Offset, error) {
-	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-	defer cancel()
-	switch {
-	case errors.Is(pending.err, problem.RequestIDConflict):
-		return s.resolveConflict(ctx, pending.request)
-	case errors.Is(pending.err, problem.PredecessorMissing) && pending.isFirstOfRun:
+func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) (event.Offset, error) {
+	switch first := pending.appends[0]; {
+	case errors.Is(refusal, problem.RequestIDConflict):
+		// kafkajs stamps records each time that it encodes a request.
+		retried := &resend{request: first}
+		if err := s.compareResends(ctx, []*resend{retried}); err != nil || retried.isEqual {
+			return retried.stored.Offset, err
+		}
+		return 0, errSequenceReused
+	case errors.Is(refusal, problem.PredecessorMissing) && pending.isFirstOfRun && first.After != "":
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
-		if _, err := s.Backend.FindRequest(ctx, pending.request.After); errors.Is(err, problem.NotFound) {
+		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
 			return 0, errPredecessorRejected
 		}
 	}
-	return 0, pending.err
+	return 0, refusal
 }
 
-// resolveConflict accepts a retry that differs from the stored batch only in its producer times.
-// kafkajs stamps records each time that it encodes a request.
-func (s *server) resolveConflict(ctx context.Context, retried event.Append) (event.Offset, error) {
-	stored, err := s.Backend.FindRequest(ctx, retried.RequestID)
-	if err != nil {
-		return 0, err
-	}
-	// The comparison makes three copies of the payload, two of them by append.
-	ctx, read, stop := s.startScan(ctx, 4*len(retried.Payload))
-	defer stop()
-	var storedContent []byte
-	for next, end := stored.Offset, stored.Offset+event.Offset(stored.Count); next < end; {
-		page, err := readFromLeader(ctx, read, service.ReadRequest{From: next, Limit: int(end - next)})
-		if err == nil {
-			storedContent, err = appendWithoutTimes(storedContent, page)
-		}
-		if err != nil {
-			return 0, err
-		}
-		next = page.NextOffset
-	}
-	batch := event.BuildBatch(event.Tip{}, 1, 0, 0, []event.Append{retried})
-	content, err := appendWithoutTimes(nil, service.Page{Batches: []event.Batch{batch}, NextOffset: batch.EndOffset()})
-	if err == nil && !bytes.Equal(content, storedContent) {
-		err = errSequenceReused
-	}
-	return stored.Offset, err
-}
-
-func appendWithoutTimes(payload []byte, page service.Page) ([]byte, error) {
-	for record, err := range page.Records() {
-		if err != nil {
-			return nil, err
-		}
-		record.ProducerTime = event.ProducerTime{}
-		payload = event.AppendPayload(payload, []event.Event{record.Event})
-	}
-	return payload, nil
+func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	return s.Backend.FindRequest(ctx, requestID)
 }

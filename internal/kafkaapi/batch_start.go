@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -18,82 +18,134 @@ import (
 
 // pendingBatch is a producer's batch that the receiver has queued for the responder.
 type pendingBatch struct {
-	run     *producerRun
-	request event.Append
+	producedBatch
+	// batch is nil once the appends have replaced it.
+	batch       *kafkarecord.Batch
+	recordCount int
+	run         *producerRun
+	// isFenced means that the producer has used a later epoch.
+	isFenced bool
+	// err is why the batch was refused without an append.
+	err error
+
+	appends []event.Append
+	// isSplit means that some records have their own request IDs. Otherwise there is one append.
+	isSplit bool
 	// endSequence is the first sequence of the next batch.
 	endSequence int32
 	// isFirstOfRun means that this connection has not seen the predecessor.
 	isFirstOfRun bool
-	// done is nil if the batch was refused without an append. Otherwise receipt and err may be
-	// read once it is closed.
-	done    chan struct{}
-	receipt event.Receipt
-	err     error
+
+	// outcome delivers the first error of an append, or else nil once receipts is complete.
+	outcome chan error
+	// receipts has the zero value for each append of a split batch that had a request ID conflict.
+	receipts      []event.Receipt
+	answeredCount atomic.Int64
 }
 
-func (c *connection) startBatch(ctx context.Context, received *request, encoded []byte) *pendingBatch {
-	batch, err := kafkarecord.ParseHeader(encoded)
+func (c *connection) joinRun(pending *pendingBatch, selected partition) error {
+	batch, err := kafkarecord.ParseHeader(pending.encoded)
 	header := &batch.Header
-	if err == nil && header.ProducerID >= 0 && (header.ProducerEpoch < 0 || header.FirstSequence < 0) {
-		err = fmt.Errorf("the batch has epoch %d and sequence %d; neither may be negative: %w", header.ProducerEpoch, header.FirstSequence, kerr.InvalidRecord)
-	}
 	if err != nil {
-		return &pendingBatch{err: err}
+		return err
 	}
-	if !c.producer.isContinuedBy(header) {
-		c.producer = newProducerRun(header, c.producer)
+	if header.ProducerID >= 0 && (header.ProducerEpoch < 0 || header.FirstSequence < 0) {
+		return fmt.Errorf("the batch has epoch %d and sequence %d; neither may be negative: %w", header.ProducerEpoch, header.FirstSequence, kerr.InvalidRecord)
 	}
-	// The deadline starts before the epoch is checked, so that a pause after the check expires the append.
-	run := c.producer
-	pending := &pendingBatch{run: run}
-	pending.request, pending.err = c.prepareAppend(ctx, run, &batch, received.arrivalTime)
-	run.nextSequence += kafkastate.Sequence(max(header.NumRecords, 0))
-	pending.endSequence = run.nextSequence.Wrap()
-	// The payload replaces the frame, and is larger if the batch was compressed.
-	extraBytes := max(len(pending.request.Payload)-received.reservedBytes, 0)
-	if pending.err == nil {
-		pending.err = c.memory.reserve(extraBytes)
+	run := c.producerRuns[selected]
+	if !run.isContinuedBy(header) {
+		run = newProducerRun(selected, header, run)
+		c.producerRuns[selected] = run
 	}
-	if pending.err != nil {
-		run.recordFailure(pending.err)
-		return &pendingBatch{err: pending.err}
+	pending.batch, pending.recordCount, pending.run = &batch, int(max(header.NumRecords, 0)), run
+	if err := run.successorError.Load(); err != nil && run.isIdempotent() {
+		return *err
 	}
-	received.reservedBytes += extraBytes
-	link := run.takeLink()
-	pending.done, pending.isFirstOfRun = make(chan struct{}), link.Sequence == 0
-	chain.Append(c.Backend.Appender, pending.request, link, received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
-		if pending.receipt = receipt; err != nil {
-			pending.err = problem.ConvertForUser(err, problem.OutcomeUnknown)
-			run.recordFailure(pending.err)
-		}
-		close(pending.done)
-	})
-	return pending
+	return pending.memoryError
 }
 
-func (s *server) prepareAppend(ctx context.Context, run *producerRun, batch *kafkarecord.Batch, now time.Time) (event.Append, error) {
-	if err := run.successorError.Load(); err != nil && run.isIdempotent() {
-		return event.Append{}, *err
+// locateBatch may run concurrently for batches of different runs.
+func (s *server) locateBatch(ctx context.Context, pending *pendingBatch) error {
+	run := pending.run
+	first, isFenced, err := s.Store.LocateBatch(ctx, kafkastate.ProducerKey{ID: run.producerID, Partition: run.partitionKey}, run.epoch, pending.batch.Header.FirstSequence)
+	if err != nil {
+		return fmt.Errorf("cannot update the producer's entry (%w): %w", err, kerr.NotLeaderForPartition)
 	}
-	isFenced := false
-	if run.needsEntry(now) {
-		first, hasLaterEpoch, err := s.Store.LocateBatch(ctx, run.producerID, run.epoch, batch.Header.FirstSequence)
-		if err != nil {
-			return event.Append{}, fmt.Errorf("cannot update the producer's entry (%w): %w", err, kerr.NotLeaderForPartition)
+	run.nextSequence, run.storedFloor, pending.isFenced = first, first.GetFloor(), isFenced
+	return nil
+}
+
+func (c *connection) startBatch(ctx context.Context, received *request, pending *pendingBatch) {
+	run := pending.run
+	if pending.err == nil {
+		pending.err = c.prepareAppends(ctx, received, pending)
+	}
+	run.nextSequence, run.recordCount = run.nextSequence+kafkastate.Sequence(pending.recordCount), run.recordCount+int64(pending.recordCount)
+	if pending.endSequence = run.nextSequence.Wrap(); pending.err != nil {
+		pending.appends = nil
+		run.recordFailure(pending.err)
+		return
+	}
+	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.link.Sequence == 0
+	for i, current := range pending.appends {
+		link := run.takeLink()
+		link.SkipsConflict, current.ConnectionID = pending.isSplit, c.id
+		chain.Append(c.Backend.Appender, current, link, received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+			pending.recordResult(i, receipt, err)
+		})
+	}
+}
+
+func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error) {
+	switch {
+	case err == nil:
+		p.receipts[index] = receipt
+	case p.isSplit && errors.Is(err, problem.RequestIDConflict):
+	default:
+		err = problem.ConvertForUser(err, problem.OutcomeUnknown)
+		p.run.recordFailure(err)
+		select {
+		case p.outcome <- err:
+		default:
 		}
-		run.nextSequence, run.storedFloor, isFenced = first, first.GetFloor(), hasLaterEpoch
+		return
 	}
-	end := run.nextSequence + kafkastate.Sequence(batch.Header.NumRecords)
-	converted, err := batch.ConvertToAppend(run.formatRequestID(end), run.formatRequestID(run.nextSequence))
-	if err != nil || !isFenced {
-		run.lastBatchTime = now
-		return converted, err
+	if p.answeredCount.Add(1) == int64(len(p.receipts)) {
+		p.outcome <- nil
+	}
+}
+
+func (c *connection) prepareAppends(ctx context.Context, received *request, pending *pendingBatch) (err error) {
+	run := pending.run
+	if pending.appends, err = pending.batch.ConvertToAppends(pending.topic, pending.partition); err != nil {
+		return err
+	}
+	pending.isSplit = run.assignRequestIDs(pending.appends)
+	appendBytes := 0
+	for i := range pending.appends {
+		current := &pending.appends[i]
+		if err := current.Validate(); err != nil {
+			return err
+		}
+		if err := received.grant.AuthorizeAppend(current); err != nil {
+			return err
+		}
+		appendBytes += len(current.Payload) + appendOverheadBytes
+	}
+	if err := run.checkOrder(); err != nil {
+		return err
+	}
+	// The appends replace the encoded batch, and are larger if that was compressed.
+	if err := received.reserveMemory(&c.memory, max(appendBytes-len(pending.encoded), 0)); err != nil {
+		return err
+	}
+	if !pending.isFenced {
+		run.lastBatchTime = received.arrivalTime
+		return nil
 	}
 	// An old epoch may still learn the offset of a stored batch, but stores nothing new.
-	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-	defer cancel()
-	if _, err = s.Backend.FindRequest(ctx, converted.RequestID); errors.Is(err, problem.NotFound) {
+	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {
 		err = fmt.Errorf("producer %d has used an epoch after %d: %w", run.producerID, run.epoch, kerr.InvalidProducerEpoch)
 	}
-	return converted, err
+	return err
 }

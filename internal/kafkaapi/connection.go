@@ -14,27 +14,27 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// maxPipelinedRequests exceeds the five of an idempotent producer.
-const maxPipelinedRequests = 32
-
 // connection has two goroutines. The receiver decodes requests and starts appends, so that they are
 // pipelined. The responder does all else, one request at a time, as Kafka's order requires.
 type connection struct {
 	*server
+	// id makes all partitions of a producer one client for admission. Its top bit tells it from a native connection's.
+	id         uint32
 	socket     net.Conn
 	closeMode  closeMode
 	clientHost string
 	memory     connectionMemory
 
 	// These fields belong to the receiver.
-	reader   *bufio.Reader
-	login    login
-	producer *producerRun
+	reader       *bufio.Reader
+	login        login
+	producerRuns map[partition]*producerRun
 
 	// These fields belong to the responder.
-	lastRedirectTime time.Time
-	historyWarning   sync.Once
-	fetcher          fetcher
+	historyWarning sync.Once
+	fetcher        fetcher
+	// softwareName is what the client library calls itself in ApiVersions, or empty.
+	softwareName string
 	// isSetUp is true from the first request that is neither version negotiation nor login.
 	isSetUp bool
 }
@@ -51,15 +51,16 @@ type pendingResponse struct {
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
 	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket)}
+	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[partition]*producerRun{}
 	serving := ctx
 	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
 	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
-	c.fetcher.initialize(s.Backend.Reader, c.abort)
+	c.fetcher.initialize(s, c.abort)
 	defer c.login.close()
 	defer c.memory.reservation.Release()
-	defer c.fetcher.discardPages()
+	defer c.fetcher.releaseMemory()
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -112,6 +113,9 @@ func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) 
 	key := pending.request.key
 	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
 	response, err := pending.respond(ctx)
+	if c.metrics.CountRequest(key.Name(), getErrorName(pending.request.firstErrorCode)); key == kmsg.Produce {
+		c.metrics.ObserveProduce(time.Since(pending.request.arrivalTime))
+	}
 	if response == nil {
 		return err
 	}

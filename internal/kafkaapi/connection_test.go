@@ -12,6 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/servicetest"
 )
@@ -32,10 +33,10 @@ func (leaderlessUplink) GetEndOffset() event.Offset { return 0 }
 func FuzzServeConnection(f *testing.F) {
 	seeds := []kmsg.Request{
 		testBatch{}.buildRequest("a"),
-		&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new(Topic)}}},
-		&kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{Topic: Topic, Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}},
-		&kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: Topic, Partitions: make([]kmsg.ListOffsetsRequestTopicPartition, 1)}}},
-		&kmsg.OffsetCommitRequest{Group: "g", Topics: []kmsg.OffsetCommitRequestTopic{{Topic: Topic, Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}}},
+		&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new(event.WholeLogTopic)}}},
+		&kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}},
+		&kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: event.WholeLogTopic, Partitions: make([]kmsg.ListOffsetsRequestTopicPartition, 1)}}},
+		&kmsg.OffsetCommitRequest{Group: "g", Topics: []kmsg.OffsetCommitRequestTopic{{Topic: event.WholeLogTopic, Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}}},
 		&kmsg.JoinGroupRequest{Group: "g", SessionTimeoutMillis: 1000, Protocols: make([]kmsg.JoinGroupRequestProtocol, 1)},
 	}
 	for key := range apis {
@@ -47,6 +48,7 @@ func FuzzServeConnection(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		config := newConfig(servicetest.FillLog(t, 2, 2, 1))
 		config.Backend.CursorStore = cursor.Store{State: logstate.NewClient(leaderlessUplink{}), Log: leaderlessUplink{}}
+		config.Registry = metrics.NewRegistry()
 		s := newServer(config)
 		defer s.coordinator.Close()
 		clientSocket, serverSocket := net.Pipe()

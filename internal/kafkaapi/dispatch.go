@@ -21,36 +21,43 @@ type api struct {
 	start                  startFunc
 }
 
-const maxAPIVersionsVersion = 3
+const maxAPIVersionsVersion = 4
 
 // apis has all but ApiVersions. Produce and SASLHandshake list versions that only get an error,
-// because librdkafka otherwise turns compression and SASL off. From Metadata version 9 on, Java
-// and librdkafka trust leader epochs, which here neither follow the leader nor always increase.
+// because librdkafka otherwise turns compression and SASL off. Later versions of Produce, Fetch and the
+// offset APIs name topics by their IDs, and that of ListOffsets searches for the highest timestamp.
 var apis = map[kmsg.Key]api{
-	kmsg.SASLHandshake:        {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLHandshake)},
-	kmsg.SASLAuthenticate:     {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLAuthenticate)},
-	kmsg.Metadata:             {0, 8, auth.ScopeAny, serveInOrder((*connection).serveMetadata)},
-	kmsg.FindCoordinator:      {0, 2, auth.ScopeAny, serveInOrder((*connection).serveFindCoordinator)},
-	kmsg.InitProducerID:       {0, 1, auth.ScopeAppend, serveInOrder((*connection).serveInitProducerID)},
-	kmsg.Produce:              {0, 8, auth.ScopeAppend, (*connection).startProduce},
-	kmsg.Fetch:                {4, 11, auth.ScopeRead, serveInOrder((*connection).serveFetch)},
-	kmsg.ListOffsets:          {1, 5, auth.ScopeRead, serveInOrder((*connection).serveListOffsets)},
-	kmsg.OffsetForLeaderEpoch: {2, 3, auth.ScopeRead, serveInOrder((*connection).serveOffsetForLeaderEpoch)},
-	kmsg.JoinGroup:            {0, 5, auth.ScopeRead, serveInOrder((*connection).serveJoinGroup)},
-	kmsg.SyncGroup:            {0, 3, auth.ScopeRead, serveInOrder((*connection).serveSyncGroup)},
-	kmsg.Heartbeat:            {0, 3, auth.ScopeRead, serveInOrder((*connection).serveHeartbeat)},
-	kmsg.LeaveGroup:           {0, 3, auth.ScopeRead, serveInOrder((*connection).serveLeaveGroup)},
-	kmsg.OffsetCommit:         {1, 7, auth.ScopeRead, serveInOrder((*connection).serveOffsetCommit)},
-	kmsg.OffsetFetch:          {1, 5, auth.ScopeRead, serveInOrder((*connection).serveOffsetFetch)},
-	kmsg.ListGroups:           {0, 2, auth.ScopeRead, serveInOrder((*connection).serveListGroups)},
-	kmsg.DescribeGroups:       {0, 4, auth.ScopeRead, serveInOrder((*connection).serveDescribeGroups)},
-	kmsg.DeleteGroups:         {0, 1, auth.ScopeRead, serveInOrder((*connection).serveDeleteGroups)},
+	kmsg.SASLHandshake:           {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLHandshake)},
+	kmsg.SASLAuthenticate:        {0, 2, auth.ScopePublic, serveOnReceiver((*connection).serveSASLAuthenticate)},
+	kmsg.Metadata:                {0, 12, auth.ScopeAny, serveInOrder((*connection).serveMetadata)},
+	kmsg.DescribeCluster:         {0, 2, auth.ScopeAny, serveInOrder((*connection).serveDescribeCluster)},
+	kmsg.FindCoordinator:         {0, 4, auth.ScopeAny, serveInOrder((*connection).serveFindCoordinator)},
+	kmsg.CreateTopics:            {0, 7, auth.ScopeAppend, serveInOrder((*connection).serveCreateTopics)},
+	kmsg.DeleteTopics:            {0, 6, auth.ScopeAny, serveInOrder((*connection).serveDeleteTopics)},
+	kmsg.CreatePartitions:        {0, 3, auth.ScopeAny, serveInOrder((*connection).serveCreatePartitions)},
+	kmsg.DescribeConfigs:         {0, 4, auth.ScopeAny, serveInOrder((*connection).serveDescribeConfigs)},
+	kmsg.AlterConfigs:            {0, 2, auth.ScopeAny, serveInOrder((*connection).serveAlterConfigs)},
+	kmsg.IncrementalAlterConfigs: {0, 1, auth.ScopeAny, serveInOrder((*connection).serveIncrementalAlterConfigs)},
+	kmsg.InitProducerID:          {0, 5, auth.ScopeAppend, serveInOrder((*connection).serveInitProducerID)},
+	kmsg.Produce:                 {0, 11, auth.ScopeAppend, (*connection).startProduce},
+	kmsg.Fetch:                   {4, 12, auth.ScopeRead, serveInOrder((*connection).serveFetch)},
+	kmsg.ListOffsets:             {1, 6, auth.ScopeRead, serveInOrder((*connection).serveListOffsets)},
+	kmsg.OffsetForLeaderEpoch:    {2, 4, auth.ScopeRead, serveInOrder((*connection).serveOffsetForLeaderEpoch)},
+	kmsg.JoinGroup:               {0, 9, auth.ScopeRead, serveInOrder((*connection).serveJoinGroup)},
+	kmsg.SyncGroup:               {0, 5, auth.ScopeRead, serveInOrder((*connection).serveSyncGroup)},
+	kmsg.Heartbeat:               {0, 4, auth.ScopeRead, serveInOrder((*connection).serveHeartbeat)},
+	kmsg.LeaveGroup:              {0, 5, auth.ScopeRead, serveInOrder((*connection).serveLeaveGroup)},
+	kmsg.OffsetCommit:            {1, 8, auth.ScopeRead, serveInOrder((*connection).serveOffsetCommit)},
+	kmsg.OffsetFetch:             {1, 8, auth.ScopeRead, serveInOrder((*connection).serveOffsetFetch)},
+	kmsg.ListGroups:              {0, 5, auth.ScopeRead, serveInOrder((*connection).serveListGroups)},
+	kmsg.DescribeGroups:          {0, 5, auth.ScopeRead, serveInOrder((*connection).serveDescribeGroups)},
+	kmsg.DeleteGroups:            {0, 2, auth.ScopeRead, serveInOrder((*connection).serveDeleteGroups)},
 }
 
 // dispatchRequest fails for an API or version that is not advertised. A Kafka broker also closes the connection then.
 func (c *connection) dispatchRequest(ctx context.Context, received *request) (respondFunc, error) {
 	if received.key == kmsg.ApiVersions {
-		return respondWith(listAPIVersions(received)), nil
+		return func(context.Context) (kmsg.Response, error) { return c.listAPIVersions(received), nil }, nil
 	}
 	selected, exists := apis[received.key]
 	if !exists || received.version < selected.minVersion || received.version > selected.maxVersion {
@@ -59,7 +66,7 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 	if selected.scope != auth.ScopePublic && !c.login.isComplete() {
 		return nil, fmt.Errorf("%s needs SASL authentication", received.key.Name())
 	}
-	received.authorizationError = c.login.grant.Authorize(selected.scope)
+	received.grant, received.authorizationError = c.login.grant, c.login.grant.Authorize(selected.scope)
 	// A Metadata response has no field for an error. Clients try another broker after a closed connection.
 	if received.authorizationError != nil && selected.scope == auth.ScopeAny {
 		return nil, received.authorizationError
@@ -67,34 +74,33 @@ func (c *connection) dispatchRequest(ctx context.Context, received *request) (re
 	return selected.start(c, ctx, received)
 }
 
-// listAPIVersions answers a newer client in version 0, from which it learns what to ask for.
-func listAPIVersions(received *request) kmsg.Response {
+// listAPIVersions tells a newer client, in version 0, only which version to ask with. It then names its software.
+func (c *connection) listAPIVersions(received *request) kmsg.Response {
 	response := kmsg.NewPtrApiVersionsResponse()
+	response.ApiKeys = []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.ApiVersions.Int16(), MaxVersion: maxAPIVersionsVersion}}
 	if received.version < 0 || received.version > maxAPIVersionsVersion {
 		received.version, response.ErrorCode = 0, kerr.UnsupportedVersion.Code
+		return response
 	}
-	response.ApiKeys = []kmsg.ApiVersionsResponseApiKey{{ApiKey: kmsg.ApiVersions.Int16(), MaxVersion: maxAPIVersionsVersion}}
+	if body := (kmsg.ApiVersionsRequest{Version: received.version}); body.ReadFrom(received.body) == nil {
+		c.softwareName = body.ClientSoftwareName
+	}
 	for _, key := range slices.Sorted(maps.Keys(apis)) {
 		response.ApiKeys = append(response.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MinVersion: apis[key].minVersion, MaxVersion: apis[key].maxVersion})
 	}
 	return response
 }
 
-func respondWith(response kmsg.Response) respondFunc {
-	return func(context.Context) (kmsg.Response, error) { return response, nil }
-}
-
 // serveInOrder decodes and serves a request on the responder, after all earlier ones are answered.
 func serveInOrder[Body kmsg.Request](serve func(*connection, context.Context, *request, Body) kmsg.Response) startFunc {
 	return func(c *connection, _ context.Context, received *request) (respondFunc, error) {
-		grant := c.login.grant
 		return func(ctx context.Context) (kmsg.Response, error) {
 			body := received.key.Request()
 			body.SetVersion(received.version)
 			if err := body.ReadFrom(received.body); err != nil {
 				return nil, fmt.Errorf("decode %s: %w", received.key.Name(), err)
 			}
-			return serve(c, auth.WithGrant(ctx, grant), received, body.(Body)), nil
+			return serve(c, auth.WithGrant(ctx, received.grant), received, body.(Body)), nil
 		}, nil
 	}
 }
@@ -104,6 +110,6 @@ func serveOnReceiver[Body kmsg.Request](serve func(*connection, context.Context,
 	return func(c *connection, ctx context.Context, received *request) (respondFunc, error) {
 		respond, _ := serveInOrder(serve)(c, ctx, received) // It never fails.
 		response, err := respond(ctx)
-		return respondWith(response), err
+		return func(context.Context) (kmsg.Response, error) { return response, nil }, err
 	}
 }

@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -38,6 +39,16 @@ var (
 	readErrors = errorTable{defaultError: kerr.NotLeaderForPartition, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden: kerr.TopicAuthorizationFailed,
 	}}
+	metadataErrors = errorTable{defaultError: kerr.LeaderNotAvailable, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden: kerr.TopicAuthorizationFailed,
+		problem.TooLarge:  kerr.PolicyViolation,
+	}}
+	// After the transient code of adminErrors, clients load metadata and so find a gateway with a quorum.
+	adminErrors = errorTable{defaultError: kerr.NotController, byCode: map[problem.Code]*kerr.Error{
+		problem.Forbidden:      kerr.TopicAuthorizationFailed,
+		problem.TooLarge:       kerr.PolicyViolation,
+		problem.InvalidRequest: kerr.InvalidRequest,
+	}}
 	groupErrors = errorTable{defaultError: kerr.CoordinatorNotAvailable, byCode: map[problem.Code]*kerr.Error{
 		problem.Forbidden: kerr.GroupAuthorizationFailed,
 	}}
@@ -61,6 +72,20 @@ func (t errorTable) getCode(err error) int16 {
 		return translated.Code
 	}
 	return t.defaultError.Code
+}
+
+// reportError returns the code of err for the response to r. The metrics get the first that is not 0.
+func (r *request) reportError(table errorTable, err error) int16 {
+	code := table.getCode(err)
+	r.firstErrorCode = cmp.Or(r.firstErrorCode, code)
+	return code
+}
+
+func getErrorName(code int16) string {
+	if code == 0 {
+		return "NONE"
+	}
+	return kerr.TypedErrorForCode(code).Message
 }
 
 func getErrorMessage(err error) *string {

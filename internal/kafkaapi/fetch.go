@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -19,81 +20,118 @@ const (
 	redirectInterval = time.Minute
 )
 
+type fetchResult = kmsg.FetchResponseTopicPartition
+
 func (c *connection) serveFetch(ctx context.Context, received *request, body *kmsg.FetchRequest) kmsg.Response {
 	response := kmsg.NewPtrFetchResponse()
 	if body.SessionID != 0 {
-		response.ErrorCode = kerr.FetchSessionIDNotFound.Code
+		response.ErrorCode = received.reportError(readErrors, kerr.FetchSessionIDNotFound)
 		return response
 	}
-	var filter partitionFilter
+	filter, now := c.newPartitionFilter(received), time.Now()
+	c.fetcher.closeUnusedStreams(now)
+	query := fetchQuery{
+		maxBytes: int(body.MaxBytes), leaderEpoch: getLeaderEpoch(c.Backend.HistoryGuard.FindClusterID()),
+		wait: min(time.Duration(max(body.MaxWaitMillis, 0))*time.Millisecond, service.MaxWait),
+	}
+	// servedResults has an element for each of query.streams.
+	var servedResults []*fetchResult
 	for _, topic := range body.Topics {
-		topicResponse := kmsg.FetchResponseTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
-			result := kmsg.NewFetchResponseTopicPartition()
-			result.RecordBatches = []byte{} // librdkafka rejects null.
-			err := filter.admitPartition(received, topic.Topic, partition.Partition)
+		results := make([]fetchResult, len(topic.Partitions))
+		for i, requested := range topic.Partitions {
+			result := &results[i]
+			result.Default()
+			result.Partition, result.HighWatermark, result.RecordBatches = requested.Partition, -1, []byte{} // librdkafka rejects null.
+			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
 			if err == nil {
-				err = c.fetchPartition(ctx, received, body, partition, &result)
+				err = c.checkFetch(received, requested)
 			}
-			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
-			result.LogStartOffset, result.LastStableOffset = 0, result.HighWatermark
-			topicResponse.Partitions = append(topicResponse.Partitions, result)
+			if result.ErrorCode = received.reportError(readErrors, err); err != nil {
+				query.wait = 0
+			} else if opened := c.fetcher.openStream(selected, now); c.mayRedirectToFollower(received) && now.Sub(opened.redirectTime) >= redirectInterval {
+				opened.discardBatches()
+				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
+			} else {
+				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
+				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
+			}
 		}
-		response.Topics = append(response.Topics, topicResponse)
+		response.Topics = append(response.Topics, kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	if len(query.streams) == 0 {
+		c.fetcher.releaseMemory()
+	} else if err := c.fetcher.fillStreams(ctx, query); err != nil {
+		c.fetcher.releaseMemory()
+		c.failFetch(received, servedResults, err)
+	} else {
+		c.answerFetch(ctx, received, query, servedResults)
 	}
 	return response
 }
 
-func (c *connection) fetchPartition(ctx context.Context, received *request, body *kmsg.FetchRequest,
-	partition kmsg.FetchRequestTopicPartition, result *kmsg.FetchResponseTopicPartition,
-) error {
-	result.HighWatermark = -1
-	epoch, err := c.checkLeaderEpoch(partition.CurrentLeaderEpoch)
-	if err != nil {
+func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
+	if _, err := c.checkLeaderEpoch(requested.CurrentLeaderEpoch); err != nil {
 		return err
 	}
-	if partition.FetchOffset < 0 {
+	if requested.FetchOffset < 0 {
 		return kerr.OffsetOutOfRange
 	}
-	from := event.Offset(partition.FetchOffset)
-	if err := c.checkPosition(received, from); err != nil || c.redirectToFollower(received, result) {
-		return err
-	}
-	batch, endOffset, err := c.fetcher.fetchBatch(ctx, pageQuery{
-		from: from, maxBatchBytes: int(min(body.MaxBytes, partition.PartitionMaxBytes)), leaderEpoch: epoch,
-	}, min(time.Duration(max(body.MaxWaitMillis, 0))*time.Millisecond, service.MaxWait))
-	if err != nil && c.redirectToGateway(received, result) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	// The leader has confirmed the end offset of an empty page, so this member's lag is not the cause.
-	if from > endOffset {
-		return kerr.OffsetOutOfRange
-	}
-	result.RecordBatches, result.HighWatermark = batch, int64(endOffset)
-	return nil
+	return c.checkPosition(received, event.Offset(requested.FetchOffset))
 }
 
-func (c *connection) redirectToFollower(received *request, result *kmsg.FetchResponseTopicPartition) (isRedirected bool) {
-	if c.Role == service.RoleFollower || received.version < minRedirectVersion || time.Since(c.lastRedirectTime) < redirectInterval {
+// answerFetch gives each partition one batch at most. Only the response's first batch may exceed query.maxBytes.
+func (c *connection) answerFetch(ctx context.Context, received *request, query fetchQuery, results []*fetchResult) {
+	responseBytes := 0
+	for i, current := range query.streams {
+		result, topic := results[i], current.partition.topic
+		if current.isOutOfRange {
+			result.ErrorCode = received.reportError(readErrors, kerr.OffsetOutOfRange)
+			continue
+		}
+		if len(current.batches) == 0 {
+			// An empty batch moves the consumer past a long gap, which no member then scans again.
+			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset {
+				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch)
+			}
+		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {
+			result.RecordBatches, responseBytes = current.takeBatch(), responseBytes+len(first.Bytes)
+			c.metrics.CountFetchedRecords(topic.Name, first.RecordCount)
+		}
+		result.HighWatermark = int64(c.findHighWatermark(ctx, current))
+		result.LogStartOffset, result.LastStableOffset = int64(topic.FirstOffset), result.HighWatermark
+	}
+	c.fetcher.prepareNextFetch(ctx, query)
+}
+
+// findHighWatermark equals the consumer's position only if the partition has no further record.
+func (c *connection) findHighWatermark(ctx context.Context, current *stream) event.Offset {
+	position, logEnd := max(current.fetchOffset, current.sentOffset), c.fetcher.endOffset
+	if current.getNextOffset() >= logEnd {
+		return max(position, getMinEndOffset(current.partition.topic, logEnd))
+	}
+	if endOffset := c.partitionEnds.getRecentEndOffset(current.partition); endOffset > position {
+		return endOffset
+	}
+	return max(position, c.findEndOffset(ctx, current.partition, logEnd))
+}
+
+// failFetch replaces a follower's error, after which franz-go would stay with that follower, with a redirect to the gateway.
+func (c *connection) failFetch(received *request, results []*fetchResult, err error) {
+	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
+	for _, result := range results {
+		if c.Role == service.RoleFollower && received.version >= minRedirectVersion && len(gateways) > 0 {
+			result.PreferredReadReplica = gateways[0].NodeID
+		} else {
+			result.ErrorCode = received.reportError(readErrors, err)
+		}
+	}
+}
+
+func (c *connection) mayRedirectToFollower(received *request) bool {
+	if c.Role == service.RoleFollower || received.version < minRedirectVersion {
 		return false
 	}
 	// A single gateway could not move the consumer from a failed follower; see selectGateways.
-	if view := c.topology.getTopology(); len(view.followers) == 0 || len(view.gateways) < gatewaysPerClient {
-		return false
-	}
-	c.fetcher.discardPages()
-	c.lastRedirectTime, result.PreferredReadReplica = time.Now(), FollowerNodeID
-	return true
-}
-
-// redirectToGateway replaces a follower's error, after which franz-go would stay with that follower.
-func (c *connection) redirectToGateway(received *request, result *kmsg.FetchResponseTopicPartition) (isRedirected bool) {
-	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
-	if c.Role != service.RoleFollower || received.version < minRedirectVersion || len(gateways) == 0 {
-		return false
-	}
-	result.PreferredReadReplica = gateways[0].NodeID
-	return true
+	view := c.topology.getTopology()
+	return len(view.followers) > 0 && len(view.gateways) >= gatewaysPerClient
 }

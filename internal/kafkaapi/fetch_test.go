@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
@@ -15,7 +16,7 @@ import (
 
 func (c *testConn) fetchFrom(offset int64, maxBytes int32) kmsg.FetchResponseTopicPartition {
 	partition := kmsg.FetchRequestTopicPartition{FetchOffset: offset, PartitionMaxBytes: maxBytes}
-	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{Topic: Topic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
+	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
 	return c.roundTrip(body).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
@@ -43,7 +44,7 @@ func TestReplayHonorsSeeksAndSizeLimits(t *testing.T) {
 func TestListOffsets(t *testing.T) {
 	conn, start := dialNewServer(t, newConfig(servicetest.FillLog(t, 3, 10, 1))), servicetest.StartTime.UnixMilli()
 	for timestamp, expected := range map[int64]int64{earliestTimestamp: 0, latestTimestamp: 30, 0: 0, start + 1: 10, start + 9000: -1, math.MaxInt64: -1} {
-		body := &kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: Topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp}}}}}
+		body := &kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: event.WholeLogTopic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp}}}}}
 		if result := conn.roundTrip(body).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0]; result.Offset != expected || result.ErrorCode != 0 {
 			t.Errorf("timestamp %d got %+v, expected offset %d", timestamp, result, expected)
 		}

@@ -1,169 +1,230 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// replayPageEvents is constant, because a service.Reader prefetches only for an unchanged limit.
-	replayPageEvents = 8192
-	// maxPageBytes bounds an encodedPage, which its last event may exceed.
-	maxPageBytes = 5 << 20
-	// assumedEventBytes sizes a connection's first read.
-	assumedEventBytes = 256
-)
-
-var pageBuffers = sync.Pool{New: func() any { return new([maxPageBytes]byte) }}
-
-type pageQuery struct {
-	from          event.Offset
-	maxBatchBytes int
-	leaderEpoch   int32
+// fetchQuery is the part of a Fetch that this member serves.
+type fetchQuery struct {
+	streams     []*stream
+	maxBytes    int
+	leaderEpoch int32
+	wait        time.Duration
+	// isSequential is true if a stream continues from its last answer.
+	isSequential bool
 }
 
-// encodedPage is a service.Page as record batches, each of which answers one Fetch.
-type encodedPage struct {
-	batches   []kafkarecord.EncodedBatch
-	endOffset event.Offset
-	err       error
-	// buffer is nil unless it is from pageBuffers.
-	buffer *[maxPageBytes]byte
-}
-
-// fetcher reads for one connection. A Kafka consumer has one Fetch in flight, so during a replay
-// the next page is read and encoded while the consumer takes the current one.
+// fetcher fills the streams of one connection. One scan of the log serves all partitions at nearby offsets.
+// A Kafka consumer has one Fetch in flight, so during a replay the next page is scanned while the consumer takes the current one.
 type fetcher struct {
-	reader service.Reader
-	// pages covers a Fetch from its read until its response is sent, and memory the read-ahead.
-	pages *readbudget.Reader
-	// maxEncodedBytes is where the encoding of the page that pages reads will stop.
-	maxEncodedBytes int
-	memory          budget.Reservation
-	// expected is the query that continues the last answer.
-	expected pageQuery
-	// eventBytes is the mean size of the events of the last answer, or 0.
-	eventBytes int
-	current    encodedPage
-	// next, unless nil, delivers the page after current.
-	next chan encodedPage
+	reader  service.Reader
+	metrics *metrics.Kafka
+	// pages covers a Fetch from its read until its response is sent, and aheadPages the scan of the read-ahead.
+	pages, aheadPages *readbudget.Reader
+	// memory covers the batches that streams keep between requests, and those of the read-ahead.
+	memory  budget.Reservation
+	streams map[partition]*stream
+	// endOffset is the highest end of the log that a scan has seen.
+	endOffset event.Offset
+	scanCount int
+	// bytesPerEvent is what the last scan encoded for each event of its page.
+	bytesPerEvent float64
+	// readAhead, unless nil, delivers a scan.
+	readAhead chan *pageScan
 }
 
-func (f *fetcher) initialize(reader service.Reader, evict func()) {
+func (f *fetcher) initialize(s *server, evict func()) {
 	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: evict}
-	f.reader, f.memory = reader, budget.KafkaReadAheadMemory.NewReservation(evict)
-	// The encoded batch is copied to the response's frame, whose capacity is up to twice its length.
-	f.pages = client.NewReader(reader, readbudget.Format{DecodesEvents: true, GetBufferBytes: func(page service.Page, eventBytes int) int {
-		return 3 * boundEncodedBytes(page, f.maxEncodedBytes+min(eventBytes, event.MaxEventBytes))
-	}})
+	f.reader, f.metrics, f.memory = s.Backend.Reader, s.metrics, budget.KafkaReadAheadMemory.NewReservation(evict)
+	f.streams, f.bytesPerEvent = map[partition]*stream{}, assumedEventBytes
+	// The encoded batches are copied to the response's frame, whose capacity is up to twice its length.
+	f.pages = s.newPageReader(client, func(page service.Page, _ int) int {
+		return 3 * boundEncodedBytes(page, maxPageBytes+event.MaxEventBytes)
+	})
+	f.aheadPages = s.newPageReader(client, func(service.Page, int) int { return 0 })
 }
 
-func boundEncodedBytes(page service.Page, maxBytes int) int {
-	return min(page.CountUncompressedBytes()+int(page.NextOffset-page.From)*kafkarecord.MaxRecordOverheadBytes, maxBytes)
+// openStream returns the partition's stream, for a Fetch that arrived at now.
+func (f *fetcher) openStream(selected partition, now time.Time) *stream {
+	opened := f.streams[selected]
+	if opened == nil {
+		opened = &stream{partition: selected}
+		f.streams[selected] = opened
+	}
+	opened.requestTime = now
+	return opened
 }
 
-// fetchBatch returns a batch that is valid until the next call, and empty if no event arrives within wait.
-func (f *fetcher) fetchBatch(ctx context.Context, query pageQuery, wait time.Duration) (batch []byte, endOffset event.Offset, err error) {
-	isSequential := query == f.expected
-	if !isSequential {
-		f.discardPages()
-	}
-	if len(f.current.batches) == 0 {
-		f.advancePage(ctx, query, wait)
-	}
-	page := &f.current
-	if len(page.batches) == 0 {
-		return []byte{}, page.endOffset, page.err
-	}
-	first, pageEnd := page.batches[0], page.batches[len(page.batches)-1].NextOffset
-	page.batches, f.eventBytes = page.batches[1:], len(first.Bytes)/int(first.NextOffset-first.From)
-	f.expected = query
-	f.expected.from = first.NextOffset
-	if isSequential && f.next == nil && pageEnd < page.endOffset && f.memory.Resize(2*maxPageBytes) {
-		query.from = pageEnd
-		f.startReadAhead(ctx, query)
-	}
-	if len(page.batches) == 0 {
-		page.batches = nil // An empty slice would keep the batches in memory.
-	}
-	return first.Bytes, page.endOffset, nil
+func (f *fetcher) closeUnusedStreams(now time.Time) {
+	isFull := len(f.streams) > maxPartitionsPerConnection
+	maps.DeleteFunc(f.streams, func(_ partition, s *stream) bool { return isFull || now.Sub(s.requestTime) > redirectInterval })
 }
 
-func (f *fetcher) advancePage(ctx context.Context, query pageQuery, wait time.Duration) {
-	next := f.next
-	f.next = nil
-	f.discardPages()
-	if next != nil {
-		// Reserving again renews the reservation, so that only a stalled consumer is evicted.
-		if f.current = <-next; f.memory.Resize(2 * maxPageBytes) {
-			return
+// fillStreams scans until one of the query's streams has an answer, or its wait ends.
+func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
+	waitEnd, scanEnd := time.Now().Add(query.wait), time.Now().Add(max(query.wait, minScanDuration))
+	hasAnswer := func() bool { return slices.ContainsFunc(query.streams, (*stream).hasAnswer) }
+	for !hasAnswer() {
+		if f.countBufferedBytes() > maxPageBytes {
+			f.discardBatches()
 		}
-		f.discardPages()
-	}
-	maxBytes, eventBytes := min(query.maxBatchBytes, maxPageBytes), f.eventBytes
-	if eventBytes == 0 {
-		eventBytes = assumedEventBytes
-	}
-	f.maxEncodedBytes = maxBytes
-	page, err := readPage(ctx, f.pages.Read, query.from, max(maxBytes/eventBytes, 1), wait)
-	expectedBytes := boundEncodedBytes(page, int(page.NextOffset-page.From)*eventBytes)
-	if f.current = encodePage(page, query, make([]byte, 0, expectedBytes+expectedBytes/8), maxBytes); err != nil {
-		f.current = encodedPage{err: err}
-	}
-	f.current.batches = f.current.batches[:min(len(f.current.batches), 1)]
-}
-
-func (f *fetcher) startReadAhead(ctx context.Context, query pageQuery) {
-	next := make(chan encodedPage, 1)
-	f.next = next
-	go func() {
-		page, err := readPage(ctx, f.reader.Read, query.from, replayPageEvents, 0)
-		if err != nil {
-			next <- encodedPage{err: err}
-			return
+		scan := f.takeReadAhead()
+		isCurrent := scan == nil
+		if isCurrent {
+			scan = f.scanNow(ctx, query, waitEnd)
 		}
-		buffer := pageBuffers.Get().(*[maxPageBytes]byte)
-		encoded := encodePage(page, query, buffer[:0], maxPageBytes-event.MaxEventBytes/2)
-		encoded.buffer = buffer
-		next <- encoded
-	}()
+		if scan.err != nil {
+			return scan.err
+		}
+		f.applyScan(scan)
+		deadline := scanEnd
+		if f.selectScanOffset(query.streams) == f.endOffset {
+			deadline = waitEnd
+		}
+		// An empty page has used up the wait.
+		if isCurrent && (hasAnswer() || scan.nextOffset == scan.from || !time.Now().Before(deadline)) {
+			return nil
+		}
+	}
+	return f.updateEndOffset(ctx)
 }
 
-// discardPages waits for the read-ahead, so that a connection never has more than one.
-func (f *fetcher) discardPages() {
-	if f.next != nil {
-		<-f.next
-	}
-	if f.current.buffer != nil {
-		pageBuffers.Put(f.current.buffer)
-	}
-	f.current, f.next = encodedPage{}, nil
-	f.memory.Release()
-}
-
-func readPage(ctx context.Context, read readFunc, from event.Offset, limit int, wait time.Duration) (service.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+wait)
+// updateEndOffset keeps an answer from an earlier scan from telling the consumer that it is at the end.
+func (f *fetcher) updateEndOffset(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	return read(ctx, service.ReadRequest{From: from, Limit: limit, Wait: wait, Consistency: service.ConsistencyFollower})
+	page, err := f.reader.Read(ctx, service.ReadRequest{From: max(f.endOffset, 1) - 1, Limit: 1, OmitsEvents: true, Consistency: service.ConsistencyFollower, MinEndOffset: f.endOffset})
+	f.endOffset = max(f.endOffset, page.EndOffset)
+	return err
 }
 
-// encodePage stops after the event that reaches maxBytes.
-func encodePage(page service.Page, query pageQuery, buffer []byte, maxBytes int) encodedPage {
-	encoder := kafkarecord.Encoder{Buffer: buffer, MaxBytes: query.maxBatchBytes, LeaderEpoch: query.leaderEpoch}
-	for record, err := range page.IterateViews() {
-		if err != nil {
-			return encodedPage{err: err}
-		}
-		if encoder.Add(record); len(encoder.Buffer) >= maxBytes {
-			break
+func (f *fetcher) scanNow(ctx context.Context, query fetchQuery, waitEnd time.Time) *pageScan {
+	scan, responseBytes, wait := f.planScan(query), 0, max(time.Until(waitEnd), 0)
+	for _, current := range query.streams {
+		if responseBytes += current.maxBatchBytes; current.scanOffset != scan.from {
+			wait = 0
 		}
 	}
-	return encodedPage{batches: encoder.Finish(), endOffset: page.EndOffset}
+	scan.maxBytes = max(min(responseBytes, query.maxBytes, maxPageBytes), 1)
+	scan.eventLimit = max(int(min(float64(scan.maxBytes)/f.bytesPerEvent, replayPageEvents)), 1)
+	scan.readAndEncode(ctx, f.pages.Read, wait)
+	return scan
+}
+
+// selectScanOffset returns endOffset only if all streams are there.
+func (f *fetcher) selectScanOffset(streams []*stream) event.Offset {
+	var best *stream
+	isFairTurn := f.scanCount%fairScanPeriod == 0
+	for _, current := range streams {
+		if current.scanOffset == f.endOffset {
+			continue
+		}
+		best = cmp.Or(best, current)
+		order := cmp.Compare(current.scanOffset, best.scanOffset)
+		if isFairTurn {
+			order = cmp.Or(cmp.Compare(current.scanNumber, best.scanNumber), order)
+		}
+		if order < 0 {
+			best = current
+		}
+	}
+	if best == nil {
+		return f.endOffset
+	}
+	return best.scanOffset
+}
+
+func (f *fetcher) planScan(query fetchQuery) *pageScan {
+	scan := &pageScan{from: f.selectScanOffset(query.streams), eventLimit: replayPageEvents, maxBytes: maxPageBytes - event.MaxEventBytes/2, bytesPerEvent: f.bytesPerEvent}
+	oldestRequestTime := query.streams[0].requestTime.Add(-streamActivityTimeout)
+	for _, current := range f.streams {
+		if current.scanOffset >= scan.from && current.requestTime.After(oldestRequestTime) && current.requestTime.After(current.redirectTime) {
+			scan.targets = append(scan.targets, scanTarget{
+				stream: current, partition: current.partition, from: current.scanOffset, byteShare: current.byteShare,
+				encoder: kafkarecord.Encoder{MaxBytes: current.maxBatchBytes, LeaderEpoch: query.leaderEpoch},
+			})
+		}
+	}
+	return scan
+}
+
+// applyScan omits the streams that have moved since the scan was planned.
+func (f *fetcher) applyScan(scan *pageScan) {
+	f.endOffset, f.scanCount = max(f.endOffset, scan.endOffset), f.scanCount+1
+	eventCount := int(scan.nextOffset - scan.from)
+	if f.metrics.CountScannedEvents(eventCount); eventCount > 0 {
+		f.bytesPerEvent = float64(scan.encodedBytes) / float64(eventCount)
+	}
+	for i := range scan.targets {
+		switch target, current := &scan.targets[i], scan.targets[i].stream; {
+		case target.from != current.scanOffset || target.encoder.MaxBytes != current.maxBatchBytes:
+		case eventCount == 0 && target.from > scan.endOffset:
+			// The leader has confirmed the end offset of an empty page, so this member's lag is not the cause.
+			current.isOutOfRange = true
+		case target.from <= scan.nextOffset:
+			current.scanOffset, current.batches = scan.nextOffset, append(current.batches, target.batches...)
+			current.scanNumber, current.byteShare = f.scanCount, float64(len(target.encoder.Buffer))/float64(max(scan.encodedBytes, 1))
+		}
+	}
+}
+
+// prepareNextFetch follows the answer to query. Without memory, the streams keep no batches.
+func (f *fetcher) prepareNextFetch(ctx context.Context, query fetchQuery) {
+	if f.readAhead != nil {
+		return
+	}
+	bufferedBytes := f.countBufferedBytes()
+	isReplay := query.isSequential && f.selectScanOffset(query.streams) < f.endOffset
+	// Reserving again renews the reservation, so that only a stalled consumer is evicted.
+	if f.memory.Release(); !isReplay && bufferedBytes == 0 || !f.memory.Resize(2*maxPageBytes) {
+		f.discardBatches()
+	} else if isReplay && bufferedBytes <= maxPageBytes {
+		scan, readAhead := f.planScan(query), make(chan *pageScan, 1)
+		f.readAhead = readAhead
+		go func() {
+			scan.readAndEncode(ctx, f.aheadPages.Read, 0)
+			f.aheadPages.Release()
+			readAhead <- scan
+		}()
+	}
+}
+
+// takeReadAhead returns nil if there is none.
+func (f *fetcher) takeReadAhead() (scan *pageScan) {
+	if f.readAhead != nil {
+		scan, f.readAhead = <-f.readAhead, nil
+	}
+	return scan
+}
+
+func (f *fetcher) countBufferedBytes() (byteCount int) {
+	for _, current := range f.streams {
+		for _, batch := range current.batches {
+			byteCount += len(batch.Bytes)
+		}
+	}
+	return byteCount
+}
+
+func (f *fetcher) discardBatches() {
+	for _, current := range f.streams {
+		current.discardBatches()
+	}
+}
+
+func (f *fetcher) releaseMemory() {
+	f.takeReadAhead()
+	f.discardBatches()
+	f.memory.Release()
 }

@@ -1,6 +1,8 @@
 package kafkaapi
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -9,6 +11,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +22,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/kafkastate"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
 )
@@ -45,11 +49,14 @@ func listMembers(role service.Role, count int) (members []service.Member) {
 	return members
 }
 
-// newConfig describes the only gateway of a cluster.
+// newConfig describes the only gateway of a cluster with the topics scans and payments.
 func newConfig(log *servicetest.Log) Config {
 	backend := log.NewBackend()
 	backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: listMembers(service.RoleGateway, 1)}
 	backend.HistoryGuard.GetClusterID = func() event.ClusterID { return event.ClusterID{1} }
+	for _, name := range []string{"scans", "payments"} {
+		_, _, _ = backend.CreateTopic(context.Background(), service.Topic{Name: name, PartitionCount: 3}) // The registry is in memory.
+	}
 	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(100)}, Logger: slog.New(slog.DiscardHandler)}
 }
 
@@ -61,6 +68,7 @@ func openListener(t testing.TB) net.Listener {
 
 func startServer(t testing.TB, listener net.Listener, config Config) {
 	var serving sync.WaitGroup
+	config.Registry = metrics.NewRegistry()
 	serving.Go(func() { Serve(t.Context(), listener, config) })
 	t.Cleanup(serving.Wait)
 }
@@ -87,8 +95,15 @@ func dialNewServer(t testing.TB, config Config) *testConn {
 	return dialServer(t, listener.Addr().String())
 }
 
+func getMaxVersion(key kmsg.Key) int16 {
+	if key == kmsg.ApiVersions {
+		return maxAPIVersionsVersion
+	}
+	return apis[key].maxVersion
+}
+
 func encodeRequest(clientID string, body kmsg.Request) []byte {
-	body.SetVersion(apis[kmsg.Key(body.Key())].maxVersion)
+	body.SetVersion(getMaxVersion(kmsg.Key(body.Key())))
 	return kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, body, 1)
 }
 
@@ -104,7 +119,9 @@ func (c *testConn) readResponse(key kmsg.Key) kmsg.Response {
 	body, response := make([]byte, header.Length-4), key.Response()
 	_, err := io.ReadFull(c, body)
 	requireNoError(c.t, err)
-	response.SetVersion(apis[key].maxVersion)
+	if response.SetVersion(getMaxVersion(key)); response.IsFlexible() && key != kmsg.ApiVersions {
+		body = body[1:]
+	}
 	requireNoError(c.t, response.ReadFrom(body))
 	return response
 }
@@ -115,24 +132,34 @@ func (c *testConn) roundTrip(body kmsg.Request) kmsg.Response {
 	return c.readResponse(kmsg.Key(body.Key()))
 }
 
-// testBatch belongs to producer 0, unless producerID is set.
+// testBatch belongs to producer 0 and to the whole log, unless those fields are set.
 type testBatch struct {
+	topic      string
+	partition  int32
 	producerID int64
 	epoch      int16
 	sequence   int32
 	unixMilli  int64
 }
 
-func (b testBatch) buildRequest(values ...string) *kmsg.ProduceRequest {
-	encoder := kafkarecord.Encoder{MaxBytes: maxDiscardedBytes}
-	for _, value := range values {
-		encoder.Add(&event.RecordView{Record: event.Record{Timestamp: math.MaxInt64, Event: event.Event{Data: []byte(value), ProducerTime: event.NewProducerTime(b.unixMilli)}}})
+// buildRequest takes each record as VALUE or as REQUEST_ID=VALUE.
+func (b testBatch) buildRequest(records ...string) *kmsg.ProduceRequest {
+	encoder := kafkarecord.Encoder{MaxBytes: maxProduceBytes}
+	for _, text := range records {
+		parts := strings.Split(text, "=")
+		content := event.Event{Data: []byte(parts[len(parts)-1]), ProducerTime: event.NewProducerTime(b.unixMilli)}
+		for _, requestID := range parts[:len(parts)-1] {
+			content.Headers = append(content.Headers, event.Header{Name: kafkarecord.RequestIDHeader, Value: []byte(requestID)})
+		}
+		encoder.Add(&event.RecordView{Record: event.Record{Timestamp: math.MaxInt64, Event: content}})
 	}
 	var batch kmsg.RecordBatch
 	_ = batch.ReadFrom(encoder.Finish()[0].Bytes)
 	batch.ProducerID, batch.ProducerEpoch, batch.FirstSequence = b.producerID, b.epoch, b.sequence
 	batch.CRC = int32(crc32.Checksum(batch.AppendTo(nil)[21:], crc32.MakeTable(crc32.Castagnoli)))
-	return &kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: Topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch.AppendTo(nil)}}}}}
+	return &kmsg.ProduceRequest{Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
+		Topic: cmp.Or(b.topic, event.WholeLogTopic), Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: b.partition, Records: batch.AppendTo(nil)}},
+	}}}
 }
 
 func (c *testConn) sendBatch(batch testBatch, values ...string) *testConn {

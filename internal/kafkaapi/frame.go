@@ -5,52 +5,62 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/auth"
 )
 
-const (
-	lengthBytes = 4
-	// maxQueryBytes bounds all requests but Produce, and a Produce without its batch. kmsg can
-	// allocate about 100 times the size of what it decodes.
-	maxQueryBytes = 64 << 10
-	// maxLoginBytes bounds the requests of a client that has not authenticated.
-	maxLoginBytes   = 8 << 10
-	maxProduceBytes = kafkarecord.MaxBatchBytes + maxQueryBytes
-	// maxDiscardedBytes bounds a Produce that is skipped in order to answer it with an error.
-	maxDiscardedBytes = 128 << 20
+const lengthBytes = 4
 
-	// transferTimeout bounds the arrival of a request and the sending of a response.
-	transferTimeout = 30 * time.Second
-	// idleTimeout exceeds that of the Java client, so that the client closes first.
-	idleTimeout = 10 * time.Minute
-)
-
-// request is a frame whose body is not decoded yet. Integers are big-endian.
+// request is a frame. Integers are big-endian.
 //
-//	request:  length i32 | API key i16 | version i16 | correlation ID i32 | client ID string | body
-//	response: length i32 | correlation ID i32 | body
+//	request:  length i32 | API key i16 | version i16 | correlation ID i32 | client ID string | [tags] | body
+//	response: length i32 | correlation ID i32 | [tags] | body
 //
-// Only ApiVersions is served in a version with tagged fields, and its body is ignored.
+// The flexible versions have tags, except in the response of ApiVersions.
 type request struct {
 	key           kmsg.Key
 	version       int16
+	isFlexible    bool
 	correlationID int32
 	clientID      string
-	// body is only a prefix for a Produce above maxProduceBytes.
-	body []byte
+	// produce is the body of a Produce, and body that of any other request.
+	produce *produceRequest
+	body    []byte
 	// reservedBytes of the connection's memory are released after the response.
 	reservedBytes int
 	// arrivalTime precedes the authorization, which takes up to auth.StartupTimeout in a new process.
 	arrivalTime time.Time
-	// authorizationError is why the client's token does not permit the request, or nil.
+	// grant is nil on a member without credentials.
+	grant *auth.Grant
+	// authorizationError is why the grant lacks the scope of the request, or nil.
 	authorizationError error
+	firstErrorCode     int16
+}
+
+func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {
+	err := memory.reserve(byteCount)
+	if err == nil {
+		r.reservedBytes += byteCount
+	}
+	return err
+}
+
+func (r *request) decodeHeader(fields *kbin.Reader) {
+	r.key, r.version, r.correlationID = kmsg.Key(fields.Int16()), fields.Int16(), fields.Int32()
+	if clientID := fields.NullableString(); clientID != nil {
+		r.clientID = *clientID
+	}
+	if body := r.key.Request(); body != nil {
+		body.SetVersion(r.version)
+		if r.isFlexible = body.IsFlexible(); r.isFlexible {
+			kmsg.SkipTags(fields)
+		}
+	}
 }
 
 func (c *connection) readRequest(ctx context.Context) (*request, error) {
@@ -65,32 +75,21 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if !c.login.isComplete() {
 		maxLength = maxLoginBytes
 	} else if kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce {
-		maxLength = maxDiscardedBytes
+		maxLength = maxProduceBytes
 	}
 	if length > maxLength {
 		return nil, fmt.Errorf("the request has %d bytes and the limit is %d", length, maxLength)
 	}
-	keptLength := length
-	if length > maxProduceBytes {
-		keptLength = maxQueryBytes
+	received, frame := new(request), &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
+	frame.discardBytes(lengthBytes)
+	if frame.readFields(received.decodeHeader); received.key == kmsg.Produce {
+		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
+	} else if frame.err == nil {
+		frame.err = received.reserveMemory(&c.memory, length)
+		received.body = frame.readBytes(frame.remainingBytes)
 	}
-	if err := cmp.Or(c.memory.reserve(keptLength), c.setReadTimeout(ctx, transferTimeout)); err != nil {
-		return nil, err
-	}
-	frame := make([]byte, lengthBytes+keptLength)
-	if _, err := io.ReadFull(c.reader, frame); err != nil {
-		return nil, err
-	}
-	if _, err := c.reader.Discard(length - keptLength); err != nil {
-		return nil, err
-	}
-	header := kbin.Reader{Src: frame[lengthBytes:]}
-	received := &request{key: kmsg.Key(header.Int16()), version: header.Int16(), correlationID: header.Int32(), reservedBytes: keptLength}
-	if clientID := header.NullableString(); clientID != nil {
-		received.clientID = *clientID
-	}
-	received.body, received.arrivalTime = header.Src, time.Now()
-	return received, header.Complete()
+	received.arrivalTime = time.Now()
+	return received, frame.err
 }
 
 // setReadTimeout checks ctx last, because it may overwrite the deadline that the end of ctx has set.
@@ -107,7 +106,11 @@ var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (c *connection) writeResponse(ctx context.Context, received *request, response kmsg.Response) error {
 	buffer := responseBuffers.Get().(*[]byte)
 	response.SetVersion(received.version)
-	frame := response.AppendTo(kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), received.correlationID))
+	frame := kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), received.correlationID)
+	if received.isFlexible && received.key != kmsg.ApiVersions {
+		frame = kbin.AppendUvarint(frame, 0)
+	}
+	frame = response.AppendTo(frame)
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
 	// A blocked write of a small response must not hold a large buffer.
 	if *buffer = frame; 2*len(frame) < cap(frame) {

@@ -1,9 +1,12 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -13,62 +16,80 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
+// classicGroupType is the type of every group.
+const classicGroupType = "classic"
+
 // serveListGroups lists this member's share of the groups and cursors, because clients ask every broker.
-func (c *connection) serveListGroups(ctx context.Context, received *request, _ *kmsg.ListGroupsRequest) kmsg.Response {
+func (c *connection) serveListGroups(ctx context.Context, received *request, body *kmsg.ListGroupsRequest) kmsg.Response {
 	if received.authorizationError != nil {
-		return &kmsg.ListGroupsResponse{ErrorCode: groupErrors.getCode(received.authorizationError)}
+		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
 	}
 	cursors, err := c.Backend.ListCursors(ctx, "")
-	response, names := &kmsg.ListGroupsResponse{ErrorCode: groupErrors.getCode(err)}, c.coordinator.ListGroupNames()
+	response, statesByName := &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}, c.coordinator.ListGroupStates()
 	for _, current := range cursors {
-		if slices.Index(c.topology.listCoordinatorNames(current.Name), c.Name) == 0 {
-			names = append(names, current.Name)
+		if name := parseCursorName(current.Name).group; statesByName[name] == "" && slices.Index(c.topology.listCoordinatorNames(name), c.Name) == 0 {
+			statesByName[name] = kafkagroup.EmptyStateName
 		}
 	}
-	for _, name := range sortDistinct(names) {
-		response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType})
+	for _, name := range slices.Sorted(maps.Keys(statesByName)) {
+		if state := statesByName[name]; received.grant.PermitsCursorName(name) && passesFilter(state, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
+			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType, GroupState: state, GroupType: classicGroupType})
+		}
 	}
 	return response
 }
 
+func passesFilter(value string, filter []string) bool {
+	return len(filter) == 0 || slices.ContainsFunc(filter, func(accepted string) bool { return strings.EqualFold(accepted, value) })
+}
+
 func (c *connection) serveDescribeGroups(ctx context.Context, received *request, body *kmsg.DescribeGroupsRequest) kmsg.Response {
 	return &kmsg.DescribeGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DescribeGroupsResponseGroup {
-		described, err := c.describeGroup(ctx, received, name)
-		described.Group, described.ErrorCode = name, groupErrors.getCode(err)
+		described, _, err := c.describeGroup(ctx, received, name)
+		described.Group, described.ErrorCode = name, received.reportError(groupErrors, err)
+		described.AuthorizedOperations = groupOperations.encodeOperations(received.grant, body.IncludeAuthorizedOperations)
 		return described
 	})}
 }
 
-// describeGroup reports a group with neither consumers nor a cursor as dead, as Kafka does for an unknown one.
-func (s *server) describeGroup(ctx context.Context, received *request, name string) (described kmsg.DescribeGroupsResponseGroup, err error) {
-	if received.authorizationError != nil {
-		return described, received.authorizationError
+// describeGroup reports a group with neither consumers nor cursors as dead, as Kafka does for an unknown one.
+func (s *server) describeGroup(ctx context.Context, received *request, name string) (described kmsg.DescribeGroupsResponseGroup, cursors []service.CursorStatus, err error) {
+	if err = received.authorizeGroup(name); err == nil {
+		described, err = s.coordinator.DescribeGroup(ctx, name)
 	}
-	if described, err = s.coordinator.DescribeGroup(ctx, name); err != nil || len(described.Members) > 0 {
-		return described, err
+	if err != nil || len(described.Members) > 0 {
+		return described, nil, err
 	}
-	offset, err := s.getCommittedOffset(ctx, name)
-	if offset < 0 {
+	if cursors, err = s.listGroupCursors(ctx, received, name); len(cursors) == 0 {
 		described.State, described.ProtocolType = kafkagroup.DeadStateName, ""
 	}
-	return described, err
+	return described, cursors, err
 }
 
 func (c *connection) serveDeleteGroups(ctx context.Context, received *request, body *kmsg.DeleteGroupsRequest) kmsg.Response {
 	return &kmsg.DeleteGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DeleteGroupsResponseGroup {
-		return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupErrors.getCode(c.deleteGroup(ctx, received, name))}
+		return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: received.reportError(groupErrors, c.deleteGroup(ctx, received, name))}
 	})}
 }
 
-func (c *connection) deleteGroup(ctx context.Context, received *request, name string) error {
-	described, err := c.describeGroup(ctx, received, name)
-	if err != nil {
+func (s *server) deleteGroup(ctx context.Context, received *request, name string) error {
+	described, cursors, err := s.describeGroup(ctx, received, name)
+	switch {
+	case err != nil:
 		return err
-	}
-	if described.State == kafkagroup.DeadStateName {
+	case described.State == kafkagroup.DeadStateName:
 		return kerr.GroupIDNotFound
+	case len(described.Members) > 0:
+		return kerr.NonEmptyGroup
 	}
-	err = c.writeGroupCursor(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1}, service.CursorWrite{IsDeletion: true})
+	fence, err := s.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1})
+	deletions := mapSlice(cursors, func(deleted service.CursorStatus) *cursorChange {
+		return &cursorChange{service.CursorWrite{Name: deleted.Name, IsDeletion: true, Fence: fence}, err}
+	})
+	s.writeCursors(ctx, deletions)
+	for _, deletion := range deletions {
+		err = cmp.Or(err, deletion.err)
+	}
 	if errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, problem.VersionConflict) {
 		return kerr.NonEmptyGroup
 	}
@@ -83,9 +104,4 @@ func mapGroups[Result any](ctx context.Context, names []string, serve func(ctx c
 		results = append(results, serve(ctx, name))
 	}
 	return results
-}
-
-func sortDistinct(names []string) []string {
-	slices.Sort(names)
-	return slices.Compact(names)
 }

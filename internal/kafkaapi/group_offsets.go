@@ -1,82 +1,136 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkagroup"
-	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// serveOffsetCommit writes the cursor that has the group's name.
+// cursorChange is skipped if it already has an error.
+type cursorChange struct {
+	service.CursorWrite
+	err error
+}
+
 func (c *connection) serveOffsetCommit(ctx context.Context, received *request, body *kmsg.OffsetCommitRequest) kmsg.Response {
-	response := kmsg.NewPtrOffsetCommitResponse()
-	sender := kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID}
-	var filter partitionFilter
+	var changes []*cursorChange
+	filter := c.newPartitionFilter(received)
+	fence, groupError := c.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
 	for _, topic := range body.Topics {
-		topicResponse := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
-			err := filter.admitPartition(received, topic.Topic, partition.Partition)
-			if err == nil {
-				// A negative offset converts to one beyond the end of the log, which is refused.
-				err = c.writeGroupCursor(ctx, received, sender, service.CursorWrite{NextOffset: event.Offset(partition.Offset)})
+		for _, committed := range topic.Partitions {
+			// A negative offset converts to one beyond the end of the log, which is refused.
+			write := service.CursorWrite{Name: cursorKey{body.Group, topic.Topic, committed.Partition}.formatName(), NextOffset: event.Offset(committed.Offset), Fence: fence}
+			_, err := filter.admitPartition(ctx, topic.Topic, committed.Partition)
+			if err == nil && service.ValidateCursorName(write.Name) != nil {
+				err = kerr.InvalidGroupID
 			}
-			topicResponse.Partitions = append(topicResponse.Partitions, kmsg.OffsetCommitResponseTopicPartition{Partition: partition.Partition, ErrorCode: commitErrors.getCode(err)})
+			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
 		}
-		response.Topics = append(response.Topics, topicResponse)
+	}
+	c.writeCursors(ctx, changes)
+	response := kmsg.NewPtrOffsetCommitResponse()
+	for _, topic := range body.Topics {
+		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
+		for i, committed := range topic.Partitions {
+			results[i].Partition, results[i].ErrorCode, changes = committed.Partition, received.reportError(commitErrors, changes[0].err), changes[1:]
+		}
+		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
 	return response
 }
 
-func (c *connection) writeGroupCursor(ctx context.Context, received *request, sender kafkagroup.Sender, write service.CursorWrite) (err error) {
-	write.Name = sender.GroupName
-	if write.Fence, err = c.coordinator.GetCommitFence(ctx, sender); err == nil {
-		err = c.checkPosition(received, write.NextOffset)
+// getCommitFence checks the group's owner only for a sender outside the group. JoinGroup has done that for the others.
+func (s *server) getCommitFence(ctx context.Context, received *request, sender kafkagroup.Sender) (fence event.StateCondition, err error) {
+	if err = received.authorizeGroup(sender.GroupName); sender.Generation < 0 {
+		err = s.authorizeGroupOwner(ctx, received, sender.GroupName)
 	}
-	if err == nil {
-		_, err = c.Backend.WriteCursor(ctx, write)
+	if err != nil {
+		return fence, err
 	}
-	return err
+	return s.coordinator.GetCommitFence(ctx, sender)
+}
+
+func (s *server) writeCursors(ctx context.Context, changes []*cursorChange) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	callConcurrently(changes, func(change *cursorChange) {
+		if change.err == nil {
+			_, change.err = s.Backend.WriteCursor(ctx, change.CursorWrite)
+		}
+	})
 }
 
 func (c *connection) serveOffsetFetch(ctx context.Context, received *request, body *kmsg.OffsetFetchRequest) kmsg.Response {
-	offset, err := int64(-1), received.authorizationError
-	if err == nil {
-		offset, err = c.getCommittedOffset(ctx, body.Group)
+	const minGroupListVersion = 8
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if body.Version < minGroupListVersion {
+		return c.fetchGroupOffsets(ctx, received, body.Group, body.Topics)
 	}
-	response, requested := &kmsg.OffsetFetchResponse{ErrorCode: groupErrors.getCode(err)}, body.Topics
-	if requested == nil && offset >= 0 {
-		requested = []kmsg.OffsetFetchRequestTopic{{Topic: Topic, Partitions: []int32{0}}}
-	}
-	for _, topic := range requested {
-		topicResponse := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
-			result := kmsg.OffsetFetchResponseTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: response.ErrorCode}
-			if topic.Topic == Topic && partition == 0 {
-				result.Offset = offset
-			}
-			topicResponse.Partitions = append(topicResponse.Partitions, result)
+	response := kmsg.NewPtrOffsetFetchResponse()
+	for _, group := range body.Groups {
+		if slices.ContainsFunc(response.Groups, func(other kmsg.OffsetFetchResponseGroup) bool { return other.Group == group.Group }) {
+			continue
 		}
-		response.Topics = append(response.Topics, topicResponse)
+		fetched := c.fetchGroupOffsets(ctx, received, group.Group, mapSlice(group.Topics, func(topic kmsg.OffsetFetchRequestGroupTopic) kmsg.OffsetFetchRequestTopic {
+			return kmsg.OffsetFetchRequestTopic{Topic: topic.Topic, Partitions: topic.Partitions}
+		}))
+		response.Groups = append(response.Groups, kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: fetched.ErrorCode, Topics: mapSlice(fetched.Topics, convertToGroupTopic)})
 	}
 	return response
 }
 
-// getCommittedOffset returns -1 if the group has no cursor.
-func (s *server) getCommittedOffset(ctx context.Context, groupName string) (int64, error) {
-	switch stored, err := s.Backend.GetCursor(ctx, groupName); {
-	case err == nil:
-		return int64(stored.NextOffset), nil
-	case errors.Is(err, problem.NotFound):
-		return -1, nil
-	case errors.Is(err, problem.InvalidRequest):
-		return -1, kerr.InvalidGroupID
-	default:
-		return -1, err
+func convertToGroupTopic(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchResponseGroupTopic {
+	return kmsg.OffsetFetchResponseGroupTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(result kmsg.OffsetFetchResponseTopicPartition) kmsg.OffsetFetchResponseGroupTopicPartition {
+		return kmsg.OffsetFetchResponseGroupTopicPartition(result)
+	})}
+}
+
+// fetchGroupOffsets returns all of the group's offsets if requested is nil.
+func (s *server) fetchGroupOffsets(ctx context.Context, received *request, groupName string, requested []kmsg.OffsetFetchRequestTopic) *kmsg.OffsetFetchResponse {
+	cursors, err := s.listGroupCursors(ctx, received, groupName)
+	if requested == nil {
+		requested = listCommittedPartitions(received, groupName, cursors)
 	}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
+	for _, topic := range requested {
+		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
+		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
+			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
+			position, exists := slices.BinarySearchFunc(cursors, cursorKey{groupName, topic.Topic, index}.formatName(), func(other service.CursorStatus, name string) int {
+				return strings.Compare(other.Name, name)
+			})
+			if exists && errorCode == 0 {
+				result.Offset = int64(cursors[position].NextOffset)
+			}
+			return result
+		})})
+	}
+	return response
+}
+
+func listCommittedPartitions(received *request, groupName string, cursors []service.CursorStatus) (topics []kmsg.OffsetFetchRequestTopic) {
+	for _, current := range cursors {
+		key := parseCursorName(current.Name)
+		if current.Name == groupName {
+			key = cursorKey{topic: event.WholeLogTopic}
+		}
+		if !received.grant.PermitsTopic(key.topic) {
+			continue
+		}
+		if len(topics) == 0 || topics[len(topics)-1].Topic != key.topic {
+			topics = append(topics, kmsg.OffsetFetchRequestTopic{Topic: key.topic})
+		}
+		last := &topics[len(topics)-1]
+		last.Partitions = append(last.Partitions, key.partition)
+	}
+	return topics
 }

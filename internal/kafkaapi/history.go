@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"strings"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -50,17 +51,17 @@ func (c *connection) checkPosition(received *request, nextOffset event.Offset) e
 // serveOffsetForLeaderEpoch tells a consumer how much of the history that it has read this cluster shares.
 func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *request, body *kmsg.OffsetForLeaderEpochRequest) kmsg.Response {
 	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
-	var filter partitionFilter
+	filter, getLogEnd := c.newPartitionFilter(received), sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
 	for _, topic := range body.Topics {
 		topicResponse := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
+		for _, requested := range topic.Partitions {
 			result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
-			err := filter.admitPartition(received, topic.Topic, partition.Partition)
+			_, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
 			if err == nil {
-				result.LeaderEpoch = partition.LeaderEpoch
-				result.EndOffset, err = c.findEpochEnd(ctx, partition)
+				result.LeaderEpoch = requested.LeaderEpoch
+				result.EndOffset, err = c.findEpochEnd(requested, getLogEnd)
 			}
-			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
+			result.Partition, result.ErrorCode = requested.Partition, received.reportError(readErrors, err)
 			topicResponse.Partitions = append(topicResponse.Partitions, result)
 		}
 		response.Topics = append(response.Topics, topicResponse)
@@ -68,13 +69,14 @@ func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *re
 	return response
 }
 
-func (s *server) findEpochEnd(ctx context.Context, query kmsg.OffsetForLeaderEpochRequestTopicPartition) (int64, error) {
+func (s *server) findEpochEnd(query kmsg.OffsetForLeaderEpochRequestTopicPartition, getLogEnd func() (event.Offset, error)) (int64, error) {
 	epoch, err := s.checkLeaderEpoch(query.CurrentLeaderEpoch)
 	if err != nil {
 		return -1, err
 	}
 	if query.LeaderEpoch == epoch {
-		return s.fetchEndOffset(ctx)
+		logEnd, err := getLogEnd()
+		return int64(logEnd), err
 	}
 	// Every ancestor shares the log below this offset.
 	restoreOffset, _ := s.Backend.HistoryGuard.FindClusterID().GetRestoreOffset()

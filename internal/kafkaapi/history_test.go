@@ -26,7 +26,7 @@ func TestRunningConsumerDetectsARestoreThatLowersTheLeaderEpoch(t *testing.T) {
 	config.Backend.Inspector = servicetest.Member{Members: members}
 	config.Backend.HistoryGuard = service.HistoryGuard{GetClusterID: func() event.ClusterID { return *clusterID.Load() }, AllowsUnpinnedReads: true}
 	startServer(t, listener, config)
-	consumer, err := kgo.NewClient(kgo.SeedBrokers(members[0].KafkaAddress), kgo.ConsumeTopics(Topic), kgo.MetadataMinAge(10*time.Millisecond), kgo.FetchMaxWait(50*time.Millisecond))
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(members[0].KafkaAddress), kgo.ConsumeTopics(event.WholeLogTopic), kgo.MetadataMinAge(10*time.Millisecond), kgo.FetchMaxWait(50*time.Millisecond))
 	requireNoError(t, err)
 	defer consumer.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

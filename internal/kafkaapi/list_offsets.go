@@ -1,12 +1,16 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -17,44 +21,53 @@ const (
 )
 
 func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
-	response := kmsg.NewPtrListOffsetsResponse()
-	var filter partitionFilter
+	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
+	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
 	for _, topic := range body.Topics {
-		topicResponse := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
-			result := kmsg.NewListOffsetsResponseTopicPartition()
-			err := filter.admitPartition(received, topic.Topic, partition.Partition)
+		results := make([]offsetResult, len(topic.Partitions))
+		for i, requested := range topic.Partitions {
+			result := &results[i]
+			result.Default()
+			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
 			if err == nil {
-				result.LeaderEpoch, err = c.checkLeaderEpoch(partition.CurrentLeaderEpoch)
+				result.LeaderEpoch, err = c.checkLeaderEpoch(requested.CurrentLeaderEpoch)
 			}
-			if err == nil {
-				result.Offset, result.Timestamp, err = c.findOffset(ctx, partition.Timestamp)
+			switch unixMilli := requested.Timestamp; {
+			case err != nil:
+			case unixMilli == earliestTimestamp:
+				result.Offset = int64(selected.topic.FirstOffset)
+			case unixMilli == latestTimestamp:
+				var logEnd event.Offset
+				if logEnd, err = getLogEnd(); err == nil {
+					result.Offset = int64(c.findEndOffset(ctx, selected, logEnd))
+				}
+			case unixMilli < 0:
+				err = kerr.UnsupportedVersion
+			default:
+				searchesByTime[unixMilli] = cmp.Or(searchesByTime[unixMilli], &timeSearch{unixMilli: unixMilli})
+				searchesByTime[unixMilli].addPartition(selected, result)
 			}
-			result.Partition, result.ErrorCode = partition.Partition, readErrors.getCode(err)
-			topicResponse.Partitions = append(topicResponse.Partitions, result)
+			result.Partition, result.ErrorCode = requested.Partition, received.reportError(readErrors, err)
 		}
-		response.Topics = append(response.Topics, topicResponse)
+		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	var err error
+	deadline := time.Now().Add(maxSearchDuration)
+	for _, search := range searchesByTime {
+		if err == nil {
+			err = c.searchByTime(ctx, search, deadline)
+		}
+		for _, result := range search.results {
+			result.ErrorCode = received.reportError(readErrors, err)
+		}
 	}
 	return response
 }
 
-func (s *server) findOffset(ctx context.Context, unixMilli int64) (offset, timestamp int64, err error) {
-	switch {
-	case unixMilli == earliestTimestamp:
-		return 0, -1, nil
-	case unixMilli == latestTimestamp:
-		offset, err = s.fetchEndOffset(ctx)
-		return offset, -1, err
-	case unixMilli < 0:
-		return -1, -1, kerr.UnsupportedVersion
-	}
-	return s.searchByTime(ctx, unixMilli)
-}
-
-// fetchEndOffset covers every append that was acknowledged before the call.
-func (s *server) fetchEndOffset(ctx context.Context) (int64, error) {
+// fetchLogEnd covers every append that was acknowledged before the call.
+func (s *server) fetchLogEnd(ctx context.Context) (event.Offset, error) {
 	page, err := readFromLeader(ctx, s.Backend.Read, service.ReadRequest{From: math.MaxInt64, Limit: 1})
-	return int64(page.EndOffset), err
+	return page.EndOffset, err
 }
 
 func readFromLeader(ctx context.Context, read readFunc, query service.ReadRequest) (service.Page, error) {

@@ -58,16 +58,16 @@ func (l *login) authenticate(message string) (err error) {
 	return err
 }
 
-func (c *connection) serveSASLHandshake(_ context.Context, _ *request, body *kmsg.SASLHandshakeRequest) kmsg.Response {
+func (c *connection) serveSASLHandshake(_ context.Context, received *request, body *kmsg.SASLHandshakeRequest) kmsg.Response {
 	if c.login.hasMechanism = body.Mechanism == plainMechanism; !c.login.hasMechanism {
 		c.login.failure = kerr.UnsupportedSaslMechanism
 	} else if body.Version == 0 {
 		c.login.failure = kerr.UnsupportedVersion
 	}
-	return &kmsg.SASLHandshakeResponse{ErrorCode: loginErrors.getCode(c.login.failure), SupportedMechanisms: []string{plainMechanism}}
+	return &kmsg.SASLHandshakeResponse{ErrorCode: received.reportError(loginErrors, c.login.failure), SupportedMechanisms: []string{plainMechanism}}
 }
 
-func (c *connection) serveSASLAuthenticate(_ context.Context, _ *request, body *kmsg.SASLAuthenticateRequest) kmsg.Response {
+func (c *connection) serveSASLAuthenticate(_ context.Context, received *request, body *kmsg.SASLAuthenticateRequest) kmsg.Response {
 	c.login.failure = c.login.authenticate(string(body.SASLAuthBytes))
-	return &kmsg.SASLAuthenticateResponse{ErrorCode: loginErrors.getCode(c.login.failure), ErrorMessage: getErrorMessage(c.login.failure)}
+	return &kmsg.SASLAuthenticateResponse{ErrorCode: received.reportError(loginErrors, c.login.failure), ErrorMessage: getErrorMessage(c.login.failure)}
 }

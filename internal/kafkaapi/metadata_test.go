@@ -94,7 +94,7 @@ func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
 	requireNoError(t, err)
 	defer producer.Close()
 	for _, value := range []string{"before", "after"} {
-		_, _, err = producer.SendMessage(&sarama.ProducerMessage{Topic: Topic, Value: sarama.StringEncoder(value)})
+		_, _, err = producer.SendMessage(&sarama.ProducerMessage{Topic: event.WholeLogTopic, Value: sarama.StringEncoder(value)})
 		requireNoError(t, err)
 		isPartitioned.Store(true)
 	}

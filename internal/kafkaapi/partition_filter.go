@@ -1,29 +1,71 @@
 package kafkaapi
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
-var (
-	errUnknownPartition  = fmt.Errorf("use partition 0 of the topic %q: %w", Topic, kerr.UnknownTopicOrPartition)
-	errRepeatedPartition = fmt.Errorf("the request names the partition more than once: %w", kerr.InvalidRequest)
-)
+var errRepeatedPartition = fmt.Errorf("the request names the partition more than once: %w", kerr.InvalidRequest)
 
-// partitionFilter admits the first mention of the log's partition in a request, so that one
-// request causes one append or read at most.
-type partitionFilter struct{ hasAdmitted bool }
+// partition is one that exists.
+type partition struct {
+	topic service.Topic
+	index event.Partition
+}
 
-func (f *partitionFilter) admitPartition(received *request, topic string, partition int32) error {
-	switch {
-	case received.authorizationError != nil:
-		return received.authorizationError
-	case topic != Topic || partition != 0:
-		return errUnknownPartition
-	case f.hasAdmitted:
-		return errRepeatedPartition
+// partitionFilter admits the topics and partitions of one request that exist and that its token may use.
+// It admits only the first mention of a partition, so that a request causes one append or read for each.
+type partitionFilter struct {
+	topics   service.TopicRegistry
+	received *request
+	deadline time.Time
+	admitted map[partition]bool
+	// lastTopic and lastError are the result for the topic that was named last.
+	lastTopic *service.Topic
+	lastError error
+}
+
+func (s *server) newPartitionFilter(received *request) *partitionFilter {
+	return &partitionFilter{topics: s.Backend.TopicRegistry, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+}
+
+func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.Topic, error) {
+	if err := cmp.Or(f.received.authorizationError, f.received.authorizeTopic(name), validateTopicName(name)); err != nil {
+		return service.Topic{}, err
 	}
-	f.hasAdmitted = true
-	return nil
+	ctx, cancel := context.WithDeadline(ctx, f.deadline)
+	defer cancel()
+	found, err := f.topics.GetTopic(ctx, name)
+	if errors.Is(err, problem.NotFound) {
+		err = fmt.Errorf("topic %q does not exist; create it, or let the client create topics: %w", name, kerr.UnknownTopicOrPartition)
+	}
+	return found, err
+}
+
+func (f *partitionFilter) admitPartition(ctx context.Context, topicName string, index int32) (partition, error) {
+	if f.lastTopic == nil || f.lastTopic.Name != topicName {
+		found, err := f.admitTopic(ctx, topicName)
+		found.Name = topicName
+		f.lastTopic, f.lastError = &found, err
+	}
+	selected := partition{*f.lastTopic, event.Partition(index)}
+	switch count := selected.topic.PartitionCount; {
+	case f.lastError != nil:
+		return partition{}, f.lastError
+	case index < 0 || int(index) >= count:
+		return partition{}, fmt.Errorf("topic %q has no partition %d; use 0 to %d: %w", topicName, index, count-1, kerr.UnknownTopicOrPartition)
+	case f.admitted[selected]:
+		return partition{}, errRepeatedPartition
+	}
+	f.admitted[selected] = true
+	return selected, nil
 }

@@ -3,8 +3,8 @@ package kafkaapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -19,7 +19,7 @@ func (c *connection) serveInitProducerID(_ context.Context, received *request, b
 		err = errTransaction
 	}
 	if err != nil {
-		return &kmsg.InitProducerIDResponse{ErrorCode: producerIDErrors.getCode(err), ProducerID: -1, ProducerEpoch: -1}
+		return &kmsg.InitProducerIDResponse{ErrorCode: received.reportError(producerIDErrors, err), ProducerID: -1, ProducerEpoch: -1}
 	}
 	return &kmsg.InitProducerIDResponse{ProducerID: rand.Int64()}
 }
@@ -29,37 +29,32 @@ func isTransactional(transactionalID *string) bool {
 }
 
 func (c *connection) startProduce(ctx context.Context, received *request) (respondFunc, error) {
-	body, err := decodeProduce(received)
-	if err != nil {
-		return nil, err
+	body, filter := received.produce, c.newPartitionFilter(received)
+	if received.produce = nil; len(c.producerRuns) > maxPartitionsPerConnection {
+		clear(c.producerRuns)
 	}
-	received.body = nil
-	response, acks := kmsg.NewPtrProduceResponse(), body.Acks
-	var filter partitionFilter
-	var pending *pendingBatch
-	var pendingResult *kmsg.ProduceResponseTopicPartition
-	var failure error
-	for _, topic := range body.Topics {
-		results := slices.Repeat([]kmsg.ProduceResponseTopicPartition{kmsg.NewProduceResponseTopicPartition()}, len(topic.Partitions))
-		for i, partition := range topic.Partitions {
-			results[i].Partition = partition.Partition
-			if err := cmp.Or(filter.admitPartition(received, topic.Topic, partition.Partition), c.checkProduce(body)); err != nil {
-				failure = err
-				setProduceError(&results[i], err)
-			} else {
-				pending, pendingResult = c.startBatch(ctx, received, partition.Records), &results[i]
-			}
+	acks, batches := body.acks, make([]*pendingBatch, len(body.batches))
+	var unlocated []*pendingBatch
+	for i, produced := range body.batches {
+		pending := &pendingBatch{producedBatch: produced}
+		selected, err := filter.admitPartition(ctx, produced.topic, produced.partition)
+		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); pending.err == nil {
+			pending.err = c.joinRun(pending, selected)
 		}
-		response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: results})
+		if pending.err == nil && pending.run.needsEntry(received.arrivalTime) {
+			unlocated = append(unlocated, pending)
+		}
+	}
+	// The appends' deadline starts before the epoch is checked, so that a pause after the check expires them.
+	callConcurrently(unlocated, func(pending *pendingBatch) { pending.err = c.locateBatch(ctx, pending) })
+	for _, pending := range batches {
+		if pending.run != nil {
+			c.startBatch(ctx, received, pending)
+		}
+		pending.encoded, pending.batch = nil, nil
 	}
 	return func(ctx context.Context) (kmsg.Response, error) {
-		if pending != nil {
-			offset, err := c.finishBatch(ctx, pending)
-			if pendingResult.BaseOffset, pendingResult.LogStartOffset = int64(offset), 0; err != nil {
-				failure = err
-				setProduceError(pendingResult, err)
-			}
-		}
+		response, failure := c.finishProduce(ctx, received, batches)
 		if acks == 0 {
 			return nil, failure // A closed connection is the only error that such a producer can see.
 		}
@@ -67,11 +62,11 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	}, nil
 }
 
-func (s *server) checkProduce(body *kmsg.ProduceRequest) error {
+func (s *server) checkProduce(body *produceRequest) error {
 	switch {
-	case isTransactional(body.TransactionID):
+	case isTransactional(body.transactionalID):
 		return errTransaction
-	case body.Acks < -1 || body.Acks > 1:
+	case body.acks < -1 || body.acks > 1:
 		return kerr.InvalidRequiredAcks
 	case s.Role == service.RoleFollower:
 		return kerr.NotLeaderForPartition
@@ -79,6 +74,24 @@ func (s *server) checkProduce(body *kmsg.ProduceRequest) error {
 	return nil
 }
 
-func setProduceError(result *kmsg.ProduceResponseTopicPartition, err error) {
-	result.BaseOffset, result.ErrorCode, result.ErrorMessage = -1, produceErrors.getCode(err), getErrorMessage(err)
+func (s *server) finishProduce(ctx context.Context, received *request, batches []*pendingBatch) (_ kmsg.Response, failure error) {
+	response := kmsg.NewPtrProduceResponse()
+	for i, pending := range batches {
+		result := kmsg.NewProduceResponseTopicPartition()
+		baseOffset, err := s.finishBatch(ctx, pending)
+		if result.Partition, result.BaseOffset, result.LogStartOffset = pending.partition, baseOffset, 0; err == nil {
+			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
+		} else {
+			failure, result.BaseOffset, result.ErrorCode, result.ErrorMessage = err, -1, received.reportError(produceErrors, err), getErrorMessage(err)
+		}
+		if conflicts, isConflict := errors.AsType[*conflictError](err); isConflict {
+			result.ErrorRecords = conflicts.records
+		}
+		if i == 0 || batches[i-1].topic != pending.topic {
+			response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: pending.topic})
+		}
+		topic := &response.Topics[len(response.Topics)-1]
+		topic.Partitions = append(topic.Partitions, result)
+	}
+	return response, failure
 }

@@ -1,6 +1,8 @@
 package kafkaapi
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"math"
 	"strings"
@@ -12,7 +14,10 @@ import (
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
+	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
@@ -53,7 +58,7 @@ func TestSequenceWrapsAroundOnAnyGateway(t *testing.T) {
 	config := newConfig(log)
 	dialNewServer(t, config).sendBatch(testBatch{}, "same").expectOffset(0)
 	for sequence := int32(1 << 29); sequence > 0; sequence += 1 << 29 {
-		_, _, err := config.Store.LocateBatch(t.Context(), 0, 0, sequence)
+		_, _, err := config.Store.LocateBatch(t.Context(), kafkastate.ProducerKey{}, 0, sequence)
 		requireNoError(t, err)
 	}
 	predecessor, err := event.NewReservedAppend(fmt.Sprint("~kafka/v1/0/0/", math.MaxInt32-1), "", event.Event{Data: []byte("earlier")})
@@ -86,7 +91,7 @@ func TestOversizedBatchAndItsSuccessorStoreNothing(t *testing.T) {
 	for name, values := range map[string][]string{
 		"event":       {strings.Repeat("x", event.MaxEventBytes)},
 		"event count": make([]string, event.MaxKafkaAppendEvents+1),
-		"request":     {strings.Repeat("x", 2*maxProduceBytes)},
+		"request":     {strings.Repeat("x", 2*kafkarecord.MaxBatchBytes)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := servicetest.NewLog()
@@ -150,20 +155,25 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 		config.Backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
 			callbacks = append(callbacks, callback)
 		})
-		c := &connection{server: newServer(config)}
+		config.Registry = metrics.NewRegistry()
+		c := &connection{server: newServer(config), producerRuns: map[partition]*producerRun{}}
 		c.memory.reservation = budget.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
-		var batches []*pendingBatch
+		var responders []respondFunc
 		for sequence, value := range []string{"a", "b", strings.Repeat("x", event.MaxEventBytes)} {
 			body := testBatch{producerID: producerID, sequence: int32(sequence)}.buildRequest(value)
-			batches = append(batches, c.startBatch(t.Context(), new(request), body.Topics[0].Partitions[0].Records))
+			batches := []producedBatch{{topic: event.WholeLogTopic, encoded: body.Topics[0].Partitions[0].Records}}
+			respond, err := c.startProduce(t.Context(), &request{arrivalTime: time.Now(), produce: &produceRequest{acks: -1, batches: batches}})
+			requireNoError(t, err)
+			responders = append(responders, respond)
 		}
 		for _, callback := range callbacks {
 			callback(event.Receipt{}, problem.Overloaded)
 		}
 		for i, expected := range []*kerr.Error{kerr.NotEnoughReplicas, kerr.NotEnoughReplicas, kerr.MessageTooLarge} {
-			_, err := c.finishBatch(t.Context(), batches[i])
-			requireCode(t, produceErrors.getCode(err), expected)
+			response, err := responders[i](t.Context())
+			requireNoError(t, err)
+			requireCode(t, response.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode, expected)
 		}
 	}
 }
@@ -199,12 +209,30 @@ func TestUnsupportedProduceRequestsGetTheirErrors(t *testing.T) {
 
 func FuzzDecodeProduce(f *testing.F) {
 	body := testBatch{}.buildRequest("a")
-	body.Version = 8
-	f.Add(body.AppendTo(nil))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		reference := kmsg.ProduceRequest{Version: 8}
-		decoded, err := decodeProduce(&request{version: 8, body: encoded})
-		if err == nil && reference.ReadFrom(encoded) == nil && (decoded.Acks != reference.Acks || len(decoded.Topics) != len(reference.Topics)) {
+	for _, body.Version = range []int16{8, 9} {
+		f.Add(body.AppendTo(nil), body.IsFlexible())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, isFlexible bool) {
+		reference, memory := kmsg.ProduceRequest{Version: 8}, &connectionMemory{reservation: budget.ClientMemory.NewReservation(nil)}
+		defer memory.reservation.Release()
+		if isFlexible {
+			reference.Version++
+		}
+		frame := &frameReader{source: bufio.NewReaderSize(bytes.NewReader(encoded), len(encoded)), remainingBytes: len(encoded)}
+		decoded := (&produceDecoder{frameReader: frame, received: &request{version: reference.Version, isFlexible: isFlexible}, memory: memory}).decodeRequest()
+		if frame.err != nil || reference.ReadFrom(encoded) != nil {
+			return
+		}
+		remaining := decoded.batches
+		for _, topic := range reference.Topics {
+			for _, expected := range topic.Partitions {
+				if batch := remaining[0]; batch.topic != topic.Topic || batch.partition != expected.Partition || !bytes.Equal(batch.encoded, expected.Records) {
+					t.Fatalf("decoded %+v, and kmsg %+v", batch, expected)
+				}
+				remaining = remaining[1:]
+			}
+		}
+		if decoded.acks != reference.Acks || len(remaining) > 0 {
 			t.Errorf("decoded %+v, and kmsg %+v", decoded, reference)
 		}
 	})

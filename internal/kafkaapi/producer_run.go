@@ -3,12 +3,15 @@ package kafkaapi
 import (
 	"crypto/rand"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
@@ -19,20 +22,17 @@ import (
 // names an ID that an earlier release may have stored, so a new version must still find those.
 const requestIDPrefix = event.KafkaIDPrefix + "v1/"
 
-// maxBatchGap is the interval between two batches after which the producer's entry is read again.
-// Otherwise a gateway that was paused would store what waited in its sockets, although the
-// producer has since abandoned those batches and taken a new epoch.
-const maxBatchGap = 2 * time.Second
-
 var (
 	errPredecessorFailed   = fmt.Errorf("an earlier batch was not acknowledged; send that one again first: %w", kerr.NotEnoughReplicas)
 	errPredecessorRejected = fmt.Errorf("the preceding batch is not in the log: %w", kerr.OutOfOrderSequenceNumber)
+	errOrderUnconfirmed    = fmt.Errorf("this gateway has not seen the preceding batch; send this one again once that is acknowledged: %w", kerr.NotEnoughReplicas)
 )
 
-// producerRun is a series of consecutive batches of one producer on one connection. The request IDs are
+// producerRun is a series of consecutive batches of one producer, for one partition and on one connection. The request IDs are
 //
-//	~kafka/v1/PRODUCER_ID/EPOCH/LAST_SEQUENCE  with idempotence
-//	~kafka/v1/RANDOM/LAST_SEQUENCE             without
+//	~kafka/v1/PRODUCER_ID/EPOCH/LAST_SEQUENCE                       with idempotence, for the topic events
+//	~kafka/v1/PRODUCER_ID/EPOCH/TOPIC_HASH-PARTITION/LAST_SEQUENCE  with idempotence, for any other
+//	~kafka/v1/RANDOM/LAST_SEQUENCE                                  without
 //
 // With the last sequence in the ID, any gateway can name a batch's predecessor from the batch alone.
 // The run is also a chain, because `after` would accept this:
@@ -44,11 +44,19 @@ type producerRun struct {
 	producerID int64
 	epoch      int16
 	idPrefix   string
+	// partitionKey is "/TOPIC_HASH-PARTITION", or empty for the topic events.
+	partitionKey string
 
 	// These fields belong to the receiver. The producer's entry has reached storedFloor.
 	link                      chain.Link
 	nextSequence, storedFloor kafkastate.Sequence
 	lastBatchTime             time.Time
+	// recordCount includes the records of failed batches.
+	recordCount int64
+	// isRetry means that the connection's previous run included this one's first batch.
+	isRetry bool
+	// hasSplitBatch means that a batch's predecessor need not be stored under its sequence. A retry inherits it.
+	hasSplitBatch bool
 
 	settledCount atomic.Uint64
 	// successorError, once a batch has failed, refuses the batches that are not started yet.
@@ -60,15 +68,22 @@ type producerRun struct {
 	reusedEnd atomic.Pointer[int32]
 }
 
-// newProducerRun takes the connection's previous run, or nil.
-func newProducerRun(header *kmsg.RecordBatch, previous *producerRun) *producerRun {
+// newProducerRun takes the connection's previous run for the partition, or nil.
+func newProducerRun(selected partition, header *kmsg.RecordBatch, previous *producerRun) *producerRun {
 	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, link: chain.Link{ChainID: chain.NewID()}}
-	if run.isIdempotent() {
-		run.idPrefix, run.nextSequence = fmt.Sprintf("%s%d/%d/", requestIDPrefix, run.producerID, run.epoch), kafkastate.Sequence(header.FirstSequence)
-	} else {
+	if !run.isIdempotent() {
 		run.idPrefix = requestIDPrefix + rand.Text() + "/"
+		return run
 	}
+	if selected.topic.Name != event.WholeLogTopic {
+		// A topic's name can be as long as a request ID.
+		run.partitionKey = fmt.Sprintf("/%x-%d", xxh3.HashString(selected.topic.Name), selected.index)
+	}
+	run.idPrefix = fmt.Sprintf("%s%d/%d%s/", requestIDPrefix, run.producerID, run.epoch, run.partitionKey)
+	run.nextSequence = kafkastate.Sequence(header.FirstSequence)
 	if previous != nil && previous.producerID == run.producerID && previous.epoch == run.epoch {
+		distance := int64((previous.nextSequence.Wrap() - header.FirstSequence) & math.MaxInt32)
+		run.isRetry, run.hasSplitBatch = distance <= previous.recordCount, previous.hasSplitBatch
 		// The successor of the rejected batch is sent again, and would find the other records' request ID.
 		if reusedEnd := previous.reusedEnd.Load(); reusedEnd != nil && *reusedEnd == header.FirstSequence {
 			run.recordSequenceReuse(*reusedEnd)
@@ -97,6 +112,37 @@ func (r *producerRun) isContinuedBy(header *kmsg.RecordBatch) bool {
 
 func (r *producerRun) needsEntry(now time.Time) bool {
 	return r.isIdempotent() && (now.Sub(r.lastBatchTime) > maxBatchGap || r.nextSequence.GetFloor() > r.storedFloor)
+}
+
+// assignRequestIDs names the appends of the next batch that have no request ID of their own, and reports whether any has one.
+func (r *producerRun) assignRequestIDs(appends []event.Append) (isSplit bool) {
+	suffix, end := "", r.nextSequence
+	if index := slices.IndexFunc(appends, func(current event.Append) bool { return current.RequestID != "" }); index >= 0 {
+		// A split batch can fail although parts of it are stored, and its producer then reuses the sequences.
+		suffix, r.hasSplitBatch = fmt.Sprintf("/%x", xxh3.HashString(appends[index].RequestID)), true
+	}
+	for i := range appends {
+		if end += kafkastate.Sequence(appends[i].EventCount); appends[i].RequestID == "" {
+			appends[i].RequestID = r.formatRequestID(end) + suffix
+		}
+	}
+	if !r.hasSplitBatch {
+		appends[0].After = r.formatRequestID(r.nextSequence)
+	}
+	return suffix != ""
+}
+
+// checkOrder refuses the first attempt of a batch that neither `after` nor the chain orders. This prevents:
+//  1. Batch B, whose records have their own request IDs, is in flight to a slow gateway.
+//  2. New metadata moves the producer, which sends its next batch, C, to this gateway.
+//  3. C is stored before B.
+//
+// Clients send a failed batch again only after all earlier ones are answered.
+func (r *producerRun) checkOrder() error {
+	if r.hasSplitBatch && r.link.Sequence == 0 && r.nextSequence > 0 && !r.isRetry {
+		return errOrderUnconfirmed
+	}
+	return nil
 }
 
 // formatRequestID names the batch that ends before end, and returns "" if there is none.

@@ -1,5 +1,5 @@
-// Package kafkaapi serves the log to Kafka clients as one topic with one partition, from a
-// service.Backend. docs/kafka.md describes it for users.
+// Package kafkaapi serves the log to Kafka clients from a service.Backend. Each partition is a view of the log,
+// with the log's offsets. docs/kafka.md describes it for users.
 package kafkaapi
 
 import (
@@ -7,16 +7,16 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkagroup"
 	"github.com/quorlog/quorlog/internal/kafkastate"
+	"github.com/quorlog/quorlog/internal/metrics"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
-
-// Topic is the name of the only topic. Its only partition is 0.
-const Topic = "events"
 
 // Config holds the parameters of Serve.
 type Config struct {
@@ -26,17 +26,25 @@ type Config struct {
 	Backend service.Backend
 	Store   kafkastate.Store
 	Logger  *slog.Logger
+	// Registry gets the metrics.
+	Registry metrics.Registry
 }
 
 type server struct {
 	Config
-	topology    topologyCache
-	coordinator *kafkagroup.Coordinator
+	topology        topologyCache
+	coordinator     *kafkagroup.Coordinator
+	partitionEnds   partitionEnds
+	metrics         *metrics.Kafka
+	connectionCount atomic.Uint32
+	lastTopicList   atomic.Pointer[[]service.Topic]
 }
 
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}}
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
+	s.metrics = config.Registry.RegisterKafka(s.coordinator)
+	s.lastTopicList.Store(&[]service.Topic{{Name: event.WholeLogTopic, PartitionCount: 1}})
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,22 +20,33 @@ func TestSearchByTimeAgreesWithAScanOfTheWholeLog(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		log, start := servicetest.NewLog(), servicetest.StartTime.UnixMilli()
 		var timestamps []int64
+		var indexes []int32
 		for index, lead := range rapid.SliceOfN(rapid.Int64Range(-30_000, 30_000), 0, 100).Draw(r, "leads in ms") {
 			record := event.Record{Timestamp: event.Timestamp(servicetest.StartTime.Add(time.Duration(index) * time.Second).UnixNano())}
 			if lead != 0 {
 				record.ProducerTime = event.NewProducerTime(start + 1000*int64(index) + lead)
 			}
+			indexes = append(indexes, rapid.Int32Range(0, 2).Draw(r, "partition"))
+			record.Topic, record.ProducerPartition = "scans", event.NewProducerPartition(indexes[index])
 			request, err := event.NewAppend(fmt.Sprint(index), "", record.Event)
 			requireNoError(t, err)
 			log.CommitBatch(request)
 			timestamps = append(timestamps, kafkarecord.GetTimestamp(&record))
 		}
-		searcher := &server{Config: newConfig(log)}
-		for _, timestamp := range append(slices.Clone(timestamps), start) {
-			for _, target := range []int64{timestamp, timestamp + 1} {
-				expected := slices.IndexFunc(timestamps, func(other int64) bool { return other >= target })
-				if offset, found, err := searcher.searchByTime(t.Context(), target); err != nil || offset != int64(expected) || offset >= 0 && found != timestamps[offset] {
-					r.Fatalf("time %d got offset %d, time %d and error %v; expected offset %d of %v", target, offset, found, err, expected, timestamps)
+		conn := dialNewServer(t, newConfig(log))
+		defer conn.Close()
+		for _, timestamp := range rapid.SliceOfN(rapid.SampledFrom(append(slices.Clone(timestamps), start)), 5, 5).Draw(r, "times") {
+			target := timestamp + rapid.Int64Range(0, 1).Draw(r, "increment")
+			// The first result is that of the whole log.
+			for i, found := range append(conn.listOffsets(event.WholeLogTopic, 1, target), conn.listOffsets("scans", 3, target)...) {
+				expected := int64(-1)
+				for offset, other := range slices.Backward(timestamps) {
+					if other >= target && (i == 0 || indexes[offset] == found.Partition) {
+						expected = int64(offset)
+					}
+				}
+				if found.Offset != expected || expected >= 0 && found.Timestamp != timestamps[expected] {
+					r.Fatalf("time %d got %+v, expected offset %d of %v", target, found, expected, timestamps)
 				}
 			}
 		}
@@ -44,12 +56,12 @@ func TestSearchByTimeAgreesWithAScanOfTheWholeLog(t *testing.T) {
 // countingReader counts the events that it returns.
 type countingReader struct {
 	service.Reader
-	eventCount int
+	eventCount atomic.Int64
 }
 
 func (r *countingReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
 	page, err := r.Reader.Read(ctx, request)
-	r.eventCount += int(page.NextOffset - page.From)
+	r.eventCount.Add(int64(page.NextOffset - page.From))
 	return page, err
 }
 
@@ -62,11 +74,11 @@ func TestSearchByTimeReadsABoundedPartOfTheLog(t *testing.T) {
 		lateLog.CommitBatch(request)
 	}
 	target := servicetest.StartTime.Add(10 * time.Second).UnixMilli()
-	for log, maxEventCount := range map[*servicetest.Log]int{servicetest.FillLog(t, 1000, 1, 1): searchGrowthFactor, lateLog: eventCount - 90} {
+	for log, maxEventCount := range map[*servicetest.Log]int64{servicetest.FillLog(t, 1000, 1, 1): searchGrowthFactor, lateLog: eventCount - 90} {
 		config, reader := newConfig(log), &countingReader{Reader: log}
 		config.Backend.Reader = reader
-		if offset, _, err := (&server{Config: config}).searchByTime(t.Context(), target); err != nil || offset < 10 || reader.eventCount > maxEventCount {
-			t.Errorf("got offset %d and error %v after %d events, expected at least 10 after at most %d", offset, err, reader.eventCount, maxEventCount)
+		if offset := dialNewServer(t, config).listOffsets(event.WholeLogTopic, 1, target)[0].Offset; offset < 10 || reader.eventCount.Load() > maxEventCount {
+			t.Errorf("got offset %d after %d events, expected at least 10 after at most %d", offset, reader.eventCount.Load(), maxEventCount)
 		}
 	}
 }

@@ -21,8 +21,9 @@ type outcome struct {
 
 // consumer is what Kafka calls a member of a group.
 type consumer struct {
-	id     string
-	client Client
+	id        string
+	client    Client
+	tokenName string
 	// request is its latest JoinGroup.
 	request    *kmsg.JoinGroupRequest
 	assignment []byte

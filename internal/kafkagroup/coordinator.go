@@ -4,7 +4,9 @@
 // claim in the replicated state, and each commit is conditional on that claim. Gossip therefore
 // decides only who should coordinate: if two members do, the commits of one of them fail.
 //
-// Errors are *kerr.Error, or else come from the replicated state and are transient.
+// A consumer belongs to the token name in the context of its JoinGroup, as a cursor does.
+//
+// Errors are *kerr.Error or problem.Forbidden, or else come from the replicated state and are transient.
 package kafkagroup
 
 import (
@@ -13,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -35,8 +38,9 @@ type Config struct {
 
 // Coordinator is safe for concurrent use. Without groups it has no goroutine or timer.
 type Coordinator struct {
-	config Config
-	memory budget.Budget
+	config         Config
+	memory         budget.Budget
+	rebalanceCount atomic.Int64
 
 	// mutex is taken after that of a group.
 	mutex  sync.Mutex
@@ -107,19 +111,35 @@ func (c *Coordinator) lockOrCreateGroup(ctx context.Context, name string) (*grou
 	}
 }
 
-// ListGroupNames returns the groups that have consumers at this member.
-func (c *Coordinator) ListGroupNames() []string {
+// visitGroups calls visit for each group, with its mutex.
+func (c *Coordinator) visitGroups(visit func(*group)) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.Collect(maps.Keys(c.groups))
-}
-
-// Close stops the timers of all groups. No other call may be in progress.
-func (c *Coordinator) Close() {
-	for _, name := range c.ListGroupNames() {
+	names := slices.Collect(maps.Keys(c.groups))
+	c.mutex.Unlock()
+	for _, name := range names {
 		if current := c.lockGroup(name); current != nil {
-			current.unloadGroup()
+			visit(current)
 			current.mutex.Unlock()
 		}
 	}
 }
+
+// ListGroupStates maps the groups that have consumers at this member to their states.
+func (c *Coordinator) ListGroupStates() map[string]string {
+	statesByName := map[string]string{}
+	c.visitGroups(func(current *group) { statesByName[current.name] = string(current.state) })
+	return statesByName
+}
+
+// CountGroups counts the groups that have consumers at this member.
+func (c *Coordinator) CountGroups() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.groups)
+}
+
+// CountRebalances counts the generations that this Coordinator has started.
+func (c *Coordinator) CountRebalances() int64 { return c.rebalanceCount.Load() }
+
+// Close stops the timers of all groups. No other call may be in progress.
+func (c *Coordinator) Close() { c.visitGroups((*group).unloadGroup) }

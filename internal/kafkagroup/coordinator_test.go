@@ -122,7 +122,7 @@ func TestSilentConsumerIsRemovedAndTheEmptyGroupAcceptsOutsideCommits(t *testing
 		time.Sleep(sessionTimeout + time.Second)
 		f.expectHeartbeat(first, kerr.UnknownMemberID)
 		f.expectError(f.admitCommit(outsider)(), nil)
-		if claim, _ := f.config.Store.GetClaim(f.t.Context(), "g"); claim.CoordinatorName != "" || len(f.ListGroupNames()) > 0 {
+		if claim, _ := f.config.Store.GetClaim(f.t.Context(), "g"); claim.CoordinatorName != "" || len(f.ListGroupStates()) > 0 {
 			f.t.Errorf("the empty group has the claim %+v, or is still in memory", claim)
 		}
 	})

@@ -1,6 +1,8 @@
 package kafkagroup
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"slices"
 	"sync"
@@ -8,17 +10,21 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/kafkastate"
 )
 
-// DeadStateName is the state of a group that does not exist.
-const DeadStateName = "Dead"
+// The states of a group without consumers, and of one that does not exist.
+const (
+	EmptyStateName = "Empty"
+	DeadStateName  = "Dead"
+)
 
 // state has the names that DescribeGroups reports.
 type state string
 
 const (
-	stateEmpty state = "Empty"
+	stateEmpty state = EmptyStateName
 	// statePreparing waits for every consumer's JoinGroup.
 	statePreparing state = "PreparingRebalance"
 	// stateCompleting waits for the assignments in the SyncGroup of the first consumer.
@@ -54,8 +60,8 @@ func (g *group) startTimer(timeout time.Duration, expire func()) *time.Timer {
 	})
 }
 
-func (g *group) addConsumer(client Client) *consumer {
-	added := &consumer{id: rand.Text(), client: client, memory: g.coordinator.memory.NewReservation(nil)}
+func (g *group) addConsumer(ctx context.Context, client Client) *consumer {
+	added := &consumer{id: rand.Text(), client: client, tokenName: auth.GetGrant(ctx).GetTokenName(), memory: g.coordinator.memory.NewReservation(nil)}
 	added.sessionTimer = g.startTimer(maxSessionTimeout, func() {
 		g.removeConsumers(func(c *consumer) bool { return !c.isWaiting() && !time.Now().Before(c.sessionEnd) })
 	})
@@ -71,6 +77,16 @@ func (g *group) findConsumer(id string, instanceID *string) (*consumer, error) {
 		return nil, kerr.FencedInstanceID
 	}
 	return nil, kerr.UnknownMemberID
+}
+
+// authorizeSender refuses a request in the name of another token's consumer. DescribeGroups shows every member ID.
+func (g *group) authorizeSender(ctx context.Context, id string, instanceID *string) (err error) {
+	for _, current := range g.consumers {
+		if current.id == id || current.hasInstanceID(instanceID) {
+			err = cmp.Or(err, auth.GetGrant(ctx).AuthorizeCursorOwner(g.name, current.tokenName))
+		}
+	}
+	return err
 }
 
 // discardConsumers fails the waiting requests of the selected consumers with cause, and reports whether there were any.
@@ -96,7 +112,7 @@ func (g *group) removeConsumers(isSelected func(*consumer) bool) (hasRemoved boo
 	return hasRemoved
 }
 
-// unloadGroup makes the consumers find the coordinator and join again, after which they resume from the cursor.
+// unloadGroup makes the consumers find the coordinator and join again, after which they resume from the cursors.
 func (g *group) unloadGroup() {
 	g.discardConsumers(func(*consumer) bool { return true }, kerr.NotCoordinator)
 	g.setState(stateDead)

@@ -25,7 +25,7 @@ func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kms
 		return nil, err
 	}
 	waiter := make(chan outcome, 1)
-	if err = current.joinConsumer(client, request, waiter); current.state == stateEmpty {
+	if err = current.joinConsumer(ctx, client, request, waiter); current.state == stateEmpty {
 		current.unloadGroup()
 	}
 	if current.mutex.Unlock(); err != nil {
@@ -35,7 +35,10 @@ func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kms
 	return result.joined, result.err
 }
 
-func (g *group) joinConsumer(client Client, request *kmsg.JoinGroupRequest, waiter chan outcome) error {
+func (g *group) joinConsumer(ctx context.Context, client Client, request *kmsg.JoinGroupRequest, waiter chan outcome) error {
+	if err := g.authorizeSender(ctx, request.MemberID, request.InstanceID); err != nil {
+		return err
+	}
 	if _, exists := g.selectProtocol(request); !exists || len(request.Protocols) > maxProtocolCount {
 		return kerr.InconsistentGroupProtocol
 	}
@@ -45,7 +48,7 @@ func (g *group) joinConsumer(client Client, request *kmsg.JoinGroupRequest, wait
 		if len(g.consumers) == maxConsumerCount {
 			return kerr.GroupMaxSizeReached
 		}
-		joined = g.addConsumer(client)
+		joined = g.addConsumer(ctx, client)
 	} else if err != nil {
 		return err
 	}

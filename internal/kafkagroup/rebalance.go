@@ -75,13 +75,14 @@ func (g *group) startGeneration(ctx context.Context) {
 	protocol, _ := g.selectProtocol(leader.request)
 	g.claim, g.generation, g.protocol = claim, g.generation+1, protocol
 	g.setState(stateCompleting)
+	g.coordinator.rebalanceCount.Add(1)
 	var subscriptions []kmsg.JoinGroupResponseMember
 	for _, current := range g.consumers {
 		metadata, _ := current.findSubscription(protocol)
 		subscriptions = append(subscriptions, kmsg.JoinGroupResponseMember{MemberID: current.id, InstanceID: current.request.InstanceID, ProtocolMetadata: metadata})
 	}
 	for _, current := range g.consumers {
-		response := &kmsg.JoinGroupResponse{Generation: g.generation, Protocol: &protocol, LeaderID: leader.id, MemberID: current.id}
+		response := &kmsg.JoinGroupResponse{Generation: g.generation, ProtocolType: &leader.request.ProtocolType, Protocol: &protocol, LeaderID: leader.id, MemberID: current.id}
 		if current.assignment = nil; current == leader {
 			response.Members = subscriptions
 		}

@@ -32,7 +32,7 @@ func (c *Coordinator) lockSender(ctx context.Context, sender Sender) (*group, *c
 		return nil, nil, c.getUnknownGroupError(ctx, sender.GroupName)
 	}
 	found, err := current.findConsumer(sender.MemberID, sender.InstanceID)
-	if err == nil && sender.Generation != current.generation {
+	if err = cmp.Or(err, current.authorizeSender(ctx, sender.MemberID, nil)); err == nil && sender.Generation != current.generation {
 		err = kerr.IllegalGeneration
 	}
 	if err != nil {
@@ -64,7 +64,7 @@ func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error 
 	return nil
 }
 
-// GetCommitFence returns the condition under which the sender may write the group's cursor. A
+// GetCommitFence returns the condition under which the sender may write the group's cursors. A
 // sender with a negative generation is outside the group, and may write only while it has no consumers.
 func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender) (event.StateCondition, error) {
 	if sender.Generation < 0 {
@@ -93,6 +93,9 @@ func (c *Coordinator) LeaveGroup(ctx context.Context, sender Sender) error {
 		return c.getUnknownGroupError(ctx, sender.GroupName)
 	}
 	defer current.mutex.Unlock()
+	if err := current.authorizeSender(ctx, sender.MemberID, sender.InstanceID); err != nil {
+		return err
+	}
 	if !current.removeConsumers(func(c *consumer) bool {
 		return c.id == sender.MemberID || sender.MemberID == "" && c.hasInstanceID(sender.InstanceID)
 	}) {

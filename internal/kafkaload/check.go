@@ -1,11 +1,14 @@
 package kafkaload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 // Result summarizes a Load without violations.
@@ -15,13 +18,13 @@ type Result struct {
 	RedeliveryCount int
 }
 
-// checkLog requires that the log has each producer's records once, in order and at their
-// acknowledged offsets, and that every readHistory is a prefix of the log.
+// checkLog requires that the log has the records of each series once, in order and where they were
+// acknowledged, and that every partitionHistory is a prefix of its partition. It consumes the histories.
 func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 	const pageLimit = 10_000
-	offsetsByKey, storedCounts := map[string][]int64{}, map[string]int{}
-	for _, current := range l.producers {
-		offsetsByKey[current.name] = current.listOffsets()
+	seriesByKey, storedCounts := map[string]*series{}, map[*series]int{}
+	for _, current := range l.series {
+		seriesByKey[current.key] = current
 	}
 	request := client.ReadRequest{From: client.Offset(l.startOffset), Limit: pageLimit, Consistency: client.ConsistencyLeader}
 	for hasMore := true; hasMore; {
@@ -30,38 +33,59 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 			return result, err
 		}
 		for _, record := range page.Records {
-			if offsets, isProduced := offsetsByKey[string(record.Key)]; isProduced {
-				number := storedCounts[string(record.Key)]
-				if number >= len(offsets) || offsets[number] != int64(record.Offset) || string(record.Data) != strconv.Itoa(number) {
-					return result, fmt.Errorf("offset %d has record %s of %s, expected record %d at its acknowledged offset", record.Offset, record.Data, record.Key, number)
+			if current := seriesByKey[string(record.Key)]; current != nil {
+				if number := storedCounts[current]; !current.isAcknowledgedAs(number, &record) {
+					return result, fmt.Errorf("offset %d has record %s of %s, expected record %d at its acknowledged offset and partition", record.Offset, record.Data, record.Key, number)
 				}
-				storedCounts[string(record.Key)]++
+				storedCounts[current]++
 			}
-			if err := l.checkHistories(record); err != nil {
+			if err := l.checkHistories(&record); err != nil {
 				return result, err
 			}
 		}
 		request.From, hasMore = page.NextOffset, page.NextOffset < page.EndOffset
 	}
-	for name, offsets := range offsetsByKey {
-		if result.AcknowledgedCount += len(offsets); storedCounts[name] != len(offsets) {
-			return result, fmt.Errorf("the log has %d of the %d acknowledged records of %s", storedCounts[name], len(offsets), name)
+	for _, current := range l.series {
+		acknowledgedCount := len(current.listAcknowledgements())
+		if result.AcknowledgedCount += acknowledgedCount; storedCounts[current] != acknowledgedCount {
+			return result, fmt.Errorf("the log has %d of the %d acknowledged records of %s", storedCounts[current], acknowledgedCount, current.key)
 		}
 	}
 	for _, current := range l.histories {
-		if result.RedeliveryCount += current.redeliveryCount; l.startOffset+int64(len(current.digests)) > int64(request.From) {
-			return result, fmt.Errorf("%s read beyond the end of the log at offset %d", current.name, request.From)
+		if result.RedeliveryCount += current.redeliveryCount; slices.ContainsFunc(current.partitions[:], func(partition partitionHistory) bool { return len(partition.records) > 0 }) {
+			return result, fmt.Errorf("%s read records that are not in the log, which ends at offset %d", current.name, request.From)
 		}
 	}
 	return result, nil
 }
 
-func (l *Load) checkHistories(record client.Record) error {
-	index, digest := int(int64(record.Offset)-l.startOffset), computeDigest(record.Key, record.Data)
+func getPartition(record *client.Record, topic string) int32 {
+	if topic != partitionedTopic {
+		return 0
+	}
+	return int32(record.GetPartition(partitionCount))
+}
+
+func (s *series) isAcknowledgedAs(number int, record *client.Record) bool {
+	acknowledgements := s.listAcknowledgements()
+	if number >= len(acknowledgements) || string(record.Data) != strconv.Itoa(number) || cmp.Or(record.Topic, event.WholeLogTopic) != s.topic {
+		return false
+	}
+	expected := acknowledgements[number]
+	return expected.partition == getPartition(record, s.topic) && (expected.offset == int64(record.Offset) || expected.offset < 0 && s.hasRequestIDs)
+}
+
+func (l *Load) checkHistories(record *client.Record) error {
+	digest := computeDigest(int64(record.Offset), record.Key, record.Data)
 	for _, current := range l.histories {
-		if index < len(current.digests) && current.digests[index] != digest {
-			return fmt.Errorf("%s read another event at offset %d than the native client", current.name, record.Offset)
+		unchecked := &current.partitions[getPartition(record, current.topic)].records
+		if !current.coversTopic(record.Topic) || len(*unchecked) == 0 {
+			continue
 		}
+		if next := (*unchecked)[0]; next != digest {
+			return fmt.Errorf("%s read a record with offset %d instead of the event that the native client reads at offset %d", current.name, next.offset, record.Offset)
+		}
+		*unchecked = (*unchecked)[1:]
 	}
 	return nil
 }

@@ -15,18 +15,25 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 const (
-	producerCount     = 10
+	producerCount     = 12
 	consumerCount     = 2
-	groupCount        = 2
+	groupCount        = 4
 	consumersPerGroup = 2
+	partitionedTopic  = "kafka-load"
+	partitionCount    = service.DefaultPartitionCount
 	pollInterval      = 10 * time.Millisecond
 	// requestTimeout replaces franz-go's 10 s, for which it would wait for a paused member.
 	requestTimeout = 2 * time.Second
 )
+
+// topics are those that the producers, the consumers and the groups alternate between.
+var topics = []string{event.WholeLogTopic, partitionedTopic}
 
 // Config holds the parameters of a Load.
 type Config struct {
@@ -41,14 +48,15 @@ type Config struct {
 type Load struct {
 	config Config
 	// ctx ends at the first violation, which is its cause.
-	ctx            context.Context
-	fail           context.CancelCauseFunc
-	goroutines     sync.WaitGroup
-	clients        []*kgo.Client
-	startOffset    int64
-	producers      []*producer
-	histories      []*readHistory
-	hasStoppedLoad atomic.Bool
+	ctx              context.Context
+	fail             context.CancelCauseFunc
+	goroutines       sync.WaitGroup
+	clients          []*kgo.Client
+	startOffset      int64
+	series           []*series
+	stoppedProducers []chan struct{}
+	histories        []*readHistory
+	hasStoppedLoad   atomic.Bool
 	// addressByAPI maps a kmsg.Key to the address that most recently got such a request.
 	addressByAPI sync.Map
 }
@@ -63,11 +71,11 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		err = cmp.Or(err, l.startProducer(index))
 	}
 	for index := range consumerCount {
-		err = cmp.Or(err, l.startConsumer(l.addHistory(fmt.Sprint("consumer-", index))))
+		err = cmp.Or(err, l.startConsumer(l.addHistory(fmt.Sprint("consumer-", index), topics[index%len(topics)])))
 	}
 	for index := range groupCount {
 		// A group of an earlier Load would resume before startOffset.
-		shared := l.addHistory(fmt.Sprint("group-", index, "-from-", l.startOffset))
+		shared := l.addHistory(fmt.Sprint("group-", index, "-from-", l.startOffset), topics[index%len(topics)])
 		for consumerIndex := range consumersPerGroup {
 			err = cmp.Or(err, l.startGroupConsumer(shared, consumerIndex))
 		}
@@ -89,7 +97,7 @@ func (l *Load) addClient(clientID string, options ...kgo.Opt) (*kgo.Client, erro
 }
 
 func (c Config) newClient(ctx context.Context, clientID string, options ...kgo.Opt) (*kgo.Client, error) {
-	options = append(options, kgo.SeedBrokers(c.Seeds...), kgo.ClientID(clientID), kgo.WithContext(ctx),
+	options = append(options, kgo.SeedBrokers(c.Seeds...), kgo.ClientID(clientID), kgo.WithContext(ctx), kgo.AllowAutoTopicCreation(),
 		kgo.RequestTimeoutOverhead(requestTimeout), kgo.DialTimeout(requestTimeout), kgo.MetadataMinAge(250*time.Millisecond), kgo.FetchMaxWait(500*time.Millisecond))
 	secrets, err := credentials.LoadClient(c.Credentials)
 	if err != nil {
@@ -105,19 +113,20 @@ func (c Config) newClient(ctx context.Context, clientID string, options ...kgo.O
 // WaitForProgress waits until every producer has an acknowledgement of all that it sent before the
 // call, and every consumer and group has read and committed those events.
 func (l *Load) WaitForProgress(ctx context.Context) error {
-	sentCounts, endOffset := make([]int64, len(l.producers)), int64(0)
-	for i, current := range l.producers {
-		sentCounts[i] = max(current.sentCount.Load(), 1)
+	sentCounts := make([]int, len(l.series))
+	for i, current := range l.series {
+		sentCounts[i] = max(int(current.sentCount.Load()), 1)
 	}
-	for i, current := range l.producers {
-		if err := l.waitUntil(ctx, current.name, func() bool { return int64(len(current.listOffsets())) >= sentCounts[i] }); err != nil {
+	for i, current := range l.series {
+		if err := l.waitUntil(ctx, current.key, func() bool { return len(current.listAcknowledgements()) >= sentCounts[i] }); err != nil {
 			return err
 		}
-		endOffset = max(endOffset, current.listOffsets()[sentCounts[i]-1]+1)
-	}
-	for _, current := range l.histories {
-		if err := l.waitUntil(ctx, current.name, func() bool { return current.getCommittedOffset() >= endOffset }); err != nil {
-			return err
+		for _, history := range l.histories {
+			if err := l.waitUntil(ctx, history.name, func() bool {
+				return !history.coversTopic(current.topic) || history.getCommittedCount(current.key) >= sentCounts[i]
+			}); err != nil {
+				return err
+			}
 		}
 	}
 	return context.Cause(l.ctx)
@@ -138,8 +147,8 @@ func (l *Load) waitUntil(ctx context.Context, clientName string, isMet func() bo
 // Finish stops the producers, waits for the consumers, and returns the first violation.
 func (l *Load) Finish(ctx context.Context) (Result, error) {
 	l.hasStoppedLoad.Store(true)
-	for _, current := range l.producers {
-		notify.Wait(ctx, current.stopped)
+	for _, stopped := range l.stoppedProducers {
+		notify.Wait(ctx, stopped)
 	}
 	if err := l.WaitForProgress(ctx); err != nil {
 		return Result{}, err

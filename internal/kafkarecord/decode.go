@@ -32,14 +32,18 @@ const (
 	magicPosition      = 16
 	checksumPosition   = 17
 	attributesPosition = 21
-	headerBytes        = 61
 	magic              = 2
+
+	// HeaderBytes is the size of a batch without records.
+	HeaderBytes = 61
 
 	codecMask = 0x07
 	// transactionMask covers the attributes of transactional batches and of their markers.
 	transactionMask = 0x30
 
 	minRecordBytes = 7
+	// maxTopicOverheadBytes bounds what a topic and its partition take in a payload, beyond the name.
+	maxTopicOverheadBytes = 8
 	// MaxRecordOverheadBytes bounds what a record takes beyond its event's size.
 	MaxRecordOverheadBytes = 32
 	// MaxBatchBytes bounds a batch, before and after decompression.
@@ -63,40 +67,33 @@ func ParseHeader(encoded []byte) (Batch, error) {
 	if len(encoded) > magicPosition && encoded[magicPosition] != magic {
 		return Batch{}, fmt.Errorf("the records have magic %d; set the client's protocol version to 0.11 or later: %w", encoded[magicPosition], kerr.UnsupportedForMessageFormat)
 	}
-	if len(encoded) < headerBytes {
-		return Batch{}, fmt.Errorf("the batch has %d bytes, and its header needs %d: %w", len(encoded), headerBytes, kerr.InvalidRecord)
+	if len(encoded) < HeaderBytes {
+		return Batch{}, fmt.Errorf("the batch has %d bytes, and its header needs %d: %w", len(encoded), HeaderBytes, kerr.InvalidRecord)
 	}
-	batch, header := Batch{encoded: encoded}, [headerBytes]byte(encoded)
-	binary.BigEndian.PutUint32(header[lengthPosition:], headerBytes-epochPosition)
+	batch, header := Batch{encoded: encoded}, [HeaderBytes]byte(encoded)
+	binary.BigEndian.PutUint32(header[lengthPosition:], HeaderBytes-epochPosition)
 	return batch, batch.Header.ReadFrom(header[:])
 }
 
-// ConvertToAppend gives equal payloads for equal records, whatever their codec and base timestamp.
-// The result does not alias the batch. Errors are *problem.Error, or wrap a *kerr.Error.
-func (b *Batch) ConvertToAppend(requestID, after string) (event.Append, error) {
+// ConvertToAppends returns an append for each record with a RequestIDHeader, and one without a RequestID for
+// each run of other records. The caller names those, and validates all. Equal records give equal payloads, whatever
+// their codec and base timestamp. The result does not alias the batch. Errors are *problem.Error, or wrap a *kerr.Error.
+func (b *Batch) ConvertToAppends(topic string, partition int32) ([]event.Append, error) {
 	if err := b.validate(); err != nil {
-		return event.Append{}, err
+		return nil, err
 	}
 	decoderSlots.Acquire()
 	defer decoderSlots.Release()
-	records := b.encoded[headerBytes:]
+	records := b.encoded[HeaderBytes:]
 	if codec := b.Header.Attributes & codecMask; codec != codecNone {
 		current := decompressors.Get().(*decompressor)
 		defer decompressors.Put(current)
 		var err error
 		if records, err = current.decompress(codec, records); err != nil {
-			return event.Append{}, err
+			return nil, err
 		}
 	}
-	payload, err := b.convertRecords(records)
-	if err != nil {
-		return event.Append{}, err
-	}
-	request := event.Append{RequestID: requestID, After: after, EventCount: int(b.Header.NumRecords), Payload: payload}
-	if err := request.Validate(); err != nil {
-		return event.Append{}, err
-	}
-	return request, nil
+	return b.convertRecords(records, &event.Event{Topic: topic, ProducerPartition: event.NewProducerPartition(partition)})
 }
 
 func (b *Batch) validate() error {
@@ -117,16 +114,17 @@ func (b *Batch) validate() error {
 
 // convertRecords does not use kmsg.Record, which allocates 40 bytes for each header that a record
 // claims to have. It decodes one event at a time, because all of them can take ten times their payload.
-func (b *Batch) convertRecords(records []byte) (payload []byte, err error) {
+func (b *Batch) convertRecords(records []byte, current *event.Event) ([]event.Append, error) {
 	if len(records) < minRecordBytes*int(b.Header.NumRecords) {
 		return nil, fmt.Errorf("%d bytes cannot hold %d records: %w", len(records), b.Header.NumRecords, kerr.InvalidRecord)
 	}
 	// An event has a whole time where a record has a difference, but fewer other fields.
-	payload = make([]byte, 0, len(records)+4*int(b.Header.NumRecords))
-	events, remaining := make([]event.Event, 1), kbin.Reader{Src: records}
+	var splitter appendSplitter
+	splitter.builder.Reset(make([]byte, 0, len(records)+4*int(b.Header.NumRecords)+len(current.Topic)+maxTopicOverheadBytes))
+	remaining := kbin.Reader{Src: records}
 	remainingHeaderCount := event.MaxAppendBytes / event.HeaderOverheadBytes
 	for i := range b.Header.NumRecords {
-		current, record := &events[0], kbin.Reader{Src: remaining.VarintBytes()}
+		record := kbin.Reader{Src: remaining.VarintBytes()}
 		record.Int8()
 		current.ProducerTime = event.NewProducerTime(b.Header.FirstTimestamp + record.Varlong())
 		record.Varint()
@@ -147,10 +145,12 @@ func (b *Batch) convertRecords(records []byte) (payload []byte, err error) {
 		if !record.Ok() || len(record.Src) > 0 {
 			return nil, fmt.Errorf("record %d does not match its length: %w", i, kerr.InvalidRecord)
 		}
-		payload = event.AppendPayload(payload, events)
+		if err := splitter.addEvent(current); err != nil {
+			return nil, fmt.Errorf("record %d: %w", i, err)
+		}
 	}
 	if len(remaining.Src) > 0 {
 		return nil, fmt.Errorf("%d bytes follow the last of %d records: %w", len(remaining.Src), b.Header.NumRecords, kerr.InvalidRecord)
 	}
-	return payload, nil
+	return splitter.finishAppends(), nil
 }

@@ -23,10 +23,10 @@ func TestConversionAllocatesLittleBesidesThePayload(t *testing.T) {
 	batch := buildBatch(t, 100_000, event.Event{Headers: make([]event.Header, 3)})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	request, err := batch.ConvertToAppend(event.KafkaIDPrefix+"a", "")
+	appends, err := batch.ConvertToAppends("scans", 0)
 	runtime.ReadMemStats(&after)
-	if allocatedBytes := int(after.TotalAlloc - before.TotalAlloc); err != nil || allocatedBytes > 2*len(request.Payload) {
-		t.Fatalf("a payload of %d bytes allocated %d; error %v", len(request.Payload), allocatedBytes, err)
+	if allocatedBytes := int(after.TotalAlloc - before.TotalAlloc); err != nil || allocatedBytes > 2*len(appends[0].Payload) {
+		t.Fatalf("a payload of %d bytes allocated %d; error %v", len(appends[0].Payload), allocatedBytes, err)
 	}
 }
 
@@ -34,7 +34,7 @@ func BenchmarkConvertToAppend(b *testing.B) {
 	batch := buildBatch(b, 1000, event.Event{Key: make([]byte, 16), Data: make([]byte, 500), Headers: []event.Header{{Name: "status", Value: []byte("delivered")}}})
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := batch.ConvertToAppend("a", ""); err != nil {
+		if _, err := batch.ConvertToAppends("scans", 0); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -11,9 +11,10 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// EncodedBatch is an uncompressed batch of the events with offsets in [From, NextOffset).
+// EncodedBatch is an uncompressed batch whose first record is at From, and whose last is before NextOffset.
 type EncodedBatch struct {
 	From, NextOffset event.Offset
+	RecordCount      int
 	Bytes            []byte
 }
 
@@ -45,20 +46,18 @@ func GetTimestamp(record *event.Record) int64 {
 	return min(record.ProducerTime.UnixMilli(), logTime+MaxTimestampLead.Milliseconds())
 }
 
-// Add copies record, whose offset follows that of the previous one.
+// Add copies record, whose offset exceeds those of the previous ones by less than 2^31.
 func (e *Encoder) Add(record *event.RecordView) {
 	timestamp, header := GetTimestamp(&record.Record), &e.header
 	if len(e.Buffer)-e.start+record.Size()+MaxRecordOverheadBytes > e.MaxBytes {
 		e.sealBatch()
 	}
 	if header.NumRecords == 0 {
-		*header = kmsg.RecordBatch{
-			FirstOffset: int64(record.Offset), PartitionLeaderEpoch: e.LeaderEpoch, Magic: magic, FirstTimestamp: timestamp,
-			ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
-		}
-		e.start, e.Buffer = len(e.Buffer), append(e.Buffer, make([]byte, headerBytes)...)
+		*header = newBatchHeader(record.Offset, e.LeaderEpoch, timestamp)
+		e.start, e.Buffer = len(e.Buffer), append(e.Buffer, make([]byte, HeaderBytes)...)
 	}
-	e.Buffer = appendRecord(e.Buffer, record, timestamp-header.FirstTimestamp, header.NumRecords)
+	header.LastOffsetDelta = int32(int64(record.Offset) - header.FirstOffset)
+	e.Buffer = appendRecord(e.Buffer, record, timestamp-header.FirstTimestamp, header.LastOffsetDelta)
 	header.MaxTimestamp = max(header.MaxTimestamp, timestamp)
 	header.NumRecords++
 }
@@ -74,12 +73,31 @@ func (e *Encoder) sealBatch() {
 	if header.NumRecords == 0 {
 		return
 	}
-	header.Length, header.LastOffsetDelta = int32(len(encoded)-epochPosition), header.NumRecords-1
+	writeHeader(encoded, header)
+	from := event.Offset(header.FirstOffset)
+	e.batches = append(e.batches, EncodedBatch{From: from, NextOffset: from + event.Offset(header.LastOffsetDelta) + 1, RecordCount: int(header.NumRecords), Bytes: encoded})
+	header.NumRecords = 0
+}
+
+// EncodeGap returns a batch without records, like those that Kafka's compaction leaves. It moves a consumer to nextOffset.
+func EncodeGap(nextOffset event.Offset, leaderEpoch int32) []byte {
+	encoded := make([]byte, HeaderBytes)
+	writeHeader(encoded, new(newBatchHeader(nextOffset-1, leaderEpoch, -1)))
+	return encoded
+}
+
+func newBatchHeader(from event.Offset, leaderEpoch int32, timestamp int64) kmsg.RecordBatch {
+	return kmsg.RecordBatch{
+		FirstOffset: int64(from), PartitionLeaderEpoch: leaderEpoch, Magic: magic, FirstTimestamp: timestamp, MaxTimestamp: timestamp,
+		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1,
+	}
+}
+
+// writeHeader fills the start of a batch whose records are encoded.
+func writeHeader(encoded []byte, header *kmsg.RecordBatch) {
+	header.Length = int32(len(encoded) - epochPosition)
 	header.AppendTo(encoded[:0])
 	binary.BigEndian.PutUint32(encoded[checksumPosition:], crc32.Checksum(encoded[attributesPosition:], getChecksumTable()))
-	from := event.Offset(header.FirstOffset)
-	e.batches = append(e.batches, EncodedBatch{From: from, NextOffset: from + event.Offset(header.NumRecords), Bytes: encoded})
-	header.NumRecords = 0
 }
 
 func appendRecord(buffer []byte, source *event.RecordView, timestampDelta int64, offsetDelta int32) []byte {

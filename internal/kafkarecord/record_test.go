@@ -32,7 +32,7 @@ func encodeEvents(maxBytes int, events []event.Event) []EncodedBatch {
 }
 
 func replaceRecords(batch []byte, codec byte, records []byte) []byte {
-	batch = slices.Concat(batch[:headerBytes], records)
+	batch = slices.Concat(batch[:HeaderBytes], records)
 	batch[attributesPosition+1] = codec
 	binary.BigEndian.PutUint32(batch[lengthPosition:], uint32(len(batch)-epochPosition))
 	binary.BigEndian.PutUint32(batch[checksumPosition:], crc32.Checksum(batch[attributesPosition:], getChecksumTable()))
@@ -41,7 +41,7 @@ func replaceRecords(batch []byte, codec byte, records []byte) []byte {
 
 // compressBatch includes the stream formats of the Java client.
 func compressBatch(batch []byte) map[string][]byte {
-	records := batch[headerBytes:]
+	records := batch[HeaderBytes:]
 	var stream bytes.Buffer
 	writer, _ := zstd.NewWriter(&stream)
 	_, _ = writer.Write(records)
@@ -61,7 +61,12 @@ func convertBatch(encoded []byte) (event.Append, error) {
 	if err != nil {
 		return event.Append{}, err
 	}
-	return batch.ConvertToAppend("id", "")
+	appends, err := batch.ConvertToAppends(event.WholeLogTopic, 0)
+	if err != nil {
+		return event.Append{}, err
+	}
+	appends[0].RequestID = "id"
+	return appends[0], appends[0].Validate()
 }
 
 func TestEveryCodecGivesTheSamePayload(t *testing.T) {
@@ -114,10 +119,10 @@ func FuzzConvertToAppend(f *testing.F) {
 		f.Add(batch)
 	}
 	f.Fuzz(func(t *testing.T, batch []byte) {
-		if len(batch) >= headerBytes {
-			batch = replaceRecords(batch, batch[attributesPosition+1], batch[headerBytes:])
+		if len(batch) >= HeaderBytes {
+			batch = replaceRecords(batch, batch[attributesPosition+1], batch[HeaderBytes:])
 		}
-		if converted, _ := convertBatch(batch); len(converted.Payload) > event.MaxPayloadBytes {
+		if converted, err := convertBatch(batch); err == nil && len(converted.Payload) > event.MaxPayloadBytes {
 			t.Errorf("the payload has %d bytes", len(converted.Payload))
 		}
 	})

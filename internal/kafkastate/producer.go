@@ -24,6 +24,13 @@ func (s Sequence) Wrap() int32 { return int32(s % sequenceModulus) }
 // GetFloor rounds the sequence down to what a Producer stores.
 func (s Sequence) GetFloor() Sequence { return s - s%floorStep }
 
+// ProducerKey identifies one series of sequences. Kafka producers have one for each partition.
+type ProducerKey struct {
+	ID int64
+	// Partition is empty, or starts with a slash.
+	Partition string
+}
+
 // Producer is the stored state of an idempotent producer. Most keep the zero value, which has no entry.
 type Producer struct {
 	Epoch int16
@@ -39,8 +46,8 @@ func (p Producer) Unwrap(wrapped int32) Sequence {
 
 // LocateBatch unwraps the first sequence of a batch, and advances the producer's entry to it.
 // isFenced is true if the producer has used a later epoch.
-func (s Store) LocateBatch(ctx context.Context, producerID int64, epoch int16, wrapped int32) (first Sequence, isFenced bool, err error) {
-	entry, err := s.getEntry(ctx, producerPrefix+strconv.FormatInt(producerID, 10))
+func (s Store) LocateBatch(ctx context.Context, key ProducerKey, epoch int16, wrapped int32) (first Sequence, isFenced bool, err error) {
+	entry, err := s.getEntry(ctx, producerPrefix+strconv.FormatInt(key.ID, 10)+key.Partition)
 	if err != nil {
 		return 0, false, err
 	}

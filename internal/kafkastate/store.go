@@ -1,7 +1,7 @@
 // Package kafkastate keeps what Kafka clients need across members in the replicated state.
 //
-//	kafka/group/NAME   version u8 = 1 | coordinator name bytes
-//	kafka/producer/ID  version u8 = 1 | epoch uvarint | sequence floor uvarint
+//	kafka/group/NAME               version u8 = 1 | coordinator name bytes
+//	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
 //
 // A group has an entry while it has consumers. ID is decimal.
 package kafkastate

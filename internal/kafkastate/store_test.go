@@ -16,7 +16,7 @@ func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 			next += Sequence(rapid.SampledFrom([]int{1, floorStep / 3, floorStep - 1, floorStep}).Draw(t, "advance"))
 			retried := max(next-Sequence(rapid.IntRange(0, floorStep).Draw(t, "retry distance")), 0)
 			for _, expected := range []Sequence{next, retried} {
-				if actual, isFenced, err := store.LocateBatch(t.Context(), 7, 0, expected.Wrap()); actual != expected || isFenced || err != nil {
+				if actual, isFenced, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, 0, expected.Wrap()); actual != expected || isFenced || err != nil {
 					t.Fatalf("LocateBatch returned %d, %v and %v, expected %d", actual, isFenced, err, expected)
 				}
 			}
@@ -26,7 +26,7 @@ func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 
 func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
 	store, ctx := Store{servicetest.NewState(3)}, t.Context()
-	if _, _, err := store.LocateBatch(ctx, 7, 1, 0); err != nil {
+	if _, _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, 1, 0); err != nil {
 		t.Fatal(err)
 	}
 	for index := range 3 {
@@ -36,7 +36,7 @@ func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
 		}
 	}
 	oldest, _ := store.GetClaim(ctx, "0")
-	if _, isFenced, _ := store.LocateBatch(ctx, 7, 0, 0); !isFenced || oldest.CoordinatorName != "" {
+	if _, isFenced, _ := store.LocateBatch(ctx, ProducerKey{ID: 7}, 0, 0); !isFenced || oldest.CoordinatorName != "" {
 		t.Errorf("the old epoch has isFenced=%v, and the oldest group the claim %+v", isFenced, oldest)
 	}
 }
@@ -44,7 +44,7 @@ func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
 func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
 	store := Store{servicetest.NewState(retainedProducerCount + 1)}
 	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
-		if actual, _, err := store.LocateBatch(t.Context(), producerID, epoch, expected.Wrap()); actual != expected || err != nil {
+		if actual, _, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, epoch, expected.Wrap()); actual != expected || err != nil {
 			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual, err, expected)
 		}
 	}

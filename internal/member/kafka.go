@@ -51,7 +51,7 @@ func (s *sockets) getKafkaAddress(config Config) string {
 func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
-			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Store: kafkastate.Store{State: h.State}, Logger: h.Config.Logger,
+			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Store: kafkastate.Store{State: h.State}, Logger: h.Config.Logger, Registry: h.Metrics,
 		})
 	}
 }

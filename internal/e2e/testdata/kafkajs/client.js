@@ -1,12 +1,12 @@
-// Usage: node client.js BROKER produce CODEC   (one value on each line of standard input)
-//        node client.js BROKER consume GROUP   (prints each value, until SIGTERM)
-// CA_FILE and TOKEN_FILE in the environment turn on TLS and SASL.
+// Usage: node client.js BROKER TOPIC produce CODEC   (one value on each line of standard input)
+//        node client.js BROKER TOPIC consume GROUP   (prints each value, until SIGTERM)
+// CA_FILE and TOKEN_FILE in the environment turn on TLS and SASL. REQUEST_IDS=true makes each value a request ID.
 const fs = require('node:fs')
 const { Kafka, CompressionCodecs, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 const lz4 = require('lz4js')
 const { ZstdCodec } = require('zstd-codec')
 
-const topic = 'events'
+const keyBytes = 7
 const { None, GZIP, Snappy, LZ4, ZSTD } = CompressionTypes
 const compressionByName = { none: None, gzip: GZIP, snappy: Snappy, lz4: LZ4, zstd: ZSTD }
 
@@ -19,7 +19,9 @@ CompressionCodecs[ZSTD] = () => ({
 
 async function produceValues(kafka, codec) {
   const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
-  const messages = fs.readFileSync(0, 'utf8').split('\n').map(value => ({ value }))
+  const messages = fs.readFileSync(0, 'utf8').split('\n').map(value => ({
+    value, key: value.slice(0, keyBytes), headers: REQUEST_IDS === 'true' ? { 'quorlog-request-id': value } : {},
+  }))
   await producer.connect()
   await producer.send({ topic, messages, compression: compressionByName[codec] })
   await producer.disconnect()
@@ -33,8 +35,8 @@ async function consumeValues(kafka, groupId) {
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
 }
 
-const [broker, action, argument] = process.argv.slice(2)
-const { CA_FILE, TOKEN_FILE } = process.env
+const [broker, topic, action, argument] = process.argv.slice(2)
+const { CA_FILE, TOKEN_FILE, REQUEST_IDS } = process.env
 const security = CA_FILE && {
   ssl: { ca: fs.readFileSync(CA_FILE) },
   sasl: { mechanism: 'plain', username: 'kafkajs', password: fs.readFileSync(TOKEN_FILE, 'utf8') },

@@ -1,0 +1,50 @@
+package kafkaapi
+
+import (
+	"bufio"
+	"io"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+)
+
+// frameReader consumes one frame in parts. After an error its methods do nothing.
+type frameReader struct {
+	source         *bufio.Reader
+	remainingBytes int
+	err            error
+}
+
+// readFields consumes what decode reads, which must fit the buffer of source and must not alias it.
+func (f *frameReader) readFields(decode func(*kbin.Reader)) {
+	if f.err != nil {
+		return
+	}
+	var buffered []byte
+	if buffered, f.err = f.source.Peek(min(f.remainingBytes, f.source.Size())); f.err == nil {
+		fields := kbin.Reader{Src: buffered}
+		decode(&fields)
+		f.err = fields.Complete()
+		f.discardBytes(len(buffered) - len(fields.Src))
+	}
+}
+
+func (f *frameReader) readBytes(byteCount int) (content []byte) {
+	if f.takeBytes(byteCount) {
+		content = make([]byte, byteCount)
+		_, f.err = io.ReadFull(f.source, content)
+	}
+	return content
+}
+
+func (f *frameReader) discardBytes(byteCount int) {
+	if f.takeBytes(byteCount) {
+		_, f.err = f.source.Discard(byteCount)
+	}
+}
+
+func (f *frameReader) takeBytes(byteCount int) (isWithinFrame bool) {
+	if f.remainingBytes -= byteCount; f.err == nil && f.remainingBytes < 0 {
+		f.err = kbin.ErrNotEnoughData
+	}
+	return f.err == nil
+}

@@ -1,0 +1,78 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// cursorKey identifies a committed offset. Its cursor has the name
+//
+//	GROUP                  for the topic events
+//	GROUP@TOPIC:PARTITION  for any other
+//
+// A topic's name contains neither separator.
+type cursorKey struct {
+	group, topic string
+	partition    int32
+}
+
+var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)
+
+func (k cursorKey) formatName() string {
+	if k.topic == event.WholeLogTopic && k.partition == 0 {
+		return k.group
+	}
+	return fmt.Sprintf("%s@%s:%d", k.group, k.topic, k.partition)
+}
+
+func parseCursorName(name string) cursorKey {
+	parts := partitionCursorName.FindStringSubmatch(name)
+	if parts == nil || parts[2] == event.WholeLogTopic || validateTopicName(parts[2]) != nil {
+		return cursorKey{group: name, topic: event.WholeLogTopic}
+	}
+	index, _ := strconv.Atoi(parts[3]) // It has at most nine digits.
+	return cursorKey{parts[1], parts[2], int32(index)}
+}
+
+func (r *request) authorizeGroup(name string) error {
+	if err := cmp.Or(r.authorizationError, r.grant.AuthorizeCursorName(name)); err != nil || service.ValidateCursorName(name) == nil {
+		return err
+	}
+	return kerr.InvalidGroupID
+}
+
+// listGroupCursors returns the cursors that hold a group's committed offsets, sorted by name.
+func (s *server) listGroupCursors(ctx context.Context, received *request, groupName string) ([]service.CursorStatus, error) {
+	if err := received.authorizeGroup(groupName); err != nil {
+		return nil, err
+	}
+	cursors, err := s.Backend.ListCursors(ctx, groupName)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(cursors, func(other service.CursorStatus) bool {
+		return other.Name != groupName && parseCursorName(other.Name).group != groupName
+	}), nil
+}
+
+// authorizeGroupOwner refuses a token that may not move all of a group's cursors. As a member it would
+// take partitions from the owner's consumers, and the owner could not move a cursor that it created.
+func (s *server) authorizeGroupOwner(ctx context.Context, received *request, groupName string) error {
+	if received.grant.IsAdmin() {
+		return received.authorizeGroup(groupName)
+	}
+	cursors, err := s.listGroupCursors(ctx, received, groupName)
+	for _, current := range cursors {
+		err = cmp.Or(err, received.grant.AuthorizeCursorOwner(current.Name, current.Owner))
+	}
+	return err
+}

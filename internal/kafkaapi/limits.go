@@ -1,0 +1,73 @@
+package kafkaapi
+
+import "time"
+
+// Limits on connections and requests.
+const (
+	// maxPipelinedRequests exceeds the five of an idempotent producer.
+	maxPipelinedRequests = 32
+	// maxQueryBytes bounds all requests but Produce. kmsg can allocate about 100 times the size of what it decodes.
+	maxQueryBytes = 64 << 10
+	// maxLoginBytes bounds the requests of a client that has not authenticated.
+	maxLoginBytes = 8 << 10
+	// transferTimeout bounds the arrival of a request and the sending of a response.
+	transferTimeout = 30 * time.Second
+	// idleTimeout exceeds that of the Java client, so that the client closes first.
+	idleTimeout = 10 * time.Minute
+	// registryTimeout bounds a request's lookups of topics. A gateway without a quorum must still
+	// answer Metadata in time, because that answer moves its clients.
+	registryTimeout = time.Second
+	// maxConcurrentCalls bounds the calls to the leader that one request has in flight.
+	maxConcurrentCalls = 64
+)
+
+// Limits on producers.
+const (
+	// maxProduceBytes exceeds the 100 MiB that franz-go and sarama put in a request by default.
+	maxProduceBytes = 128 << 20
+	// maxProduceEntries bounds the topics and partitions of a Produce together.
+	maxProduceEntries = 4096
+	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
+	appendOverheadBytes = 512
+	// maxBatchGap is the interval between two batches after which the producer's entry is read again.
+	// Otherwise a gateway that was paused would store what waited in its sockets, although the
+	// producer has since abandoned those batches and taken a new epoch.
+	maxBatchGap = 2 * time.Second
+	// maxResendGapEvents is the distance up to which the originals of two resent records share a read.
+	// It is about two of the log's batches at peak load.
+	maxResendGapEvents = 256
+)
+
+// Limits on consumers.
+const (
+	// replayPageEvents is constant, because a service.Reader prefetches only for an unchanged limit.
+	replayPageEvents = 8192
+	// maxPageBytes bounds what one scan encodes. Its last record may exceed it.
+	maxPageBytes = 5 << 20
+	// assumedEventBytes sizes a connection's first read.
+	assumedEventBytes = 256
+	// minScanDuration is how long a Fetch with a shorter wait may scan without finding a record.
+	minScanDuration = 200 * time.Millisecond
+	// fairScanPeriod gives every such scan to the partition that has waited longest, and the others
+	// to the one that is furthest behind. That one then reaches the others, and shares their scans.
+	fairScanPeriod = 4
+	// streamActivityTimeout is how long scans serve a partition after its last Fetch. Java and librdkafka
+	// omit a partition from their requests while they have records of it.
+	streamActivityTimeout = 5 * time.Second
+	// maxPartitionsPerConnection bounds the partitions for which a connection keeps state between
+	// requests, as a producer and as a consumer. Losing that state costs only time.
+	maxPartitionsPerConnection = 4096
+
+	// endWindowEvents is about one second of peak load. See getMinEndOffset.
+	endWindowEvents = 1 << 16
+	// firstEndSearchEvents usually has a record for each partition of a busy topic.
+	firstEndSearchEvents = 256
+	// maxHighWatermarkAge bounds how stale the high watermark of a consumer that lags may be.
+	maxHighWatermarkAge = time.Second
+
+	// maxSearchBytes and maxSearchDuration bound the scan of one search. The bytes are uncompressed.
+	maxSearchBytes    = 256 << 20
+	maxSearchDuration = 3 * time.Second
+	// searchGrowthFactor multiplies the event count from each step of a search to the next.
+	searchGrowthFactor = 8
+)
