@@ -71,7 +71,7 @@ func TestDecodeReplyVerifiesPages(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	for _, request := range listSampleRequests(f) {
+	for _, request := range append(listSampleRequests(f), listConditionalRequests()...) {
 		f.Add(uint8(request.Kind), request.Encode(nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {

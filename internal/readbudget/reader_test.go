@@ -226,3 +226,21 @@ func TestReadThatTimesOutInTheQueueIsRefusedAndHoldsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestConsecutiveReadersOfOneBatchDecompressItOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, addresses := newFixture(t, event.CodecZstd, 1, 1), map[*byte]bool{}
+		for range 3 {
+			ctx, reader := f.newReader()
+			page, err := reader.Read(ctx, service.ReadRequest{Limit: 1})
+			for view, viewError := range page.IterateMatches(keyFilter) {
+				if err = viewError; err == nil {
+					addresses[&view.Data[0]] = true
+				}
+			}
+			if reader.Release(); err != nil || len(addresses) != 1 {
+				t.Fatalf("the readers used %d copies of the batch, expected 1; error %v", len(addresses), err)
+			}
+		}
+	})
+}
