@@ -77,6 +77,21 @@ func (r *Reservation) Enqueue(class Class, size int) (granted <-chan struct{}) {
 	return r.entry.granted
 }
 
+// Shrink lowers the reservation's size by about byteCount, and keeps its blocks.
+func (r *Reservation) Shrink(byteCount int) {
+	b := r.budget
+	if byteCount -= byteCount % b.Granularity; r.entry == nil || byteCount <= 0 {
+		return
+	}
+	b.mutex.Lock()
+	defer b.unlock()
+	if !r.entry.isEvicted && r.entry.granted == nil {
+		byteCount = min(byteCount, r.entry.size)
+		r.entry.size -= byteCount
+		b.used[r.entry.class] -= byteCount
+	}
+}
+
 // Renew restarts the reservation's EvictionAge.
 func (r *Reservation) Renew() {
 	if r.entry == nil {

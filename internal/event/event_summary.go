@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -9,13 +10,14 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// maxSummarizedEvents keeps the summaries of a batch of tiny events under 2 MiB. Each reader parses a larger batch itself.
+// maxSummarizedEvents keeps the summaries of a batch of tiny events near 2 MiB. Each reader parses a larger batch itself.
 const maxSummarizedEvents = 32 << 10
 
 // eventSummary lets a filter skip most events without parsing them, and locates the parts of the others.
 // It has no pointer, so the garbage collector does not scan it.
 type eventSummary struct {
 	signature         signature
+	keyHead           keyHead
 	partitionHash     uint32
 	producerPartition ProducerPartition
 	// requestID is in the batch, and the others are in its payloads.
@@ -64,6 +66,15 @@ func (s *signature) addHeader(header Header) {
 	}
 }
 
+// keyHead is the first 16 bytes of a key, padded with zeros. Comparing the key itself would cost a cache miss for each event.
+type keyHead struct{ first, second uint64 }
+
+func newKeyHead(key []byte) keyHead {
+	var head [16]byte
+	copy(head[:], key)
+	return keyHead{binary.LittleEndian.Uint64(head[:]), binary.LittleEndian.Uint64(head[8:])}
+}
+
 // summarizeEvents returns nil if the batch is too large, or corrupt; a reader then reports the damage where it is.
 func (b decodedBatch) summarizeEvents() []eventSummary {
 	if b.EventCount() > maxSummarizedEvents {
@@ -84,7 +95,7 @@ func (b decodedBatch) summarizeEvents() []eventSummary {
 
 func (b *decodedBatch) summarizeView(view *RecordView) eventSummary {
 	summary := eventSummary{
-		partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition,
+		keyHead: newKeyHead(view.Key), partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition,
 		encoded: locateString(b.payloads, aliasString(view.encoded)), key: locateString(b.payloads, aliasString(view.Key)),
 		topic: locateString(b.payloads, view.Topic), writer: locateString(b.payloads, view.Writer), requestID: locateString(b.Batch, view.RequestID),
 	}
@@ -102,19 +113,27 @@ func (b *decodedBatch) restoreView(view *RecordView, summary *eventSummary, offs
 	view.Topic, view.ProducerPartition, view.Writer = summary.topic.getString(b.payloads), summary.producerPartition, summary.writer.getString(b.payloads)
 }
 
-// matcher is a Filter with the signature that all its matches have.
+// matcher is a Filter with what the summaries of all its matches have.
 type matcher struct {
 	Filter
 	signature signature
+	// keyMask selects the bytes of a keyHead that KeyPrefix covers.
+	keyHead, keyMask keyHead
 }
 
 func newMatcher(filter Filter) (result matcher) {
-	result.Filter = filter
+	result.Filter, result.keyHead = filter, newKeyHead(filter.KeyPrefix)
+	result.keyMask = keyHead{1<<(8*len(filter.KeyPrefix)) - 1, 1<<(8*max(len(filter.KeyPrefix)-8, 0)) - 1}
 	result.signature.addKeyAndTopic(filter.Key, filter.Topic)
 	for _, header := range filter.Headers {
 		result.signature.addHeader(header)
 	}
 	return result
+}
+
+func (m *matcher) excludesSummary(summary *eventSummary) bool {
+	return summary.signature&m.signature != m.signature || summary.keyHead.first&m.keyMask.first != m.keyHead.first ||
+		summary.keyHead.second&m.keyMask.second != m.keyHead.second || !m.Partitions.containsHash(summary.partitionHash)
 }
 
 // yieldMatches is yieldViews for the events that match. Summaries only rule events out; Filter.Matches decides.
@@ -130,8 +149,7 @@ func (m *matcher) yieldMatches(batch *decodedBatch, view *RecordView, from, end 
 	first, end := batch.FirstOffset(), min(end, batch.EndOffset())
 	for offset := max(from, first); offset < end; offset++ {
 		summary := &batch.summaries[offset-first]
-		if summary.signature&m.signature != m.signature || !m.Partitions.containsHash(summary.partitionHash) ||
-			len(m.KeyPrefix) > 0 && !bytes.HasPrefix(summary.key.getBytes(batch.payloads), m.KeyPrefix) {
+		if m.excludesSummary(summary) || len(m.KeyPrefix) > 0 && !bytes.HasPrefix(summary.key.getBytes(batch.payloads), m.KeyPrefix) {
 			continue
 		}
 		if batch.restoreView(view, summary, offset); m.Matches(view) && !yield(view, nil) {

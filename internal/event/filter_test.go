@@ -60,7 +60,7 @@ func TestMalformedFiltersAreRefused(t *testing.T) {
 }
 
 func TestScansOfASharedDecodingEqualPrivateOnes(t *testing.T) {
-	keys, topics := rapid.SampledFrom([][]byte{nil, {}, []byte("k"), []byte("k1")}), rapid.SampledFrom([]string{"", WholeLogTopic, "a", "b"})
+	keys, topics := rapid.SampledFrom([][]byte{nil, {}, []byte("k"), []byte("k12345678"), []byte("k12345678abcdefgh")}), rapid.SampledFrom([]string{"", WholeLogTopic, "a", "b"})
 	headers := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Header {
 		return Header{Name: rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name"), Value: keys.Draw(t, "value"), IsValueNull: rapid.Bool().Draw(t, "is null")}
 	}), 0, 2)

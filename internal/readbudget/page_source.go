@@ -20,6 +20,10 @@ type pageSource struct {
 	isFiltered bool
 	// selectionBytes bounds what the filter of a read has selected from the earlier pages.
 	selectionBytes int
+	// selectionChargeBytes is the part of the current charge that covers the largest possible selection.
+	selectionChargeBytes int
+	// chargedEnd is the NextOffset of the charged page.
+	chargedEnd event.Offset
 	// requiredBytes is the size of the charge that last failed.
 	requiredBytes int
 }
@@ -35,7 +39,8 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 	eventBytes := page.CountUncompressedBytes()
 	if s.isFiltered {
 		eventBytes = readfilter.BoundSelectionBytes(s.selectionBytes, *page)
-		required.privateBytes += eventBytes + eventBytes/4 // append leaves up to a quarter unused.
+		s.selectionChargeBytes = eventBytes + eventBytes/4 // append leaves up to a quarter unused.
+		required.privateBytes += s.selectionChargeBytes
 	}
 	required.privateBytes += s.owner.format.GetBufferBytes(*page, eventBytes)
 	if !s.owner.replaceCharge(required) {
@@ -45,8 +50,16 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 	if page.NextOffset >= page.EndOffset {
 		s.owner.client.hasReachedEnd.Store(true)
 	}
-	page.Decodings = required.getDecodings()
+	page.Decodings, s.chargedEnd = required.getDecodings(), page.NextOffset
 	return true
+}
+
+// refundSelection lowers the charge to the real size of a tail's last selection from the charged page.
+func (s *pageSource) refundSelection(filtered service.Page) {
+	if filtered.Selection != nil && filtered.NextOffset == s.chargedEnd {
+		s.owner.memory.Shrink(s.selectionChargeBytes - cap(filtered.Selection.Encoded))
+		s.selectionChargeBytes = 0
+	}
 }
 
 func (s *pageSource) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {

@@ -92,7 +92,11 @@ func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver 
 		return err
 	}
 	defer r.Release()
-	return readfilter.Tail(ctx, r.newPageSource(request), request, deliver)
+	source := r.newPageSource(request)
+	return readfilter.Tail(ctx, source, request, func(page service.Page) error {
+		source.refundSelection(page)
+		return deliver(page)
+	})
 }
 
 func (r *Reader) newPageSource(request service.ReadRequest) *pageSource {

@@ -3,6 +3,7 @@ package readfilter
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -70,11 +71,12 @@ func Tail(ctx context.Context, reader service.Reader, request service.ReadReques
 	})
 }
 
+// maxPrefixBytes bounds the offset, timestamp, request ID, topic, partition and writer that each selected event repeats.
+const maxPrefixBytes = 32 + event.MaxRequestIDBytes + event.MaxTopicBytes + event.MaxWriterBytes
+
 // BoundSelectionBytes returns an upper bound on the length of a selection that has at most
 // previousBytes, after events of source are added to it.
 func BoundSelectionBytes(previousBytes int, source service.Page) int {
-	// Each selected event repeats its offset, timestamp, request ID, topic, partition and writer.
-	const maxPrefixBytes = 32 + event.MaxRequestIDBytes + event.MaxTopicBytes + event.MaxWriterBytes
 	addedBytes := source.CountUncompressedBytes()
 	for _, batch := range source.Batches {
 		addedBytes += batch.EventCount() * maxPrefixBytes
@@ -102,9 +104,13 @@ func (b *pageBuilder) isFull() bool {
 func (b *pageBuilder) scanPage(source service.Page) error {
 	b.EndOffset = max(b.EndOffset, source.EndOffset)
 	b.NextOffset = source.NextOffset
+	previousBytes := len(b.Selection.Encoded)
 	for record, err := range source.IterateMatches(b.filter) {
 		if err != nil {
 			return err
+		}
+		if selected := b.Selection.Encoded; len(selected)-previousBytes >= minSampleBytes && cap(selected)-len(selected) < record.Size()+maxPrefixBytes {
+			b.growSelection(previousBytes, source, record.Offset)
 		}
 		b.Selection.Add(record)
 		if b.matchCount++; b.isFull() {
@@ -119,4 +125,14 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 		}
 	}
 	return nil
+}
+
+// growSelection makes room for what the rest of source, from offset, is expected to add. The selection had
+// previousBytes before source. With only append's growth, each selected byte would be copied five times.
+func (b *pageBuilder) growSelection(previousBytes int, source service.Page, offset event.Offset) {
+	selected := b.Selection.Encoded
+	expectedBytes := float64(len(selected)-previousBytes) * float64(source.NextOffset-offset) / float64(offset-source.From)
+	expectedBytes = min(expectedBytes, float64(len(selected)/b.matchCount*(b.limit-b.matchCount)))
+	maxBytes := min(BoundSelectionBytes(previousBytes, source), maxSelectionBytes+minSampleBytes) - len(selected)
+	b.Selection.Encoded = slices.Grow(selected, int(min(expectedBytes*selectionMargin, float64(maxBytes))))
 }
