@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
@@ -17,28 +19,34 @@ import (
 )
 
 type appendOptions struct {
-	connection      *connectionFlags
-	requestID       string
-	file, key       string
-	headers         []string
-	nullHeaders     []string
-	producerTime    string
-	isWhole, isJSON bool
-	isDataNull      bool
+	connection               *connectionFlags
+	requestID                string
+	file, key, topic         string
+	inputFormat              choice
+	keyField, requestIDField lineField
+	requestIDPrefix          string
+	headers                  []string
+	nullHeaders              []string
+	producerTime             string
+	isWhole, isJSON          bool
+	isDataNull               bool
 }
 
 func newAppendCommand() *cobra.Command {
-	var options appendOptions
+	options := appendOptions{inputFormat: choice{options: []string{formatRaw, formatJSONLines}}}
 	command := &cobra.Command{
 		Use:   "append [DATA]",
 		Short: "Append an argument, a file or standard input",
 		Long: `Append DATA as one event, or each non-blank line of --file or of standard input, in order.
 
 Running it again with the same --request-id and input stores nothing twice, so that also
-resumes a failed run. The first event has the request ID itself, the next ID#2, and so on.`,
+resumes a failed run. The first event has the request ID itself, the next ID#2, and so on.
+With --request-id-field or --input-format jsonl, each line has its own request ID.`,
 		Example: `  quorlog append --request-id order-17 '{"total": 5}'
   quorlog append --request-id scans-monday --file scans.jsonl
-  quorlog append --request-id label-9 --file label.png --whole --header type=image/png`,
+  quorlog append --request-id label-9 --file label.png --whole --header type=image/png
+  quorlog append --topic parcel-scans --key-field parcel --request-id-field id --file scans.jsonl
+  quorlog read --format jsonl | quorlog append --input-format jsonl --servers 10.0.0.1:7400`,
 		Args: func(_ *cobra.Command, arguments []string) error {
 			if len(arguments) > 1 {
 				return fmt.Errorf("append takes one DATA argument and got %d; quote the data, or pass lines on standard input", len(arguments))
@@ -52,24 +60,32 @@ resumes a failed run. The first event has the request ID itself, the next ID#2, 
 	flags.StringVar(&options.requestID, "request-id", "", "`ID` that makes a repeated run store nothing twice (default a new UUID)")
 	flags.StringVarP(&options.file, "file", "f", "", "read `FILE` instead of standard input")
 	flags.BoolVar(&options.isWhole, "whole", false, "store the input's exact bytes as one event")
+	flags.Var(&options.inputFormat, "input-format", "jsonl appends the events that read --format jsonl printed; raw stores each line as it is, even if it is part of a JSON document")
+	flags.Var(&options.requestIDField, "request-id-field", "take each request ID from this `FIELD` of the JSON line; /outer/inner names a nested one")
+	flags.StringVar(&options.requestIDPrefix, "request-id-prefix", "", "`PREFIX` of each request ID that is taken from the input")
+	flags.Var(&options.keyField, "key-field", "take each key from this `FIELD` of the JSON line")
+	flags.StringVar(&options.topic, "topic", "", "`TOPIC` of every event")
 	flags.StringVar(&options.key, "key", "", "`KEY` of every event")
 	flags.StringArrayVar(&options.headers, "header", nil, "`NAME=VALUE` header of every event; repeatable")
 	flags.StringArrayVar(&options.nullHeaders, "null-header", nil, "`NAME` of a header with a null value, after the other headers; repeatable")
 	flags.BoolVar(&options.isDataNull, "null-data", false, "append one event with null data, which Kafka consumers see as a tombstone")
 	flags.StringVar(&options.producerTime, "producer-time", "", "`TIME` that every event states as its own, in RFC 3339")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	markAlternatives(command, "request-id", "request-id-field")
+	markAlternatives(command, "key", "key-field")
 	return command
 }
 
 func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
-	hasRequestID := command.Flags().Changed("request-id")
-	if !hasRequestID {
-		o.requestID = o.connection.readRequestIDPrefix() + uuid.Must(uuid.NewV7()).String()
-	}
-	if err := event.ValidateRequestID("--request-id", o.requestID); err != nil {
+	hasRequestID, isWhole := command.Flags().Changed("request-id"), o.isWhole || o.isDataNull || len(arguments) > 0
+	hasInputIDs := o.requestIDField.isSet() || o.inputFormat.value == formatJSONLines && !hasRequestID
+	if err := o.checkFlags(command.Flags(), isWhole, hasInputIDs); err != nil {
 		return err
 	}
-	template, err := o.buildTemplate(command.Flags().Changed("key"))
+	if !hasRequestID && !hasInputIDs {
+		o.requestID = o.connection.readRequestIDPrefix() + uuid.Must(uuid.NewV7()).String()
+	}
+	template, err := o.buildTemplate(command.Flags())
 	if err != nil {
 		return err
 	}
@@ -80,10 +96,6 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	if closer, isCloser := input.(io.Closer); isCloser && input != command.InOrStdin() {
 		defer closer.Close()
 	}
-	readInput, isWhole := readLines, o.isWhole || o.isDataNull || len(arguments) > 0
-	if isWhole {
-		readInput = readWhole
-	}
 	input = guardPipeInput(command.Context(), guardFileInput(input, isWhole), isWhole)
 	cluster, err := o.connection.newClient(service.RoleGateway)
 	if err != nil {
@@ -91,18 +103,59 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	}
 	defer cluster.Close()
 
-	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), template: template, summary: appendSummary{RequestID: o.requestID}}
+	summary := appendSummary{RequestID: o.requestID}
+	current := upload{producer: cluster.NewProducer(client.ProducerConfig{}), summary: summary}
 	if hasRequestID && len(arguments) == 0 {
 		current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID)
 	}
 	if err == nil {
-		err = current.run(command.Context(), func(emit emitFunc) error { return readInput(input, emit) })
+		summary, err = current.run(command.Context(), func(send sendFunc) error { return o.sendInput(input, isWhole, template, send) })
 	}
-	return o.reportResult(command.OutOrStdout(), &current.summary, err)
+	return o.reportResult(command.OutOrStdout(), &summary, err)
 }
 
-func (o *appendOptions) buildTemplate(hasKey bool) (template client.Event, err error) {
-	if hasKey {
+// checkFlags refuses a flag that would have no effect.
+func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bool) error {
+	isImport := o.inputFormat.value == formatJSONLines
+	eventFlags := []string{"key", "key-field", "request-id-field", "header", "null-header", "producer-time"}
+	switch index := slices.IndexFunc(eventFlags, flags.Changed); {
+	case isImport && index >= 0:
+		return fmt.Errorf("--input-format jsonl takes the events' fields from the input; remove --%s", eventFlags[index])
+	case isImport && isWhole:
+		return errors.New("--input-format jsonl reads the lines of --file or of standard input; remove DATA, --whole and --null-data")
+	case o.requestIDPrefix != "" && !hasInputIDs:
+		return errors.New("--request-id-prefix applies to request IDs in the input; pass --request-id-field, or --input-format jsonl without --request-id")
+	case flags.Changed("request-id"):
+		return event.ValidateRequestID("--request-id", o.requestID)
+	}
+	return nil
+}
+
+// sendInput converts input to appends.
+func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client.Event, send sendFunc) error {
+	sendWithPrefix := func(lineNumber int, requestID string, events ...client.Event) error {
+		return send(lineNumber, o.requestIDPrefix+requestID, events...)
+	}
+	sender := dataSender{template: template, keyField: o.keyField, requestIDField: o.requestIDField, send: sendWithPrefix}
+	switch {
+	case isWhole:
+		return readWhole(input, sender.sendData)
+	case o.inputFormat.value == formatRaw:
+		return readLines(input, sender.sendData)
+	case o.inputFormat.value == formatJSONLines:
+		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", send: sendWithPrefix}
+		return importer.importRecords(input)
+	}
+	return readCheckedLines(input, sender.sendData)
+}
+
+func (o *appendOptions) buildTemplate(flags *pflag.FlagSet) (template client.Event, err error) {
+	if template.Topic = o.topic; flags.Changed("topic") {
+		if err := event.ValidateTopic(o.topic); err != nil {
+			return template, err
+		}
+	}
+	if flags.Changed("key") {
 		template.Key = []byte(o.key)
 	}
 	for _, header := range o.headers {
@@ -157,8 +210,14 @@ func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, f
 	if failure == nil {
 		return err
 	}
-	resume := "To resume without storing anything twice, append the whole input again with --request-id " + quoteForShell(o.requestID)
+	resume := "To resume without storing anything twice, append the whole input again"
+	if o.requestID != "" {
+		resume += " with --request-id " + quoteForShell(o.requestID)
+	}
 	switch {
+	case errors.Is(failure, client.ErrRequestIDConflict) && o.requestID == "":
+		return fmt.Errorf("%w\n%s.\nA request ID is unique in the whole log; correct that line, or separate the IDs of different sources with --request-id-prefix.\n%s",
+			failure, summary, resume)
 	case errors.Is(failure, client.ErrRequestIDConflict):
 		return fmt.Errorf("%w\n%s.\nAn earlier run used this --request-id with other data, key or headers; "+
 			"repeat that input, which resumes it. Only an input that is not a retry may have its own --request-id", failure, summary)

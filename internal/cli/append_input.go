@@ -38,8 +38,12 @@ func readWhole(input io.Reader, emit emitFunc) error {
 // readLines emits each non-blank line as soon as it is complete, without its LF or CRLF, and
 // without a UTF-8 byte order mark, which concatenated files can have on any line.
 func readLines(input io.Reader, emit emitFunc) error {
+	return readLongLines(input, client.MaxEventBytes, emit)
+}
+
+func readLongLines(input io.Reader, maxLineBytes int, emit emitFunc) error {
 	// bufio.Scanner would emit the partial line before a read error, and it would be stored.
-	reader := bufio.NewReaderSize(input, len(utf8BOM)+client.MaxEventBytes+len("\r\n"))
+	reader := bufio.NewReaderSize(input, len(utf8BOM)+maxLineBytes+len("\r\n"))
 	for lineNumber, totalBytes, isLast := 1, 0, false; !isLast; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
 		isLast = errors.Is(err, io.EOF)
@@ -77,6 +81,8 @@ func checkLine(line []byte, isTooLong bool) error {
 		return errors.New("found a NUL byte, so the input is binary or UTF-16; convert it to UTF-8, " + wholeRemedy)
 	case bytes.IndexByte(line, '\r') >= 0:
 		return errors.New("found a CR without an LF; convert the line endings with `tr '\\r' '\\n'`, " + wholeRemedy)
+	case isTooLong && startsWithArray(line) && isIncompleteJSON(line):
+		return fmt.Errorf("the line is one JSON array that exceeds the limit of %d bytes for one event; put each element on its own line with `jq -c '.[]'`", client.MaxEventBytes)
 	case isTooLong:
 		return fmt.Errorf("the line exceeds the limit of %d bytes for one event; split it", client.MaxEventBytes)
 	}
@@ -85,11 +91,10 @@ func checkLine(line []byte, isTooLong bool) error {
 
 // checkUnterminatedLine rejects a last line without a newline if its writer seems to have died in it.
 func checkUnterminatedLine(line []byte, lineNumber, totalBytes int) error {
-	isJSONContainer := line[0] == '{' || line[0] == '['
-	switch err := json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)); {
-	case isJSONContainer && errors.Is(err, io.ErrUnexpectedEOF):
+	switch {
+	case isIncompleteJSON(line):
 		return errors.New("the input ends inside a JSON value, " + unterminatedLineRemedy)
-	case isJSONContainer && json.Valid(line):
+	case (line[0] == '{' || line[0] == '[') && json.Valid(line):
 		return nil
 	case lineNumber > 1 && totalBytes%writerBufferBytes == 0:
 		return fmt.Errorf("the input ends without a newline at a multiple of %d bytes, %s", writerBufferBytes, unterminatedLineRemedy)

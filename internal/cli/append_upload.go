@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
 )
 
 // interruptGracePeriod is how long in-flight appends may take to finish after a signal.
@@ -25,21 +28,26 @@ func deriveRequestID(baseID string, eventNumber int) string {
 
 // appendSummary is the output of `quorlog append`. It covers the acknowledged events.
 type appendSummary struct {
-	RequestID      string `json:"request_id"`
+	// RequestID is empty if the input has the request IDs.
+	RequestID      string `json:"request_id,omitempty"`
 	Count          int    `json:"count"`
 	DuplicateCount int    `json:"duplicate_count"`
-	// FirstOffset and LastOffset are nil while Count is 0.
+	// FirstOffset and LastOffset are the lowest and the highest. They are nil while Count is 0.
 	FirstOffset *client.Offset `json:"first_offset"`
 	LastOffset  *client.Offset `json:"last_offset"`
 }
 
 func (s *appendSummary) addReceipt(receipt client.Receipt) {
-	if s.Count++; s.Count == 1 {
+	if s.Count == 0 {
 		s.FirstOffset, s.LastOffset = new(receipt.Offset), new(receipt.Offset)
 	}
-	*s.LastOffset = receipt.Offset
-	if receipt.Duplicate {
-		s.DuplicateCount++
+	*s.FirstOffset, *s.LastOffset = min(*s.FirstOffset, receipt.Offset), max(*s.LastOffset, receipt.Offset+client.Offset(receipt.Count)-1)
+	s.addEvents(receipt.Count, receipt.Duplicate)
+}
+
+func (s *appendSummary) addEvents(eventCount int, areDuplicates bool) {
+	if s.Count += eventCount; areDuplicates {
+		s.DuplicateCount += eventCount
 	}
 }
 
@@ -56,28 +64,46 @@ func (s *appendSummary) String() string {
 	return text
 }
 
+// sendFunc sends one append, whose events need to be valid only during the call. An empty requestID
+// selects deriveRequestID.
+type sendFunc func(lineNumber int, requestID string, events ...client.Event) error
+
 // upload appends the events of one input, pipelined and in order.
 type upload struct {
 	producer *client.Producer
-	// template holds the key and the headers of every event.
-	template client.Event
 	// storedCount is how many events earlier runs stored under the same request ID.
 	storedCount int
 	sentCount   int
 
-	// The producer's callbacks write these two.
+	// last is the newest append that was sent.
+	last *sentAppend
+	// lastPayload holds its events, if the input gave its request ID.
+	lastPayload []byte
+
+	// mutex guards the following fields, and those of each sentAppend that change.
+	mutex   sync.Mutex
 	summary appendSummary
 	failure error
 }
 
-// run returns once every event that readInput emitted has a result.
-func (u *upload) run(ctx context.Context, readInput func(emitFunc) error) error {
+// sentAppend stands also for the identical appends that follow it directly, which a Producer does not accept.
+type sentAppend struct {
+	requestID      string
+	isAcknowledged bool
+	// repeatCount is the number of repeats before the acknowledgement.
+	repeatCount int
+}
+
+// run returns the summary once every append that readInput sent has a result.
+func (u *upload) run(ctx context.Context, readInput func(sendFunc) error) (appendSummary, error) {
 	inputCtx, stopInput := context.WithCancel(ctx)
 	defer stopInput()
 	// A read from a pipe cannot be interrupted, so nothing waits for this goroutine after a failure.
 	inputResult := make(chan error, 1)
 	go func() {
-		inputResult <- readInput(func(lineNumber int, data []byte) error { return u.sendEvent(inputCtx, lineNumber, data, stopInput) })
+		inputResult <- readInput(func(lineNumber int, requestID string, events ...client.Event) error {
+			return addLineNumber(lineNumber, u.sendAppend(inputCtx, lineNumber, requestID, events, stopInput))
+		})
 	}()
 	var inputErr error
 	select {
@@ -90,10 +116,12 @@ func (u *upload) run(ctx context.Context, readInput func(emitFunc) error) error 
 	defer cancelClose()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGracePeriod, cancelClose) })()
 	closeErr := u.producer.Close(closeCtx)
-	return cmp.Or(u.failure, inputErr, closeErr)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.summary, cmp.Or(u.failure, inputErr, closeErr)
 }
 
-func (u *upload) sendEvent(ctx context.Context, lineNumber int, data []byte, stopInput func()) error {
+func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID string, events []client.Event, stopInput func()) error {
 	// With another input under a used request ID, the events beyond the earlier input's end
 	// would otherwise be stored while the conflicts before them are still in flight.
 	if u.sentCount == u.storedCount {
@@ -101,18 +129,42 @@ func (u *upload) sendEvent(ctx context.Context, lineNumber int, data []byte, sto
 			return err
 		}
 	}
-	recordResult := func(receipt client.Receipt, err error) {
+	switch u.sentCount++; {
+	case requestID == "":
+		requestID = deriveRequestID(u.summary.RequestID, u.sentCount)
+	case u.last != nil && requestID == u.last.requestID:
+		return u.repeatLastAppend(events)
+	default:
+		u.lastPayload = event.AppendPayload(u.lastPayload[:0], events)
+	}
+	sent := &sentAppend{requestID: requestID}
+	u.last = sent
+	return u.producer.Append(ctx, requestID, func(receipt client.Receipt, err error) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
 		if err == nil {
+			sent.isAcknowledged = true
 			u.summary.addReceipt(receipt)
+			u.summary.addEvents(sent.repeatCount*receipt.Count, true)
 		} else if u.failure == nil {
 			u.failure = addLineNumber(lineNumber, err)
 			stopInput()
 		}
+	}, events...)
+}
+
+func (u *upload) repeatLastAppend(events []client.Event) error {
+	if !bytes.Equal(event.AppendPayload(nil, events), u.lastPayload) {
+		return fmt.Errorf("%w: the preceding line has the same request ID %q and other content", client.ErrRequestIDConflict, u.last.requestID)
 	}
-	u.sentCount++
-	event := u.template
-	event.Data = data
-	return addLineNumber(lineNumber, u.producer.Append(ctx, deriveRequestID(u.summary.RequestID, u.sentCount), recordResult, event))
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.last.isAcknowledged {
+		u.summary.addEvents(len(events), true)
+	} else {
+		u.last.repeatCount++
+	}
+	return nil
 }
 
 // countStoredEvents finds, by exponential and then binary search, how many events are stored

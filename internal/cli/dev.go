@@ -93,7 +93,7 @@ Logs:      %[2]s
 Try these in another terminal:
 
   %[7]s -H 'Idempotency-Key: hello-1' --data-binary 'hello' %[3]s/v1/events
-  %[7]s '%[4]s/v1/events?from=0'
+  %[7]s '%[4]s/v1/events?from=0&encoding=text'
   %[5]s append%[6]s --request-id hello-2 'hello again'
   %[5]s read%[6]s
   %[5]s status%[6]s

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -19,6 +20,7 @@ type readOptions struct {
 	connection  *connectionFlags
 	from, limit uint64
 	format      choice
+	encoding    choice
 }
 
 func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
@@ -28,7 +30,9 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.String("since", "", "start at the first event at or after this RFC 3339 `TIME`, instead of --from")
 	flags.String("until", "", "exit before the first event at or after this RFC 3339 `TIME`")
 	flags.Uint64Var(&options.limit, "limit", 0, "exit after `N` events (default no limit)")
-	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields, with bytes in base64")
+	flags.Var(&options.format, "format", "raw prints each event's bytes and a newline; jsonl prints all fields")
+	options.encoding = choice{string(eventjson.EncodingBase64), eventjson.ListEncodings()}
+	flags.Var(&options.encoding, "encoding", "how jsonl prints data, keys and header values; implies --format jsonl")
 	flags.String("topic", "", "print only events of the topic `NAME`")
 	flags.String("partition", "", "print only events of partition `INDEX/COUNT`, such as 0/4 or 0,1,2/12, so that workers can share them")
 	flags.String("key", "", "print only events whose key is this `TEXT`")
@@ -64,6 +68,9 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
+	if printer.encoder.Encoding = eventjson.Encoding(o.encoding.value); command.Flags().Changed("encoding") && !command.Flags().Changed("format") {
+		printer.format = formatJSONLines
+	}
 	err = printEvents(command.Context(), cluster, start, printer)
 	// In another history, resuming at nextOffset could skip events.
 	if err != nil && printer.nextOffset > 0 && !errors.Is(err, client.ErrHistoryMismatch) {

@@ -4,7 +4,7 @@ import (
 	"io"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/httpapi"
+	"github.com/quorlog/quorlog/internal/eventjson"
 )
 
 // The values of --format.
@@ -19,7 +19,7 @@ type recordPrinter struct {
 	format         string
 	remainingCount uint64
 	nextOffset     client.Offset
-	encoder        httpapi.RecordEncoder
+	encoder        eventjson.Encoder
 	buffer         []byte
 }
 

@@ -60,7 +60,7 @@ func (p *pendingAppend) waitForResult() appendResult {
 	return p.result
 }
 
-func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	requestID, err := parseIdempotencyKey(request.Header[idempotencyKeyHeader])
 	if err != nil {
 		return err
@@ -68,11 +68,14 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 	if err := checkContentEncoding(request.Header); err != nil {
 		return err
 	}
-	data, err := readEventBody(response, request)
+	posted, err := parseEventParameters(query)
 	if err != nil {
 		return err
 	}
-	encoded, err := event.NewAppend(requestID, "", event.Event{Data: data})
+	if posted.Data, err = readEventBody(response, request); err != nil {
+		return err
+	}
+	encoded, err := event.NewAppend(requestID, "", posted)
 	if err != nil {
 		return err
 	}

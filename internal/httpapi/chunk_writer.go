@@ -5,13 +5,14 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/readbudget"
 )
 
 const (
 	// maxPieceBytes bounds what callers append to a chunkWriter's buffer between calls of
 	// writeBufferIfFull, so that the buffer never grows.
-	maxPieceBytes = 12 << 10
+	maxPieceBytes = eventjson.MaxPieceBytes
 	// smallBufferBytes needs no reservation together with maxSmallBodyBytes of events.
 	smallBufferBytes  = 24 << 10
 	maxSmallBodyBytes = 8<<10 - 1

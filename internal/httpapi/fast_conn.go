@@ -126,7 +126,16 @@ func buildSimpleAppend(request simpleRequest) (event.Append, error) {
 	if err != nil {
 		return event.Append{}, err
 	}
-	return event.NewAppend(requestID, "", event.Event{Data: request.body})
+	query, err := parseQuery(string(request.rawQuery), eventParameters)
+	if err != nil {
+		return event.Append{}, err
+	}
+	posted, err := parseEventParameters(query)
+	if err != nil {
+		return event.Append{}, err
+	}
+	posted.Data = request.body
+	return event.NewAppend(requestID, "", posted)
 }
 
 func (c *fastConn) writeResponse(result appendResult) error {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 func formatPost(requestID, extraFields string) string {
-	return fmt.Sprintf("%sHost: localhost\r\nIdempotency-Key: %s\r\n%sContent-Length: 4\r\n\r\ndata", simpleRequestLine, requestID, extraFields)
+	return fmt.Sprintf("%sHost: localhost\r\nIdempotency-Key: %s\r\n%sContent-Length: 4\r\n\r\ndata", simpleRequestStart+simpleRequestEnd+"\r\n", requestID, extraFields)
 }
 
 func TestPipelinedRequestsSurviveTheChangeToNetHTTP(t *testing.T) {
@@ -83,6 +84,9 @@ func FuzzSimpleRequestAgreesWithNetHTTP(f *testing.F) {
 	} {
 		f.Add([]byte(formatPost("a", fields) + "GET"))
 	}
+	for _, suffix := range []string{"?", "?key=a%20b+c&header=x=y", "?a b", "/7", "?a#b"} {
+		f.Add([]byte(strings.Replace(formatPost("a", ""), simpleRequestEnd, suffix+simpleRequestEnd, 1)))
+	}
 	f.Fuzz(func(t *testing.T, received []byte) {
 		simple, err := parseSimpleRequest(received)
 		if err != nil {
@@ -99,6 +103,7 @@ func FuzzSimpleRequestAgreesWithNetHTTP(f *testing.F) {
 		body, err := io.ReadAll(general.Body)
 		remainder, _ := io.ReadAll(reader)
 		if err != nil || general.Close || !bytes.Equal(body, simple.body) || !bytes.Equal(remainder, received[simple.byteCount:]) || general.Host != string(simple.host) ||
+			general.URL.Path != "/v1/events" || general.URL.RawQuery != string(simple.rawQuery) ||
 			!slices.Equal(general.Header[idempotencyKeyHeader], []string{string(simple.idempotencyKey)}) || general.Header.Get("Authorization") != string(simple.authorization) {
 			t.Fatalf("the request is %+v, and net/http read %+v with error %v", simple, general, err)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/budget"
+	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -60,7 +61,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	pipeline.collectResults(0)
 	body.memory.Resize(pipeline.getHeldBytes() + selectBufferBytes(pipeline.results.countBytes())) // The results are sent even if they do not fit.
 	if isComplete := errors.Is(lines.err, io.EOF); pipeline.results.isEmpty() && isComplete {
-		return problem.Errorf(problem.InvalidRequest, "the body has no lines; write each append as %s", lineSyntax)
+		return problem.Errorf(problem.InvalidRequest, "the body has no lines; write each append as %s", eventjson.AppendSyntax)
 	} else if pipeline.results.isEmpty() {
 		return newBodyError(lines.err)
 	} else if !isComplete {

@@ -71,7 +71,7 @@ func TestInvalidLineAffectsOnlyItself(t *testing.T) {
 		`{"request_id":"x","events":[{"data":""}]} {}`:             "not valid JSON",
 		`{"request_id":"x","after":"z","events":[{"data":""}]}`:    "predecessor_missing",
 		strings.Repeat("x", maxLineBytes+1):                        "too_large",
-		`{"events":[` + strings.Repeat("{},", maxLineObjects):      "too_large",
+		`{"events":[` + strings.Repeat("{},", 600_000):             "too_large",
 	} {
 		log := servicetest.NewLog()
 		response := startServer(t, log.NewBackend()).sendRequest("POST", "/v1/appends", formatLine("a")+line+"\n"+formatLine("b"))

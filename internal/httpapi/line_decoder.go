@@ -3,28 +3,19 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
-	"strings"
 	"sync"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
 const (
-	// maxLineBytes leaves room for the largest append in base64.
-	maxLineBytes = 8 << 20
-	// maxLineObjects exceeds the event and header count of any valid append. A line with more is
-	// refused without being decoded.
-	maxLineObjects = 600_000
-	byteOrderMark  = "\uFEFF"
-	lineSyntax     = `{"request_id": ID, "events": [{"data": BASE64}]}`
+	maxLineBytes  = eventjson.MaxLineBytes
+	byteOrderMark = "\uFEFF"
 )
 
 var errLineTooLong = problem.Errorf(problem.TooLarge, "the line exceeds the limit of %d bytes; split the append", maxLineBytes)
@@ -102,55 +93,20 @@ func (r *lineReader) hasBufferedLine() bool {
 	return bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"+byteOrderMark), '\n') >= 0
 }
 
-type appendLine struct {
-	RequestID string     `json:"request_id"`
-	After     string     `json:"after"`
-	Events    lineEvents `json:"events"`
-}
-
 var (
-	appendLinePool   = sync.Pool{New: func() any { return new(appendLine) }}
-	lineDecoderSlots budget.DecoderSlots
+	appendDecoderPool = sync.Pool{New: func() any { return new(eventjson.AppendDecoder) }}
+	lineDecoderSlots  budget.DecoderSlots
 )
 
-// decodeLine converts one line to an append. It does not use encoding/json, which replaces
-// invalid UTF-8 and lone surrogates with U+FFFD and so would merge different request IDs.
 func decodeLine(line []byte) (event.Append, error) {
 	if len(line) > maxLineBytes {
 		return event.Append{}, errLineTooLong
-	}
-	if objectCount := bytes.Count(line, []byte("{")); objectCount > maxLineObjects {
-		return event.Append{}, problem.Errorf(problem.TooLarge, "the line has %d events and headers; split the append", objectCount-1)
 	}
 	if len(line) >= budget.UnreservedBytes {
 		lineDecoderSlots.Acquire()
 		defer lineDecoderSlots.Release()
 	}
-	decoded := appendLinePool.Get().(*appendLine)
-	defer appendLinePool.Put(decoded)
-	events := &decoded.Events
-	decoded.RequestID, decoded.After, events.payload, events.eventCount, events.err = "", "", events.payload[:0], 0, nil
-	if err := json.Unmarshal(line, decoded, json.RejectUnknownMembers(true)); err != nil {
-		return event.Append{}, problem.Errorf(problem.InvalidRequest, "%.300s; write each line as %s", describeJSONError(err), lineSyntax)
-	}
-	request := event.Append{RequestID: decoded.RequestID, After: decoded.After, EventCount: events.eventCount, Payload: events.payload}
-	if err := cmp.Or(events.err, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
-		return event.Append{}, err
-	}
-	request.Payload = bytes.Clone(request.Payload)
-	return request, nil
-}
-
-// describeJSONError names the field by its JSON pointer, and leaves out Go's type names.
-func describeJSONError(err error) string {
-	mismatch, isMismatch := errors.AsType[*json.SemanticError](err)
-	switch {
-	case !isMismatch:
-		return "the line is not valid JSON: " + strings.TrimPrefix(err.Error(), "jsontext: ")
-	case mismatch.JSONPointer == "":
-		return "the line is not a JSON object"
-	case mismatch.Err != nil:
-		return fmt.Sprintf("field %q: %v", mismatch.JSONPointer, mismatch.Err)
-	}
-	return fmt.Sprintf("field %q has the wrong JSON type", mismatch.JSONPointer)
+	decoder := appendDecoderPool.Get().(*eventjson.AppendDecoder)
+	defer appendDecoderPool.Put(decoder)
+	return decoder.DecodeAppend(line)
 }

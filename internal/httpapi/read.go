@@ -46,7 +46,8 @@ func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, respon
 
 func (h *handler) servePage(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseReadRequest(query)
-	if err = cmp.Or(err, read.CheckSince(time.Now())); err != nil {
+	encoding, encodingErr := parseEncoding(query)
+	if err = cmp.Or(err, encodingErr, read.CheckSince(time.Now())); err != nil {
 		return err
 	}
 	pages := h.newPageReader(request.Context(), jsonFormat)
@@ -66,7 +67,7 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	response.Header()["Content-Type"] = jsonContentType
 	err = writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
 		writer.buffer = append(writer.buffer, `{"events":[`...)
-		err := writeRecords(writer, page, appendSeparator, "")
+		err := writeRecords(writer, page, encoding, appendSeparator, "")
 		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
 		if page.IsLeaderRead {
 			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bufio"
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,17 +107,6 @@ func FuzzParseReadRequest(f *testing.F) {
 		}
 		if err != nil || request.Limit < 1 || request.Limit > service.MaxPageEvents || request.Wait < 0 || request.Wait > service.MaxWait {
 			t.Fatalf("query %q became %+v, error %v", rawQuery, request, err)
-		}
-	})
-}
-
-func FuzzAppendBytesField(f *testing.F) {
-	for length := range 100 {
-		f.Add([]byte(strings.Repeat("\x00\xfb\xff\x7fx", 20)[:length]))
-	}
-	f.Fuzz(func(t *testing.T, value []byte) {
-		if encoded := new(RecordEncoder).appendBytesField(nil, "", value, false); string(encoded) != `"`+base64.StdEncoding.EncodeToString(value)+`"` {
-			t.Fatalf("%q is encoded as %s", value, encoded)
 		}
 	})
 }

@@ -28,8 +28,8 @@ type route struct {
 var routes = map[string]*route{
 	"/v1/events": {
 		get: endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset",
-			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id"}},
-		post: endpoint{serve: (*handler).serveEventAppend},
+			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}},
+		post: endpoint{(*handler).serveEventAppend, eventParameters},
 	},
 	cursorPathPrefix: {
 		get:    endpoint{serve: (*handler).serveCursor},
@@ -41,7 +41,7 @@ var routes = map[string]*route{
 	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
 	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
 	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
-	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id"}}},
+	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}}},
 	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
 	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
 	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},

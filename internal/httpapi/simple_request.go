@@ -3,11 +3,13 @@ package httpapi
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 )
 
 const (
-	simpleRequestLine    = "POST /v1/events HTTP/1.1\r\n"
+	simpleRequestStart   = "POST /v1/events"
+	simpleRequestEnd     = " HTTP/1.1"
 	maxSimpleHeaderBytes = 4 << 10
 )
 
@@ -19,7 +21,7 @@ var (
 // simpleRequest is an append of one small event, whose header has only known fields in their
 // plainest syntax. Its fields alias the parsed bytes.
 type simpleRequest struct {
-	host, idempotencyKey, authorization, body []byte
+	rawQuery, host, idempotencyKey, authorization, body []byte
 	// byteCount is the length of the whole request.
 	byteCount int
 }
@@ -28,24 +30,24 @@ type simpleRequest struct {
 // It must accept only what net/http reads in the same way, or a proxy could disagree with it
 // about where a request ends.
 func parseSimpleRequest(received []byte) (request simpleRequest, err error) {
-	if length := min(len(received), len(simpleRequestLine)); string(received[:length]) != simpleRequestLine[:length] {
+	if length := min(len(received), len(simpleRequestStart)); string(received[:length]) != simpleRequestStart[:length] {
 		return request, errNotSimple
 	}
 	var contentLength []byte
-	position, header := len(simpleRequestLine), received[:min(len(received), maxSimpleHeaderBytes)]
+	position, header := 0, received[:min(len(received), maxSimpleHeaderBytes)]
 	for {
-		lineLength := bytes.IndexByte(header[min(position, len(header)):], '\n')
+		lineLength := bytes.IndexByte(header[position:], '\n')
 		switch {
 		case lineLength < 0 && len(header) < maxSimpleHeaderBytes:
 			return request, errIncomplete
 		case lineLength < 1 || header[position+lineLength-1] != '\r':
 			return request, errNotSimple
 		}
-		line := header[position : position+lineLength-1]
+		line, isFirstLine := header[position:position+lineLength-1], position == 0
 		if position += lineLength + 1; len(line) == 0 {
 			break
 		}
-		if !request.parseField(line, &contentLength) {
+		if isFirstLine && !request.parseRequestLine(line) || !isFirstLine && !request.parseField(line, &contentLength) {
 			return request, errNotSimple
 		}
 	}
@@ -58,6 +60,15 @@ func parseSimpleRequest(received []byte) (request simpleRequest, err error) {
 	}
 	request.body = received[position:request.byteCount]
 	return request, nil
+}
+
+// parseRequestLine takes a line that starts with simpleRequestStart.
+func (r *simpleRequest) parseRequestLine(line []byte) (isSimple bool) {
+	suffix, hasVersion := bytes.CutSuffix(line[len(simpleRequestStart):], []byte(simpleRequestEnd))
+	rawQuery, hasQuery := bytes.CutPrefix(suffix, []byte("?"))
+	r.rawQuery = rawQuery
+	isSpecial := func(character byte) bool { return character <= ' ' || character > '~' || character == '#' }
+	return hasVersion && (hasQuery || len(suffix) == 0) && !slices.ContainsFunc(rawQuery, isSpecial)
 }
 
 // parseField rejects unknown fields, so that one which the API comes to interpret is never ignored here.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
@@ -23,7 +24,8 @@ const keepAliveInterval = time.Second
 // after a closed stream but not after another status.
 func (h *handler) serveTail(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseTailRequest(request.Header, query)
-	if err = cmp.Or(err, auth.GetGrant(request.Context()).AuthorizeTopic(read.Filter.Topic), h.checkHistory(response, query, read.From)); err != nil {
+	encoding, encodingErr := parseEncoding(query)
+	if err = cmp.Or(err, encodingErr, auth.GetGrant(request.Context()).AuthorizeTopic(read.Filter.Topic), h.checkHistory(response, query, read.From)); err != nil {
 		return err
 	}
 	response.Header().Set("Content-Type", "text/event-stream")
@@ -42,7 +44,7 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 		if err := recheckHistory(); err != nil {
 			return err
 		}
-		return writeTailPage(response, pages, page)
+		return writeTailPage(response, pages, page, encoding)
 	})
 	if err == nil {
 		return nil
@@ -91,13 +93,13 @@ func parseTailRequest(header http.Header, query url.Values) (service.ReadRequest
 	return read, err
 }
 
-func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page service.Page) error {
+func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page service.Page, encoding eventjson.Encoding) error {
 	err := writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
 		if page.From == page.NextOffset && !page.IsUntilReached {
 			writer.buffer = append(writer.buffer, ": keep-alive\n\n"...)
 		}
 		nextOffset := page.From
-		err := writeRecords(writer, page, func(buffer []byte, offset event.Offset) []byte {
+		err := writeRecords(writer, page, encoding, func(buffer []byte, offset event.Offset) []byte {
 			nextOffset = offset + 1
 			return appendMessagePrefix(buffer, offset)
 		}, "\n\n")

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/eventjson"
+)
+
+// recordImporter converts the lines of `read --format jsonl` to appends.
+type recordImporter struct {
+	// topic, unless empty, replaces that of each event.
+	topic string
+	// keepsRequestIDs is false if each event is an append with a derived request ID.
+	keepsRequestIDs bool
+	send            sendFunc
+	decoder         eventjson.RecordDecoder
+
+	// These fields describe the append that the next line may extend.
+	requestID             string
+	events                []client.Event
+	lastOffset            client.Offset
+	lineNumber, byteCount int
+}
+
+// importRecords drops the last append before an error, because the failed line may be part of it.
+func (i *recordImporter) importRecords(input io.Reader) error {
+	if err := readLongLines(input, eventjson.MaxLineBytes, i.addLine); err != nil {
+		return err
+	}
+	return i.sendAppend()
+}
+
+func (i *recordImporter) addLine(lineNumber int, line []byte) error {
+	record, err := i.decoder.DecodeRecord(line)
+	if err != nil {
+		return addLineNumber(lineNumber, err)
+	}
+	if record.Topic = cmp.Or(i.topic, record.Topic); i.topic != "" {
+		record.ProducerPartition = event.ProducerPartition{}
+	}
+	if !i.keepsRequestIDs {
+		return i.send(lineNumber, "", record.Event)
+	}
+	// Clients cannot use a Kafka batch's ID, and such a batch may exceed the limits of an append.
+	if suffix, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); isReserved {
+		record.RequestID = fmt.Sprintf("kafka/%s@%d", suffix, record.Offset)
+	}
+	if err := event.ValidateRequestID("request_id", record.RequestID); err != nil {
+		return addLineNumber(lineNumber, err)
+	}
+	// Files whose ranges overlap repeat an append, which is a duplicate and not a continuation.
+	if isRepeat := record.Offset <= i.lastOffset; record.RequestID != i.requestID || isRepeat {
+		if err := i.sendAppend(); err != nil {
+			return err
+		}
+		i.requestID, i.lineNumber = record.RequestID, lineNumber
+	} else if record.Offset != i.lastOffset+1 {
+		return fmt.Errorf("line %d: request ID %q lacks its events between the offsets %d and %d; pass --request-id to store a selection of events under new IDs",
+			lineNumber, i.requestID, i.lastOffset, record.Offset)
+	}
+	i.events, i.lastOffset = append(i.events, cloneEvent(record.Event)), record.Offset
+	if i.byteCount += record.Size(); i.byteCount > event.MaxAppendBytes || len(i.events) > event.MaxAppendEvents {
+		return i.sendAppend() // It fails, and names the limit.
+	}
+	return nil
+}
+
+func (i *recordImporter) sendAppend() error {
+	events := i.events
+	if i.events, i.byteCount = i.events[:0], 0; len(events) == 0 {
+		return nil
+	}
+	return i.send(i.lineNumber, i.requestID, events...)
+}
+
+func cloneEvent(original client.Event) client.Event {
+	clone := original
+	clone.Data, clone.Key, clone.Headers = bytes.Clone(original.Data), bytes.Clone(original.Key), slices.Clone(original.Headers)
+	for i, header := range original.Headers {
+		clone.Headers[i].Value = bytes.Clone(header.Value)
+	}
+	return clone
+}
