@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os/exec"
 	"strconv"
@@ -39,7 +40,8 @@ func (w keyWorkload) getKey(offset client.Offset) string {
 }
 
 func (w keyWorkload) buildEvent(offset client.Offset) client.Event {
-	return client.Event{Key: []byte(w.getKey(offset)), Data: []byte(`{"status":"in_transit","scan_number":` + strconv.FormatUint(uint64(offset), 10) + "}")}
+	scanID := strconv.FormatUint(rand.NewPCG(uint64(offset), 0).Uint64(), 16)
+	return client.Event{Key: []byte(w.getKey(offset)), Data: []byte(`{"status":"in_transit","scan_id":"` + scanID + `"}`)}
 }
 
 // fillLog appends the events from offset from, which is the end of the log, in appends of 500.

@@ -4,11 +4,15 @@ import (
 	"context"
 	"math"
 	"net/url"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
 )
+
+// remainderTimeout bounds the time that a request waits for memory while it holds a page.
+const remainderTimeout = 100 * time.Millisecond
 
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
 // member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
@@ -33,5 +37,24 @@ func (h *handler) confirmPageEnd(ctx context.Context, pages *readbudget.Reader, 
 		return page, nil
 	}
 	request.Wait, request.MinEndOffset = 0, confirmed.EndOffset
+	if page.Selection != nil && h.skipUnmatchedEvents(ctx, request, &page) {
+		return page, nil
+	}
 	return pages.Read(ctx, request)
+}
+
+// skipUnmatchedEvents extends a filtered page to request.MinEndOffset if no event up to there matches. A
+// busy log has always grown since the page was read, and a repeat would double the time of each lookup.
+func (h *handler) skipUnmatchedEvents(ctx context.Context, request service.ReadRequest, page *service.Page) (isExtended bool) {
+	ctx, cancel := context.WithTimeout(ctx, remainderTimeout)
+	defer cancel()
+	pages := h.newPageReader(ctx, jsonFormat)
+	defer pages.Release()
+	request.From, request.Since = page.NextOffset, time.Time{}
+	remainder, err := pages.Read(ctx, request)
+	if err != nil || remainder.CountBytes() > 0 || remainder.NextOffset < request.MinEndOffset {
+		return false
+	}
+	page.NextOffset, page.EndOffset, page.IsUntilReached = remainder.NextOffset, remainder.EndOffset, remainder.IsUntilReached
+	return true
 }

@@ -13,6 +13,8 @@ type run struct {
 	pageCounts [fileKindCount]int
 	// root has the first entry of each page of fileFences. It is empty if no event has a key.
 	root []entry
+	// fences is all of fileFences if that is small and the run has local entries, and otherwise nil.
+	fences []entry
 	// isVerified is false for a run from before a restart, until its checksum has been found in the log.
 	isVerified bool
 	// hasLocalEntries is false if fileEntries is only in the archive.
@@ -22,20 +24,29 @@ type run struct {
 }
 
 // openRun reads and verifies all of a run's fileFences.
-func (l layout) openRun(id runID, readPages pageReader) (*run, error) {
+func (l layout) openRun(id runID, hasLocalEntries bool, readPages pageReader) (*run, error) {
 	firstPage, err := readPages(pageSpan{fileID{id, fileFences}, 0, 1})
 	if err != nil {
 		return nil, err
 	}
-	opened := &run{runID: id, pageBytes: l.pageBytes}
+	opened := &run{runID: id, pageBytes: l.pageBytes, hasLocalEntries: hasLocalEntries}
 	opened.pageCounts[fileFences] = getPageCount(firstPage)
-	for fences := opened.newCursor(fileFences, 0, mergeReadPages, readPages); ; fences.skipPage() {
-		first, exists, err := fences.readEntry()
+	keepsFences := hasLocalEntries && opened.pageCounts[fileFences] <= maxResidentFencePages
+	for fences := opened.newCursor(fileFences, 0, mergeReadPages, readPages); ; {
+		startsPage := fences.remainingCount == 0
+		fence, exists, err := fences.readEntry()
 		if !exists {
 			opened.pageCounts[fileEntries] = max(fences.nextOrdinal, 1)
 			return opened, err
 		}
-		opened.root = append(opened.root, first)
+		if startsPage {
+			opened.root = append(opened.root, fence)
+		}
+		if keepsFences {
+			opened.fences = append(opened.fences, fence)
+		} else {
+			fences.skipPage()
+		}
 	}
 }
 
@@ -83,10 +94,17 @@ func (r *run) findOffsets(start entry, limit int, readPages pageReader) (offsets
 // findEntryPage returns the last page of fileEntries that begins at or before start, or else the
 // first. mayContinue is false if no later page has start.hash.
 func (r *run) findEntryPage(start entry, readPages pageReader) (pageNumber int, mayContinue bool, err error) {
-	rootIndex := sort.Search(len(r.root), func(i int) bool { return start.isBefore(r.root[i]) })
-	for fences := r.newCursor(fileFences, max(rootIndex-1, 0), 1, readPages); ; pageNumber = fences.nextOrdinal - 1 {
+	if r.fences != nil {
+		count := countEntriesThrough(r.fences, start)
+		return max(count-1, 0), count < len(r.fences) && r.fences[count].hash == start.hash, nil
+	}
+	for fences := r.newCursor(fileFences, max(countEntriesThrough(r.root, start)-1, 0), 1, readPages); ; pageNumber = fences.nextOrdinal - 1 {
 		if fence, exists, err := fences.readEntry(); !exists || start.isBefore(fence) {
 			return pageNumber, exists && fence.hash == start.hash, err
 		}
 	}
+}
+
+func countEntriesThrough(ascending []entry, last entry) int {
+	return sort.Search(len(ascending), func(i int) bool { return last.isBefore(ascending[i]) })
 }

@@ -29,12 +29,13 @@ func (x *Index) createRun(id runID, space spaceRequest, write func(*runWriter) e
 	if err := write(writer); err != nil {
 		return err
 	}
-	created, err := x.openRun(id, func(span pageSpan) ([]byte, error) { return x.store.readPagesAt(writer.paths[fileFences], span) })
+	created, err := x.openRun(id, writer.files[fileEntries] != nil, func(span pageSpan) ([]byte, error) {
+		return x.store.readPagesAt(writer.paths[fileFences], span)
+	})
 	if err != nil {
 		return err
 	}
-	created.isVerified, created.hasLocalEntries = true, writer.files[fileEntries] != nil
-	created.isArchived = !created.hasLocalEntries
+	created.isVerified, created.isArchived = true, !created.hasLocalEntries
 	return x.store.installRun(created, writer.paths)
 }
 

@@ -71,7 +71,7 @@ func (s *store) reserveSpace(request spaceRequest) error {
 	}
 	for _, stored := range evicted {
 		updated := *stored
-		updated.hasLocalEntries = false
+		updated.hasLocalEntries, updated.fences = false, nil
 		s.replaceRunsLocked(stored.offsetRange, &updated)
 	}
 	for _, stored := range discarded {

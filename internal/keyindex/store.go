@@ -64,6 +64,9 @@ func (s *store) readPagesAt(path string, span pageSpan) ([]byte, error) {
 	pages := make([]byte, span.count*s.pageBytes)
 	file, err := s.fileSystem.Open(path)
 	if err == nil {
+		if span.count == 1 {
+			_ = file.DisableReadahead() // It only saves time.
+		}
 		_, err = file.ReadAt(pages, int64(span.first)*int64(s.pageBytes))
 		file.Close()
 	}
@@ -99,14 +102,13 @@ func (s *store) loadRuns() error {
 		if len(runs) > 0 && runs[len(runs)-1].overlapsRange(id.offsetRange) {
 			continue
 		}
-		opened, err := s.openRun(id, s.readPages)
+		opened, err := s.openRun(id, unusedNames[fileID{id, fileEntries}.String()], s.readPages)
 		if errors.Is(err, errDamaged) {
 			s.logger.Warn(rebuildMessage, "error", err)
 			continue
 		} else if err != nil {
 			return err
 		}
-		opened.hasLocalEntries = unusedNames[fileID{id, fileEntries}.String()]
 		for kind := range fileKindCount {
 			delete(unusedNames, fileID{id, kind}.String())
 		}

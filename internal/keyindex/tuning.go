@@ -55,6 +55,9 @@ const (
 const (
 	// maxCandidates bounds one lookup's result. Each of parallelRunCount searches may hold as many offsets.
 	maxCandidates = 1024
+	// maxResidentFencePages keeps the fences of the two lowest levels in memory, about 1 MiB in all. Most runs
+	// are of those levels, and their search then takes half the time.
+	maxResidentFencePages = 2
 	// parallelRunCount lets a lookup read the archived runs of a year in one round trip.
 	parallelRunCount = 64
 	// These bound a member's searches, which hold one page each. They are separate, so that a slow

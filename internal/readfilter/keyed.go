@@ -105,7 +105,7 @@ func (r *keyedReader) readSpans(ctx context.Context, page *service.Page, spans [
 		})
 	}
 	reads.Wait()
-	page.Batches = nil
+	page.Batches, page.Candidates = nil, spans
 	byteCount := 0
 	for i, part := range parts {
 		if i == 0 && failures[i] != nil {

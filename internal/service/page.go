@@ -14,6 +14,8 @@ type Page struct {
 	// Batches are consecutive and cover the page. They may hold other events too. Below a filter
 	// by key, those without that key may be omitted.
 	Batches []event.Batch
+	// Candidates, unless nil, is as in event.Scan for that filter.
+	Candidates []OffsetSpan
 	// Selection replaces Batches in a filtered page, and is otherwise nil.
 	Selection  *event.Selection
 	From       event.Offset
@@ -83,7 +85,7 @@ func (p Page) IterateMatches(filter event.Filter) iter.Seq2[*event.RecordView, e
 		for remaining := p.Batches; len(remaining) > 0; {
 			group := event.LimitUncompressedBytes(remaining, decodeBytes)
 			remaining = remaining[len(group):]
-			for view, err := range (event.Scan{Batches: group, From: p.From, End: p.NextOffset, Filter: filter, Decodings: p.Decodings}).IterateViews() {
+			for view, err := range (event.Scan{Batches: group, From: p.From, End: p.NextOffset, Filter: filter, Candidates: p.Candidates, Decodings: p.Decodings}).IterateViews() {
 				if !yield(view, err) || err != nil {
 					return
 				}
