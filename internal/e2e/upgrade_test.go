@@ -112,12 +112,13 @@ func (c mixedCluster) startReleasedLoad() *testProcess {
 	return process
 }
 
-// requireReleasedReadersGetTheLog stops tail, which prints JSON lines from offset 0. The log must be idle.
-func (c mixedCluster) requireReleasedReadersGetTheLog(tail *testProcess) {
-	expected := decodeEventLines(c.t, c.runCommand("read", "--format", "jsonl"))
-	tail.waitForOutput(fmt.Sprintf(`"offset":%d,`, len(expected)-1))
+// requireReleasedReadersGetTheLog stops tail, which prints JSON lines from offset 0 with filterFlags. The log must be idle.
+func (c mixedCluster) requireReleasedReadersGetTheLog(tail *testProcess, filterFlags ...string) {
+	readArguments := append([]string{"read", "--format", "jsonl"}, filterFlags...)
+	expected := decodeEventLines(c.t, c.runCommand(readArguments...))
+	tail.waitForOutput(fmt.Sprintf(`"offset":%d,`, expected[len(expected)-1].Offset))
 	tail.sendSignal(syscall.SIGINT)
-	for _, reader := range []*testProcess{tail, c.startReleasedCommand("read", "--format", "jsonl")} {
+	for _, reader := range []*testProcess{tail, c.startReleasedCommand(readArguments...)} {
 		reader.waitForExit(0, "")
 		if actual := decodeEventLines(c.t, reader.readOutput()); !slices.Equal(actual, expected) {
 			c.t.Errorf("%s printed %d events, which differ from the log's %d", reader.command, len(actual), len(expected))

@@ -73,6 +73,12 @@ func TestDecodeAppendRejectsMalformedPayloads(t *testing.T) {
 		"truncated data":          "\x00\x02a",
 		"extra event":             "\x00\x00\x00\x00",
 		"flag without any header": "\x02\x00\x00",
+		"empty topic run":         "\x00\x00\x00\x01a\x00",
+		"topic run is too long":   "\x00\x00\x02\x01a\x00",
+		"extra topic run":         "\x00\x00\x01\x01a\x00\x01\x01b\x00",
+		"only an empty topic":     "\x00\x00\x01\x00\x00",
+		"partition without topic": "\x00\x00\x01\x00\x01",
+		"topic of the whole log":  "\x00\x00\x01\x06events\x00",
 		"padded length":           "\x00\x81\x00a",
 	} {
 		encoded := encodeAppend(Append{RequestID: "a", EventCount: 1, Payload: []byte(payload)})
@@ -85,6 +91,7 @@ func TestDecodeAppendRejectsMalformedPayloads(t *testing.T) {
 // An accepted append must be readable from a batch, and be the only encoding of its events.
 func FuzzDecodeAppend(f *testing.F) {
 	f.Add(encodeAppend(newSampleAppend(f)))
+	f.Add(encodeAppend(newTopicAppend(f, "", "a", "a", "", "b")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		request, err := DecodeAppend(wire.NewDecoder(input))
 		if err != nil {

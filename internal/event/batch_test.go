@@ -22,6 +22,9 @@ func drawEvent(t *rapid.T) Event {
 	for range rapid.IntRange(0, 2).Draw(t, "headerCount") {
 		drawn.Headers = append(drawn.Headers, Header{Name: rapid.String().Draw(t, "name"), Value: byteStrings.Draw(t, "value")})
 	}
+	if drawn.Topic = rapid.SampledFrom([]string{"", "scans", "payments"}).Draw(t, "topic"); drawn.Topic != "" {
+		drawn.ProducerPartition = NewProducerPartition(rapid.SampledFrom([]int32{-1, 0, MaxPartitionCount - 1}).Draw(t, "partition"))
+	}
 	return drawn
 }
 
@@ -37,10 +40,11 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			request.Writer = rapid.SampledFrom([]string{"", "depot-1", "depot-2"}).Draw(t, "writer")
 			appends = append(appends, request)
 			for _, current := range events {
 				if offset >= from && offset < end {
-					expected = append(expected, Record{Event: current, Offset: offset, RequestID: request.RequestID, Timestamp: previous.Timestamp})
+					expected = append(expected, Record{Event: current, Offset: offset, RequestID: request.RequestID, Timestamp: previous.Timestamp, Writer: request.Writer})
 				}
 				offset++
 			}
@@ -92,12 +96,14 @@ func recomputeChecksums(input []byte) []byte {
 // The checksums are recomputed, so that mutations reach the directory and the events.
 func FuzzParseBatch(f *testing.F) {
 	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newSampleAppend(f), newSampleAppend(f)})), uint64(1))
+	f.Add([]byte(BuildBatch(Tip{}, 1, 0, 1, []Append{newTopicAppend(f, "depot", "a", "a", ""), newSampleAppend(f)})), uint64(1))
 	for _, codec := range []Codec{CodecS2, CodecZstd} {
 		f.Add([]byte(encodeData(f, Tip{}, codec, slices.Repeat([]byte("repeated text"), 100))), uint64(0))
 	}
 	f.Fuzz(func(t *testing.T, input []byte, from uint64) {
 		batches, _ := ParseBatches(recomputeChecksums(input))
 		for _, batch := range batches {
+			_ = slices.Collect(batch.IterateTopics)
 			records, err := batch.AppendRecords(nil, Offset(from), math.MaxUint64)
 			first := min(max(Offset(from), batch.FirstOffset()), batch.EndOffset())
 			if err == nil && Offset(len(records)) != batch.EndOffset()-first {

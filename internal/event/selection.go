@@ -66,6 +66,9 @@ func (v *RecordView) scanSelected(decoder *wire.Decoder) {
 	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == extensionMarker {
 		decoder.ReadUint8()
 		target, v.Writer = decodeTopicPartition(decoder), decoder.ReadAliasedString()
+		if target.topic == WholeLogTopic || target.topic == "" && (v.Writer == "" || !target.partition.IsZero()) {
+			decoder.Failf("the event at offset %d has a redundant topic or partition", v.Offset)
+		}
 	}
 	v.scanEvent(decoder)
 	v.Topic, v.ProducerPartition = target.topic, target.partition

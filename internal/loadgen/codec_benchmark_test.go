@@ -8,9 +8,9 @@ import (
 	"github.com/quorlog/quorlog/internal/history"
 )
 
-// buildDrafts splits 8,192 appends of the standard workload into drafts of appendCount each.
-func buildDrafts(b *testing.B, payload Payload, appendCount int) []event.Draft {
-	source, drafts := workload{seed: 1, payload: payload}, make([]event.Draft, 8192/appendCount)
+// buildDrafts splits 8,192 appends of source into drafts of appendCount each.
+func buildDrafts(b *testing.B, source workload, appendCount int) []event.Draft {
+	drafts := make([]event.Draft, 8192/appendCount)
 	var buffer eventBuffer
 	for number := range history.AppendNumber(len(drafts) * appendCount) {
 		request, err := event.NewAppend(source.formatRequestID(number), "", source.generateEvents(number, &buffer)...)
@@ -27,7 +27,7 @@ func buildDrafts(b *testing.B, payload Payload, appendCount int) []event.Draft {
 func BenchmarkCodec(b *testing.B) {
 	for _, payload := range []Payload{PayloadJSON, PayloadRandom} {
 		for _, appendCount := range []int{1, 4, 32, 512} {
-			drafts := buildDrafts(b, payload, appendCount)
+			drafts := buildDrafts(b, workload{seed: 1, payload: payload}, appendCount)
 			for _, codec := range []event.Codec{event.CodecNone, event.CodecS2, event.CodecZstd} {
 				name := fmt.Sprintf("%s/%d/%s", payload, appendCount, codec)
 				b.Run(name+"/encode", func(b *testing.B) { measureEncoding(b, drafts, codec) })

@@ -128,3 +128,20 @@ func TestEventsHaveTheFixedSize(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysAndTopicsAreUneven(t *testing.T) {
+	contents := workload{seed: 1, payload: PayloadRandom, topics: []string{"a", "b", "c"}, keyCount: 100}
+	var buffer eventBuffer
+	keyCounts, topicCounts := map[string]int{}, map[string]int{}
+	for number := range history.AppendNumber(10_000) {
+		generated := contents.generateEvents(number, &buffer)[0]
+		keyCounts[string(generated.Key)]++
+		topicCounts[generated.Topic]++
+	}
+	if len(keyCounts) != 100 || keyCounts["parcel-99"] == 0 || keyCounts["parcel-0"] < 30*keyCounts["parcel-99"] {
+		t.Errorf("the keys have the counts %v, expected a Zipf distribution over 100", keyCounts)
+	}
+	if topicCounts["a"] <= topicCounts["b"] || topicCounts["b"] <= topicCounts["c"] || topicCounts["c"] == 0 {
+		t.Errorf("the topics have the counts %v, expected descending ones", topicCounts)
+	}
+}

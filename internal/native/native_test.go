@@ -24,6 +24,8 @@ func listSampleRequests(t testing.TB) []Request {
 		{Kind: KindAttest, ID: 5, Timeout: time.Second, Attestation: service.AttestTakeover},
 		{Kind: KindGetCursor, ID: 7, Timeout: time.Second, Cursor: &service.CursorWrite{Name: "billing"}},
 		{Kind: KindWriteCursor, ID: 8, Timeout: time.Second, Cursor: &service.CursorWrite{Name: "billing", NextOffset: 9, ExpectedVersion: new(event.Index(3))}},
+		{Kind: KindCreateTopic, ID: 9, Timeout: time.Second, Topic: &service.Topic{Name: "scans", PartitionCount: 200}},
+		{Kind: KindListTopics, ID: 10, Timeout: time.Second},
 		{Kind: KindPing, ID: 6, Timeout: time.Second},
 	}
 }

@@ -52,3 +52,16 @@ func TestPagesOmitBatchesThatTheClientCannotParse(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectionHasTopicsAndWritersOnlyFromVersion2(t *testing.T) {
+	var current, released event.Selection
+	record := event.Record{Event: event.Event{Data: []byte("data")}, RequestID: "a"}
+	released.Add(&event.RecordView{Record: record})
+	record.Topic, record.ProducerPartition, record.Writer = "scans", event.NewProducerPartition(1), "depot"
+	current.Add(&event.RecordView{Record: record})
+	for version, expected := range map[wire.Version]string{wire.Version1: string(released.Encoded), wire.Version2: string(current.Encoded)} {
+		if page, _ := SplitPageForVersion(service.Page{Selection: &current, NextOffset: 1}, version); string(page.Selection.Encoded) != expected {
+			t.Errorf("version %d gets %q, expected %q", version, page.Selection.Encoded, expected)
+		}
+	}
+}

@@ -99,6 +99,7 @@ func TestWaitOutlastsEventsThatDoNotMatch(t *testing.T) {
 func FuzzSelection(f *testing.F) {
 	var selection event.Selection
 	selection.Add(&event.RecordView{Record: event.Record{Offset: 1, RequestID: "a"}})
+	selection.Add(&event.RecordView{Record: event.Record{Offset: 2, RequestID: "b", Writer: "depot", Event: event.Event{Topic: "scans"}}})
 	f.Add(selection.Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var copied event.Selection

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,10 +44,11 @@ type testCluster struct {
 }
 
 type testVoter struct {
-	cluster  *testCluster
-	identity *transport.Identity
-	server   *Server
-	stop     func()
+	lastWriter atomic.Value
+	cluster    *testCluster
+	identity   *transport.Identity
+	server     *Server
+	stop       func()
 	// stopped is closed once the voter has closed its listener and its connections.
 	stopped chan struct{}
 	// pause blocks every call into the voter while it is locked.
@@ -219,6 +221,7 @@ func (v *testVoter) AppendLinked(request event.Append, _ chain.Link, deadline ti
 
 func (v *testVoter) Append(request event.Append, _ time.Time, callback service.AppendCallback) {
 	v.copyCount.Add(1)
+	v.lastWriter.Store(strings.Clone(request.Writer))
 	defer v.lockCluster()()
 	if v.cluster.leadership.Leader != v.identity.Name {
 		callback(event.Receipt{}, problem.NotLeader)

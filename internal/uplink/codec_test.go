@@ -46,7 +46,10 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
+	withWriter := makeAppend("x", 10)
+	withWriter.Writer = "depot"
 	fuzzCodec(f, encodeRequest, decodeRequest,
+		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: withWriter}},
 		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Link: chain.Link{ChainID: 1, Sequence: 2}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
@@ -66,10 +67,15 @@ func TestAppendsGoThroughRelayUntilItStops(t *testing.T) {
 	// A rejected tag would cause a second copy, and so a duplicate. So can a slow relay, hence the retries.
 	waitUntil(t, "a relayed receipt is accepted", func() bool {
 		receivedBytes := relayConn.Load().GetStreamProgress().ReceivedBytes
-		result := <-startSizedAppend(gateway, fmt.Sprint(offset), dataBytes)
+		request, isStored := makeAppend(fmt.Sprint(offset), dataBytes), make(chan bool, 1)
+		request.Writer = "depot"
+		gateway.Append(request, time.Now().Add(time.Minute), func(receipt event.Receipt, err error) { isStored <- err == nil && !receipt.Duplicate })
 		offset++
-		return result.err == nil && !result.receipt.Duplicate && relayConn.Load().GetStreamProgress().ReceivedBytes > receivedBytes+dataBytes
+		return <-isStored && relayConn.Load().GetStreamProgress().ReceivedBytes > receivedBytes+dataBytes
 	})
+	if writer := c.voters["a"].lastWriter.Load(); writer != "depot" {
+		t.Errorf("the relayed append has the writer %q, expected depot", writer)
+	}
 	c.voters["a"].pause.Lock()
 	pending := startAppend(gateway, "pending")
 	stopRelay()
