@@ -98,3 +98,18 @@ func TestTopicsOverHTTP(t *testing.T) {
 	requireHTTPText(t, http.MethodGet, url+"/scans", "", http.StatusOK, scans)
 	requireHTTPText(t, http.MethodGet, url, "", http.StatusOK, `{"topics":[{"name":"events","partition_count":1,"first_offset":0},`+scans+`]}`)
 }
+
+func TestResentAppendsKeepTheirTopicAndWriter(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	leader, _ := cluster.findLeader()
+	load := cluster.startCommand("bench", "--rate", "300", "--duration", "2s", "--topics", "scans,payments", "--keys", "100")
+	load.waitForOutput("measuring")
+	requireNoError(t, cluster.Kill(leader))
+	load.waitForExit(0, "events read back")
+	for _, record := range readLog(t, cluster.GetMember("follower-1")) {
+		if record.Writer != "admin" || record.Topic == "" {
+			t.Fatalf("read %+v, expected a topic and the writer admin", record)
+		}
+	}
+}

@@ -17,18 +17,28 @@ type DirectoryEntry struct {
 	payloadLength int
 }
 
-func appendDirectory(buffer, topicList []byte, writerRunsLength int, appends []Append) []byte {
-	encoder := wire.Encoder{Buffer: buffer}
-	if len(topicList) > 0 || writerRunsLength > 0 {
-		encoder.PutBytes(topicList)
-		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
-	}
+// directoryEncoder is reusable memory.
+type directoryEncoder struct {
+	entries wire.Encoder
+	topics  topicListEncoder
+}
+
+func (e *directoryEncoder) appendDirectory(buffer []byte, writerRunsLength int, appends []Append) []byte {
+	defer e.topics.reset()
+	e.entries.Buffer = e.entries.Buffer[:0]
 	for i := range appends {
 		request := &appends[i]
-		encoder.PutString(request.RequestID)
-		finishDirectoryEntry(&encoder, request.EventCount, len(request.Payload), request.HashContent())
+		e.entries.PutString(request.RequestID)
+		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload), request.HashContent())
+		// Hashing has loaded the payload into the CPU's cache. A separate pass would wait for memory twice for each append.
+		e.topics.addTopics(request)
 	}
-	return encoder.Buffer
+	encoder := wire.Encoder{Buffer: buffer}
+	if len(e.topics.Buffer) > 0 || writerRunsLength > 0 {
+		encoder.PutBytes(e.topics.Buffer)
+		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
+	}
+	return append(encoder.Buffer, e.entries.Buffer...)
 }
 
 func finishDirectoryEntry(encoder *wire.Encoder, eventCount, payloadLength int, hash ContentHash) {

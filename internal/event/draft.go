@@ -31,12 +31,12 @@ type UnchainedBatch []byte
 // encodeBuffers is the reusable memory of Draft.Encode.
 type encodeBuffers struct {
 	// prefix is the header and the directory.
-	prefix, topicList, writerRuns, payloads, block []byte
-	parts                                          [][]byte
-	isTopicListed                                  map[string]bool
+	prefix, writerRuns, payloads, block []byte
+	parts                               [][]byte
+	directory                           directoryEncoder
 }
 
-var encodeBufferPool = sync.Pool{New: func() any { return &encodeBuffers{isTopicListed: map[string]bool{}} }}
+var encodeBufferPool = sync.Pool{New: func() any { return new(encodeBuffers) }}
 
 // BuildBatch encodes the uncompressed batch that follows previous.
 func BuildBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, appends []Append) Batch {
@@ -59,9 +59,8 @@ func (d *Draft) Encode(codec Codec) UnchainedBatch {
 	}
 	buffers := encodeBufferPool.Get().(*encodeBuffers)
 	defer encodeBufferPool.Put(buffers)
-	buffers.topicList = appendTopicList(buffers.topicList[:0], d.Appends, buffers.isTopicListed)
 	buffers.writerRuns = appendWriterRuns(buffers.writerRuns[:0], d.Appends)
-	buffers.prefix = appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), buffers.topicList, len(buffers.writerRuns), d.Appends)
+	buffers.prefix = buffers.directory.appendDirectory(append(buffers.prefix[:0], make([]byte, BatchHeaderBytes)...), len(buffers.writerRuns), d.Appends)
 	directoryLength := len(buffers.prefix) - BatchHeaderBytes
 	buffers.prefix = appendControlRecords(buffers.prefix, d.ControlRecords)
 	buffers.parts = append(buffers.parts[:0], buffers.prefix)

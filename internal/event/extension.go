@@ -47,20 +47,31 @@ func (b Batch) MayHaveTopic(topic string) bool {
 	return listedCount >= MaxAutomaticTopics
 }
 
-// appendTopicList uses isListed as temporary memory, which is empty before and after the call.
-func appendTopicList(buffer []byte, appends []Append, isListed map[string]bool) []byte {
-	defer clear(isListed)
-	encoder, previous := wire.Encoder{Buffer: buffer}, ""
-	for i := range appends {
-		for topic := range appends[i].IterateTopics {
-			if topic != previous && topic != "" && !isListed[topic] && len(isListed) < MaxAutomaticTopics {
-				isListed[topic] = true
-				encoder.PutString(topic)
+// topicListEncoder writes what Batch.IterateTopics reads. The zero value is ready to use.
+type topicListEncoder struct {
+	wire.Encoder
+	isListed map[string]bool
+	// previous spares most appends the lookup in isListed.
+	previous string
+}
+
+func (e *topicListEncoder) addTopics(request *Append) {
+	for topic := range request.IterateTopics {
+		if topic != e.previous && topic != "" && !e.isListed[topic] && len(e.isListed) < MaxAutomaticTopics {
+			if e.isListed == nil {
+				e.isListed = map[string]bool{}
 			}
-			previous = topic
+			e.isListed[topic] = true
+			e.PutString(topic)
 		}
+		e.previous = topic
 	}
-	return encoder.Buffer
+}
+
+// reset also releases the payloads that the topics alias.
+func (e *topicListEncoder) reset() {
+	clear(e.isListed)
+	e.Buffer, e.previous = e.Buffer[:0], ""
 }
 
 // appendWriterRuns appends nothing if no append has a writer.

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/sequencer"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -8,13 +9,16 @@ import (
 
 // applyFeatureLevel keeps topics and writers out of a log of level 1. A member of v0.1.0 would serve
 // such events without them, and would not register their topics.
-func (p *Pipeline) applyFeatureLevel(request *event.Append) error {
+func (p *Pipeline) applyFeatureLevel(request *event.Append, link chain.Link) error {
 	// Only a leader is certain to know the level, so leadership is read first.
 	switch isLeader := p.inbox.isLeader(); {
 	case p.config.GetFeatureLevel() >= wire.FeatureLevel2:
 	case !request.HasTopic():
 		request.Writer = ""
 	case isLeader:
+		if !link.IsZero() {
+			p.inbox.addRefusedLink(link)
+		}
 		return event.ErrTopicsUnsupported
 	default:
 		return sequencer.ErrNotLeader

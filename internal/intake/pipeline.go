@@ -8,7 +8,6 @@
 package intake
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -162,12 +161,16 @@ func (p *Pipeline) Append(request event.Append, deadline time.Time, callback ser
 
 // AppendLinked implements chain.Appender.
 func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	if err := cmp.Or(p.inbox.checkAdmission(link), p.applyFeatureLevel(&request)); err != nil {
+	err := p.inbox.checkAdmission(link)
+	if err == nil {
+		err = p.applyFeatureLevel(&request, link)
+	}
+	if err != nil {
 		callback(event.Receipt{}, err)
 		return
 	}
 	p.inbox.applyBackpressure()
-	err := p.inbox.addRequest(&sequencer.Request{
+	err = p.inbox.addRequest(&sequencer.Request{
 		Append:       request,
 		ContentHash:  request.HashContent(),
 		Link:         link,

@@ -18,7 +18,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
-	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink)
+	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
 	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, AdvanceLogTime: (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime}

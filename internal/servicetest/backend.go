@@ -9,6 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/topic"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // Member is a service.Inspector and service.Recoverer with fixed answers.
@@ -45,9 +46,12 @@ func (l *Log) NewBackend() service.Backend {
 		Status:  service.Status{Name: "gateway-1", Role: service.RoleGateway, State: service.StateServing, HasQuorum: true, IsReady: true, WaitingFor: []string{}},
 		Members: []service.Member{},
 	}
-	topics := topic.NewRegistry(l.topics, l)
+	topics := topic.NewRegistry(l.topics, l, GetMaxFeatureLevel)
 	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member}
 }
+
+// GetMaxFeatureLevel returns the level of a cluster without old members.
+func GetMaxFeatureLevel() wire.FeatureLevel { return wire.MaxFeatureLevel }
 
 // NewAppend returns an append of one event, or fails the test.
 func NewAppend(t testing.TB, requestID string, data []byte) event.Append {

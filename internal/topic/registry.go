@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 // State is the part of logstate.Client that a Registry uses.
@@ -24,8 +25,9 @@ type State interface {
 
 // Registry implements service.TopicRegistry, within the topic limit of each context's grant. It is safe for concurrent use.
 type Registry struct {
-	state State
-	log   service.CommitConfirmer
+	state           State
+	log             service.CommitConfirmer
+	getFeatureLevel func() wire.FeatureLevel
 	// known maps names to service.Topic values. They are never stale, because a topic is neither changed nor deleted.
 	known sync.Map
 }
@@ -33,8 +35,8 @@ type Registry struct {
 var wholeLog = service.Topic{Name: event.WholeLogTopic, PartitionCount: 1}
 
 // NewRegistry returns the Registry that is stored in state.
-func NewRegistry(state State, log service.CommitConfirmer) *Registry {
-	registry := &Registry{state: state, log: log}
+func NewRegistry(state State, log service.CommitConfirmer, getFeatureLevel func() wire.FeatureLevel) *Registry {
+	registry := &Registry{state: state, log: log, getFeatureLevel: getFeatureLevel}
 	registry.known.Store(wholeLog.Name, wholeLog)
 	return registry
 }
@@ -107,9 +109,6 @@ func (r *Registry) getOrInsertTopic(ctx context.Context, requested service.Topic
 		return registered, true, nil
 	case errors.Is(err, problem.VersionConflict):
 		registered, err = r.GetTopic(ctx, requested.Name)
-	case errors.Is(err, problem.InvalidRequest):
-		// A leader of v0.1.0 says that the key's prefix is unknown.
-		err = event.ErrTopicsUnsupported
 	case errors.Is(err, problem.TooLarge):
 		err = problem.Errorf(problem.TooLarge, "topic %q exceeds the limit, which is %d topics for automatic creation, and %d in %d bytes for `quorlog topics create`",
 			requested.Name, event.MaxAutomaticTopics, logstate.MaxTopicKeys, logstate.MaxTopicBytes)
@@ -122,6 +121,10 @@ func (r *Registry) insertTopic(ctx context.Context, inserted service.Topic, maxT
 	commit, err := r.log.ConfirmCommit(ctx)
 	if err != nil {
 		return service.Topic{}, err
+	}
+	// The member has now heard from a leader. One of v0.1.0 would answer the write with an unrelated error.
+	if r.getFeatureLevel() < wire.FeatureLevel2 {
+		return service.Topic{}, event.ErrTopicsUnsupported
 	}
 	switch entries, err := r.state.ListState(ctx, logstate.TopicPrefix); {
 	case err != nil:

@@ -28,10 +28,10 @@ func (s racingState) WriteState(ctx context.Context, write service.StateWrite) (
 func newLosingRegistry(t *testing.T) *topic.Registry {
 	state, log := servicetest.NewState(10), servicetest.NewLog()
 	return topic.NewRegistry(racingState{state, func() {
-		if _, _, err := topic.NewRegistry(state, log).CreateTopic(t.Context(), service.Topic{Name: "scans", PartitionCount: 5}); err != nil {
+		if _, _, err := topic.NewRegistry(state, log, servicetest.GetMaxFeatureLevel).CreateTopic(t.Context(), service.Topic{Name: "scans", PartitionCount: 5}); err != nil {
 			t.Fatal(err)
 		}
-	}}, log)
+	}}, log, servicetest.GetMaxFeatureLevel)
 }
 
 func TestMembersAgreeOnTheCountAfterARace(t *testing.T) {
@@ -46,7 +46,7 @@ func TestMembersAgreeOnTheCountAfterARace(t *testing.T) {
 }
 
 func TestFirstOffsetIsZeroOnceEventsNoLongerCreateTopics(t *testing.T) {
-	registry := topic.NewRegistry(servicetest.NewState(event.MaxAutomaticTopics+1), servicetest.FillLog(t, 3, 1, 1))
+	registry := topic.NewRegistry(servicetest.NewState(event.MaxAutomaticTopics+1), servicetest.FillLog(t, 3, 1, 1), servicetest.GetMaxFeatureLevel)
 	for number := range event.MaxAutomaticTopics {
 		if resolved, err := registry.ResolveTopic(t.Context(), fmt.Sprint(number)); err != nil || resolved.FirstOffset != 3 {
 			t.Fatalf("resolved %+v with error %v, expected the first offset 3", resolved, err)
