@@ -26,9 +26,23 @@ func startSecureCluster(t *testing.T) testCluster {
 
 // createToken returns the path of a token whose name is its scope.
 func (c testCluster) createToken(scope string) string {
+	return c.issueToken("create --name " + scope + " --scope " + scope)
+}
+
+// issueToken runs `quorlog token` with the words of arguments, and returns the path of the new token.
+func (c testCluster) issueToken(arguments string) string {
+	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "token")
-	c.runCommand("token", "create", "--name", scope, "--scope", scope, "--output", path)
+	c.runCommand(append(strings.Fields("token "+arguments), "--output", path)...)
 	return path
+}
+
+// expectCommand runs the words of arguments with a token.
+func (c testCluster) expectCommand(tokenPath, arguments string, expectedCode int, expectedOutput string) string {
+	c.t.Helper()
+	process := c.startCommand(append(strings.Fields(arguments), "--token-file", tokenPath)...)
+	process.waitForExit(expectedCode, expectedOutput)
+	return process.readOutput()
 }
 
 func (c testCluster) connectWithToken(memberName, tokenPath string) *client.Client {
@@ -47,11 +61,13 @@ func (c testCluster) loadTLSConfig() *tls.Config {
 	return config
 }
 
-// sendHTTPS verifies the host name as any HTTPS client does. An empty tokenPath sends no token.
+// sendHTTPS takes "METHOD PATH", and after another space a body. It verifies the host name as any HTTPS client does.
+// An empty tokenPath sends no token.
 func (c testCluster) sendHTTPS(memberName, methodAndPath, tokenPath string, headerPairs ...string) *http.Response {
 	c.t.Helper()
 	method, path, _ := strings.Cut(methodAndPath, " ")
-	request, err := http.NewRequestWithContext(newWaitContext(c.t), method, c.GetMember(memberName).HTTPURL+path, nil)
+	path, body, _ := strings.Cut(path, " ")
+	request, err := http.NewRequestWithContext(newWaitContext(c.t), method, c.GetMember(memberName).HTTPURL+path, strings.NewReader(body))
 	requireNoError(c.t, err)
 	for index := 0; index < len(headerPairs); index += 2 {
 		request.Header.Set(headerPairs[index], headerPairs[index+1])

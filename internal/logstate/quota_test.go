@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/google/uuid"
+	"github.com/quorlog/quorlog/internal/transport"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -60,4 +61,17 @@ func TestAbandonedCursorsUseUpOnlyTheirOwnPattern(t *testing.T) {
 	m.expectWarnings(`"job-*"`, "all cursors")
 	m.createCursors("last-", MaxNamespaceKeys/2-1)
 	m.commitRecords(problem.TooLarge, m.newRecord("cursor/audit", []byte{1}))
+}
+
+func TestFullStateFitsOneFrame(t *testing.T) {
+	for level, frameBytes := range map[wire.FeatureLevel]int{wire.FeatureLevel1: transport.MaxPayloadBytes, wire.FeatureLevel2: transport.MaxUplinkPayloadBytes} {
+		const maxResultBytes, maxHeaderBytes = 20, 4 << 10
+		machine, byteCount := &Machine{featureLevel: level}, maxResults*maxResultBytes+maxHeaderBytes
+		for namespace := range namespaces {
+			byteCount += machine.getQuota(namespace).byteCount
+		}
+		if byteCount > frameBytes {
+			t.Errorf("a snapshot of level %d may have %d bytes, expected at most %d", level, byteCount, frameBytes)
+		}
+	}
 }

@@ -62,6 +62,21 @@ func TestHandshakeExchangesIdentitiesAndShutdownClosesEverything(t *testing.T) {
 	requireError(t, err, syscall.ECONNREFUSED)
 }
 
+func TestUplinkCarriesLargerFrames(t *testing.T) {
+	listener := listenLoopback(t)
+	go Serve(t.Context(), listener, newIdentity("server", event.ClusterID{1}), Handlers{ChannelUplink: func(conn *Conn) {
+		if conn.Send(1, make([]byte, MaxUplinkPayloadBytes)) == nil {
+			_, _ = conn.Receive()
+		}
+	}})
+	conn, err := Dialer{Identity: &Identity{Name: "voter"}}.Dial(t.Context(), listener.Addr().String(), ChannelUplink)
+	requireError(t, err, nil)
+	defer conn.Close()
+	if frame, err := conn.Receive(); err != nil || len(frame.Payload) != MaxUplinkPayloadBytes {
+		t.Errorf("the frame has %d bytes with error %v, expected %d", len(frame.Payload), err, MaxUplinkPayloadBytes)
+	}
+}
+
 func TestDialRejectsAnotherCluster(t *testing.T) {
 	address, _ := startServer(t)
 	identity := newIdentity("gateway", event.ClusterID{2})
