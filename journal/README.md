@@ -46,6 +46,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [lagging-voters](lagging-voters.md): Recovery of a voter behind the local window, with space for one index
 - [restore](restore.md): A new cluster from an archive, and its readers
 - [restore-from-survivors](restore-from-survivors.md): Merging voters' directories and the archive; unproven events; forks
+- [archive-costs](archive-costs.md): Uploads that fail verification; a scrubber that allows tiering
 - [archive-safeguards](archive-safeguards.md): Empty voters beside an archive, the upload at shutdown, and removal on a full disk
 
 ## Reads
@@ -95,6 +96,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [tls-latency](tls-latency.md): The p99 with TLS at peak load
 - [tls-storm](tls-storm.md): The reconnect storm with TLS, and 600 saturated gateways
 - [gossip-authentication](gossip-authentication.md): Forged and replayed gossip
+- [token-limits](token-limits.md): Limits on topics, request IDs and cursors; owners of cursors
 - [token-leases](token-leases.md): Revocation on members that are cut off, paused or restored
 - [tokens](tokens.md): Clients' tokens and their revocation
 
