@@ -40,4 +40,7 @@ A write has one condition, and Kafka's commits use it for the group's generation
 
 CURSORFIGURES
 
+A Kafka group has a cursor for each partition. With an owner for each, an admin's reset of the offsets would own the partitions that had none yet, and lock the application out of its group.
+A new cursor therefore takes the owner of its group's other cursors. Two names that make a group's first commits at the same moment can still split it, and `set-owner` repairs that.
+
 A cursor of v0.1.0 could belong to whoever moves it first. Two applications that share one would then break at a moment that nobody chose, so it stays without an owner until an admin sets one.

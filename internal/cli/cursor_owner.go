@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/cursor"
 )
 
 // setCursorOwner also covers the cursors NAME@TOPIC:PARTITION of a Kafka group.
@@ -19,9 +19,7 @@ func setCursorOwner(command *cobra.Command, cluster *client.Client, arguments []
 	if err != nil {
 		return err
 	}
-	cursors = slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
-		return cursor.Name != name && !strings.HasPrefix(cursor.Name, name+"@")
-	})
+	cursors = slices.DeleteFunc(cursors, func(listed client.CursorStatus) bool { return !cursor.IsInGroup(listed.Name, name) })
 	if len(cursors) == 0 {
 		return fmt.Errorf("cursor %q does not exist; create it with `quorlog cursors set`", name)
 	}
@@ -34,14 +32,14 @@ func setCursorOwner(command *cobra.Command, cluster *client.Client, arguments []
 }
 
 // replaceOwner keeps the position that a running reader saves meanwhile.
-func replaceOwner(ctx context.Context, cluster *client.Client, cursor client.Cursor, owner string) (client.Cursor, error) {
+func replaceOwner(ctx context.Context, cluster *client.Client, current client.Cursor, owner string) (client.Cursor, error) {
 	for {
-		written, err := cluster.SetCursorOwner(ctx, cursor, owner)
+		written, err := cluster.SetCursorOwner(ctx, current, owner)
 		if !errors.Is(err, client.ErrVersionConflict) {
 			return written, err
 		}
-		if cursor, err = cluster.GetCursor(ctx, cursor.Name); err != nil {
-			return cursor, err
+		if current, err = cluster.GetCursor(ctx, current.Name); err != nil {
+			return current, err
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -46,5 +47,23 @@ func (s Store) findOwner(ctx context.Context, grant *auth.Grant, name string) (s
 	case s.GetFeatureLevel() < wire.FeatureLevel2:
 		return "", nil
 	}
-	return grant.GetTokenName(), nil
+	return s.findGroupOwner(ctx, name, grant.GetTokenName())
+}
+
+// findGroupOwner returns the owner of another cursor in the Kafka group of name, or else defaultOwner.
+// A consumer may join a group only if it may move all its cursors. One new cursor with another
+// owner, as from an admin's reset of the offsets, would therefore stop the application.
+func (s Store) findGroupOwner(ctx context.Context, name, defaultOwner string) (string, error) {
+	group, _, _ := ParseName(name)
+	prefix := logstate.CursorPrefix + group
+	if group == name {
+		prefix += "@"
+	}
+	entries, err := s.State.ListState(ctx, prefix)
+	for _, entry := range entries {
+		if other, err := decodeCursor(entry); err != nil || IsInGroup(other.Name, group) {
+			return other.Owner, err
+		}
+	}
+	return defaultOwner, err
 }

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -25,8 +24,6 @@ type cursorKey struct {
 	partition    int32
 }
 
-var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)
-
 func (k cursorKey) formatName() string {
 	if k.topic == event.WholeLogTopic && k.partition == 0 {
 		return k.group
@@ -34,13 +31,9 @@ func (k cursorKey) formatName() string {
 	return fmt.Sprintf("%s@%s:%d", k.group, k.topic, k.partition)
 }
 
-func parseCursorName(name string) cursorKey {
-	parts := partitionCursorName.FindStringSubmatch(name)
-	if parts == nil || parts[2] == event.WholeLogTopic || validateTopicName(parts[2]) != nil {
-		return cursorKey{group: name, topic: event.WholeLogTopic}
-	}
-	index, _ := strconv.Atoi(parts[3]) // It has at most nine digits.
-	return cursorKey{parts[1], parts[2], int32(index)}
+func parseCursorName(name string) (key cursorKey) {
+	key.group, key.topic, key.partition = cursor.ParseName(name)
+	return key
 }
 
 func (r *request) authorizeGroup(name string) error {
@@ -60,7 +53,7 @@ func (s *server) listGroupCursors(ctx context.Context, received *request, groupN
 		return nil, err
 	}
 	return slices.DeleteFunc(cursors, func(other service.CursorStatus) bool {
-		return other.Name != groupName && parseCursorName(other.Name).group != groupName
+		return !cursor.IsInGroup(other.Name, groupName)
 	}), nil
 }
 
