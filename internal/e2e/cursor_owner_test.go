@@ -8,6 +8,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"github.com/quorlog/quorlog/client"
 )
 
@@ -88,4 +91,28 @@ func TestOnlyOneOfConcurrentCreatorsOwnsACursor(t *testing.T) {
 			t.Fatalf("the cursor is %+v with the error %v, expected the only successful creator as its owner", stored, err)
 		}
 	}
+}
+
+func TestKafkaGroupKeepsItsOwnerWhenAnAdminResetsItsOffsets(t *testing.T) {
+	t.Parallel()
+	c, ctx := startLimitsCluster(t), newWaitContext(t)
+	admin := connectToKafka(c.testCluster)
+	billing, analytics := admin.useNewToken("billing", "--scope=read"), admin.useNewToken("analytics", "--scope=read")
+	expectCommit := func(sender kafkaCluster, partition int32, expected error) {
+		t.Helper()
+		topics := []kmsg.OffsetCommitRequestTopic{{Topic: "scans", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition}}}}
+		response, err := (&kmsg.OffsetCommitRequest{Group: "tracking", Generation: -1, Topics: topics}).RequestWith(ctx, sender.newFranzClient())
+		requireNoError(t, err)
+		expectError(t, fmt.Sprint("the commit of partition ", partition), kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode), expected)
+	}
+	expectCommit(billing, 0, nil)
+	expectCommit(analytics, 1, kerr.GroupAuthorizationFailed)
+	for _, name := range []string{"tracking", "tracking@scans:1"} {
+		c.expectCommand(c.tracking, "cursors set "+name+" 0", 1, `belongs to the token name "billing"`)
+	}
+	expectCommit(admin, 1, nil)
+	expectCommit(billing, 1, nil)
+	c.expectCommand(c.admin, "cursors set-owner tracking analytics", 0, "tracking@scans:1")
+	expectCommit(billing, 0, kerr.GroupAuthorizationFailed)
+	expectCommit(analytics, 0, nil)
 }

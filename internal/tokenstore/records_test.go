@@ -1,10 +1,14 @@
 package tokenstore
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/logstate"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 func TestOneClockCannotMakeARevocationObsolete(t *testing.T) {
@@ -18,5 +22,23 @@ func TestOneClockCannotMakeARevocationObsolete(t *testing.T) {
 		if actual := record.hasExceededRetention(test.wallTime, test.logTime); actual != test.isExpected {
 			t.Errorf("at wall time %s and log time %s the result is %t, expected %t", test.wallTime, test.logTime, actual, test.isExpected)
 		}
+	}
+}
+
+func TestListHoldsTwoLimitedTokensForEachOf9000Depots(t *testing.T) {
+	var writes []event.ControlRecord
+	for index := range 2 * 9000 {
+		name := fmt.Sprint("depot-", index/2)
+		record := Record{Claims: auth.Claims{
+			ID: auth.NewTokenID(), Name: name, Scopes: []auth.Scope{auth.ScopeAppend}, Cluster: "c0123456789ab", KeyID: "01234567", ExpiresAt: time.Now(),
+			Limits: auth.Limits{Topics: []string{"parcel-scans", "returns"}, RequestIDPrefix: name + "/"},
+		}}
+		writes = append(writes, event.ControlRecord{
+			Ticket: event.WriteTicket{Nonce: uint64(index), BaseIndex: 1}, StateWrite: event.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()},
+		})
+	}
+	machine, draft := logstate.NewMachine(event.Tip{}), event.Draft{Term: 1, FeatureLevel: wire.FeatureLevel2, ControlRecords: writes}
+	if err := machine.Apply(draft.Encode(event.CodecNone).ChainTo(event.Tip{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
+		t.Errorf("the list has %d of %d tokens, with the error %v", len(machine.List(keyPrefix)), len(writes), err)
 	}
 }
