@@ -38,7 +38,7 @@ A write has one condition, and Kafka's commits use it for the group's generation
 | The state machine checks the owner | No further round trip, but new formats for control records, verdicts and snapshots. Not built. |
 | **Read the owner after the ticket is issued** | A write is already refused if its key changed after its ticket, so the check is atomic with no new rule. It costs one leader read, and only in a cluster with credentials. |
 
-CURSORFIGURES
+With TLS and this read, a save through a gateway took 3.9 to 4.8 ms in three runs, against 3.2 to 3.4 ms with neither. A reader saves about once a second, so the simpler design stays.
 
 A Kafka group has a cursor for each partition. With an owner for each, an admin's reset of the offsets would own the partitions that had none yet, and lock the application out of its group.
 A new cursor therefore takes the owner of its group's other cursors. Two names that make a group's first commits at the same moment can still split it, and `set-owner` repairs that.

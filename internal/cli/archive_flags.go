@@ -18,7 +18,7 @@ func addArchiveFlags(flags *pflag.FlagSet, options *archive.Options) {
 	flags.DurationVar(&options.Interval, "archive-interval", 0, "longest wait of a committed event for its upload (default 1m)")
 	// An age lets a store move older objects to a cheaper tier. It is not the default, because the loss of such an object
 	// then shows only when a reader needs it; set it if the store tiers by access. See journal/archive-costs.md.
-	flags.Var(&options.ScrubAge, "archive-scrub", "which archived objects to check in the background: all, none, or those up to an age such as 168h")
+	flags.Var(&options.ScrubAge, "archive-scrub", "background checks of archived objects: all, off, or only up to an age such as 168h")
 	flags.Var(windowSize{(*byteSize)(&options.ScrubBytesPerSecond)}, "archive-scrub-rate", "bytes a second at which those checks verify whole objects (default 128KiB)")
 	flags.StringVar(&options.AbandonedClusters, "abandon-clusters", "", "`ID,...` of earlier clusters of these voters in the archive, which an empty log may replace")
 }

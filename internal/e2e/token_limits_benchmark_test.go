@@ -20,11 +20,11 @@ func BenchmarkFindRequest(b *testing.B) {
 				events[index] = client.Event{Topic: "scans", Data: make([]byte, 400)}
 				rand.Read(events[index].Data)
 			}
-			_, err := connected.Append(b.Context(), fmt.Sprint(eventCount), events...)
+			_, err := connected.Append(b.Context(), fmt.Sprint(limit, eventCount), events...)
 			requireNoError(b, err)
 			b.Run(fmt.Sprintf("limited=%t/events=%d", limit != "", eventCount), func(b *testing.B) {
 				for b.Loop() {
-					_, err := connected.FindRequest(b.Context(), fmt.Sprint(eventCount))
+					_, err := connected.FindRequest(b.Context(), fmt.Sprint(limit, eventCount))
 					requireNoError(b, err)
 				}
 			})
