@@ -31,8 +31,8 @@ func openPage(t *testing.T, pageURL string) testPage {
 	executable, err := exec.LookPath("chromium")
 	requireNoError(t, err)
 	chromium := launcher.New().Bin(executable).Leakless(false).NoSandbox(os.Geteuid() == 0).Set("disable-component-update").Set("disable-quic").Set("disable-gpu").
-		Set("no-proxy-server").Set("host-resolver-rules", "MAP "+nonLocalHost+" 127.0.0.1", "MAP * ~NOTFOUND", "EXCLUDE 127.0.0.1")
-	browser := rod.New().ControlURL(chromium.MustLaunch()).MustConnect()
+		Set("hide-scrollbars").Set("no-proxy-server").Set("host-resolver-rules", "MAP "+nonLocalHost+" 127.0.0.1", "MAP * ~NOTFOUND", "EXCLUDE 127.0.0.1")
+	browser := rod.New().WithPanic(func(err any) { t.Fatal(err) }).ControlURL(chromium.MustLaunch()).MustConnect()
 	page := browser.MustIgnoreCertErrors(true).MustPage()
 	allowedPrefix, _, _ := strings.Cut(pageURL, "?")
 	var listener sync.WaitGroup

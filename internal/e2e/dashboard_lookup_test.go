@@ -27,7 +27,7 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	_, err := producer.Append(newWaitContext(t), requestID, events...)
 	requireNoError(t, err)
 	for index := range 25 {
-		_, err := producer.Append(newWaitContext(t), fmt.Sprint("scan-", index), client.Event{Key: []byte(key), Data: fmt.Append(nil, "depot ", index)})
+		_, err := producer.Append(newWaitContext(t), fmt.Sprint("scan-", index), client.Event{Topic: fmt.Sprint("scans-", index%5), Key: []byte(key), Data: fmt.Append(nil, "depot ", index)})
 		requireNoError(t, err)
 	}
 	page := openPage(t, cluster.GetMember("follower-1").HTTPURL)
@@ -50,10 +50,27 @@ func TestDashboardFindsEventsAndShowsThemAsText(t *testing.T) {
 	page.findEvents("Offset", "-1")
 	page.waitForText("#lookup-error", "an offset is an integer")
 
+	page.findEvents("Key", key)
+	page.waitForText("#lookup", "20 events with the key", "the rest of the log is not searched yet", "Continue")
+	page.clickElement("#lookup-continue")
+	page.waitForText("#lookup", `25 events with the key "`+key+`" in the whole log`, "Topic\nscans-4", "depot 24")
+	page.waitForElementCount("#lookup-events dl", 25)
+	page.enterText("#lookup-topic", "scans-1")
+	page.clickElement("#lookup-submit")
+	page.MustReload()
+	page.waitForText("#lookup-status", `5 events with the key "`+key+`" in the whole topic`)
+	page.waitForElementCount("#lookup-events dl", 5)
+	page.checkLayout("key")
+	page.findEvents("Offset", "3")
+	page.waitForText("#lookup-status", "The event at offset 3 is not in the topic scans-1")
+	page.enterText("#lookup-topic", "")
+
 	requireNoError(t, cluster.Kill("voter-1", "voter-2"))
 	page.waitForText("#summary", "No quorum")
 	page.findEvents("Offset", "8")
 	page.waitForText("#lookup-events", "Data\ndepot 5")
+	page.findEvents("Key", markup)
+	page.waitForText("#lookup", "1 event with the key", "Köln", "The lookup is incomplete")
 	page.findEvents("Request ID", "scan-1")
 	page.waitForText("#lookup-error", "The lookup is incomplete")
 }

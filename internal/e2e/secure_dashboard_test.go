@@ -72,7 +72,7 @@ func TestDashboardRemovesItsDataOnSignOutAndOnRevocation(t *testing.T) {
 	page.submitToken(cluster.createTokenText("read"))
 	page.waitForText("#summary", "with a quorum")
 	page.findEvents("Offset", "0")
-	page.waitForText("#lookup-events", "Request ID\npayment-1")
+	page.waitForText("#lookup-events", "Request ID\npayment-1", "Writer\nappend")
 	cluster.runCommand("token", "revoke", "read")
 	page.waitUntilSignedOut()
 	page.waitForText("#sign-in-error", "revoked")

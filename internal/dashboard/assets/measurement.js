@@ -7,13 +7,12 @@ function sumValues(values) {
   return values.reduce((sum, value) => sum + value, 0);
 }
 
-// listIntervals pairs the statuses of each member that is in both snapshots, and that has not restarted between them.
+// listIntervals pairs the statuses of each member that is in both snapshots, unless a restart has lowered its uptime or they are too far apart.
 export function listIntervals(previousSnapshot, snapshot) {
   return snapshot.statuses.flatMap((current) => {
     const previous = previousSnapshot?.statuses.find((status) => status.name === current.name);
     const milliseconds = current.uptime_ms - previous?.uptime_ms;
-    const isSameProcess = milliseconds > 0 && current.uptime_ms > staleMilliseconds;
-    return isSameProcess && Math.max(milliseconds, snapshot.time - previousSnapshot.time) <= staleMilliseconds ? { previous, current, milliseconds } : [];
+    return milliseconds > 0 && Math.max(milliseconds, snapshot.time - previousSnapshot.time) <= staleMilliseconds ? { previous, current, milliseconds } : [];
   });
 }
 
@@ -23,7 +22,7 @@ export function measureEventRate(intervals) {
   const voterIntervals = intervals.filter(({ current }) => current.role === "voter");
   const isCurrent = (status) => status.leader && status.state !== "recovering";
   const rates = voterIntervals
-    .filter(({ previous, current }) => isCurrent(previous) && isCurrent(current))
+    .filter(({ previous, current }) => isCurrent(previous) && isCurrent(current) && current.end_offset >= previous.end_offset)
     .map(({ previous, current, milliseconds }) => ((current.end_offset - previous.end_offset) * 1000) / milliseconds)
     .sort((a, b) => a - b);
   if (rates.length) return rates[Math.floor((rates.length - 1) / 2)];
@@ -51,7 +50,7 @@ export function measureAppends(intervals, gatewayCount, previousStalls) {
     const added = Object.entries(current.appends.acknowledged_by_wait_us)
       .map(([wait, count]) => ({ milliseconds: wait / 1000, count: weight * (count - (previous.appends.acknowledged_by_wait_us[wait] ?? 0)) }))
       .filter((bucket) => bucket.count > 0);
-    const failedCount = current.appends.failed_count - previous.appends.failed_count;
+    const failedCount = Math.max(0, current.appends.failed_count - previous.appends.failed_count);
     buckets.push(...added);
     failureRate += (weight * failedCount * 1000) / milliseconds;
     if (added.length === 0 && failedCount === 0 && previous.appends.pending_count > 0) {

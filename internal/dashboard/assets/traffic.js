@@ -3,7 +3,7 @@ import { createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatCount, formatNumber } from "./format.js";
 import { listIntervals, measureAppends, measureEventRate } from "./measurement.js";
 
-function createWaitLabels(appends) {
+function createWaitLabels(appends, eventRate) {
   const createLabel = (key, text) => createElement("b", { className: key, dataset: { key } }, text);
   const formatWait = (milliseconds) => formatNumber(milliseconds, milliseconds < 10 ? 1 : 0);
   if (!appends) return [createLabel("unknown", "unknown")];
@@ -11,7 +11,8 @@ function createWaitLabels(appends) {
     return [createLabel("p50", `p50 ${formatWait(appends.p50)} `), createLabel("p99", `p99 ${formatWait(appends.p99)} `), createLabel("longest", `max ${formatWait(appends.longest)}`)];
   }
   if (appends.longest) return [createLabel("failed", `no answer for ${formatWait(appends.longest)}`)];
-  return [appends.failureRate ? createLabel("failed", "every append fails") : createLabel("idle", "no appends")];
+  if (appends.failureRate) return [createLabel("failed", "every append fails")];
+  return [createLabel("idle", eventRate ? "no appends on the measured members" : "no appends")];
 }
 
 // TrafficPanels charts the rate of events, and what producers wait.
@@ -34,7 +35,7 @@ export class TrafficPanels {
 
     setText("rate", formatNumber(rate) || "unknown");
     setText("failure-rate", failureRate ? formatCount(failureRate, "failed append") : "");
-    updateChildren(getElement("wait"), createWaitLabels(appends));
+    updateChildren(getElement("wait"), createWaitLabels(appends, rate));
     const sources = appends && `, on ${appends.sampledGatewayCount} of ${formatCount(gatewayCount, "gateway")} and ${formatCount(appends.voterCount, "voter")}`;
     setText("wait-source", `From an append's arrival to its receipt${sources ?? ""}.`);
   }

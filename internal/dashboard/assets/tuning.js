@@ -16,7 +16,7 @@ export const maxTableRowCount = 100;
 export const maxListedNameCount = 12;
 export const linkCountPerRole = 5;
 
-// An event can have 1 MiB, so one step of a lookup transfers at most about 27 MiB.
+// An event can have 1 MiB, so one page of a lookup transfers at most about 27 MiB.
 export const lookupEventCount = 20;
 // A member without the key index scans the log. It does so only for this long without a further click.
 export const lookupStepMilliseconds = 10_000;
