@@ -130,6 +130,9 @@ func (r *queryRunner) serveTail(request *native.Request) error {
 
 func (r *queryRunner) sendPage(id native.CorrelationID, page service.Page) error {
 	remainingBytes := getUnreservedQueueBytes(page.CountBytes())
+	if page.Selection != nil && !transport.IsCopied(page.Selection.Encoded) {
+		remainingBytes = 0 // A tail reuses the memory of its selection.
+	}
 	r.sendReply(&native.Reply{Kind: native.KindPage, ID: id, Page: page})
 	for unsentBytes := page.CountBytes(); ; {
 		stepBytes := min(unsentBytes, progressBytes)

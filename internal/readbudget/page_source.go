@@ -39,7 +39,7 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 	eventBytes := page.CountUncompressedBytes()
 	if s.isFiltered {
 		eventBytes = readfilter.BoundSelectionBytes(s.selectionBytes, *page)
-		s.selectionChargeBytes = eventBytes + eventBytes/4 // append leaves up to a quarter unused.
+		s.selectionChargeBytes = readfilter.BoundSelectionCapacity(eventBytes)
 		required.privateBytes += s.selectionChargeBytes
 	}
 	required.privateBytes += s.owner.format.GetBufferBytes(*page, eventBytes)

@@ -3,7 +3,6 @@ package readfilter
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -45,6 +44,7 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 
 // Tail is reader.Tail with only the events that match request.Filter. While none does, it delivers
 // pages without events whose NextOffset advances. It returns nil only at request.Until.
+// The memory of a page's Selection is reused once deliver has returned nil.
 func Tail(ctx context.Context, reader service.Reader, request service.ReadRequest, deliver func(service.Page) error) error {
 	from, filter := request.From, request.Filter
 	if filter.IsZero() {
@@ -64,6 +64,7 @@ func Tail(ctx context.Context, reader service.Reader, request service.ReadReques
 					return err
 				}
 			}
+			recycleBuffer(builder.Selection.Encoded)
 			if source.From = builder.NextOffset; source.From == source.NextOffset {
 				return nil
 			}
@@ -109,8 +110,8 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 		if err != nil {
 			return err
 		}
-		if selected := b.Selection.Encoded; len(selected)-previousBytes >= minSampleBytes && cap(selected)-len(selected) < record.Size()+maxPrefixBytes {
-			b.growSelection(previousBytes, source, record.Offset)
+		if selected := b.Selection.Encoded; cap(selected)-len(selected) < record.Size()+maxPrefixBytes {
+			b.growSelection(previousBytes, source, record)
 		}
 		b.Selection.Add(record)
 		if b.matchCount++; b.isFull() {
@@ -127,12 +128,13 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 	return nil
 }
 
-// growSelection makes room for what the rest of source, from offset, is expected to add. The selection had
+// growSelection makes room for record, and for what the rest of source is expected to add. The selection had
 // previousBytes before source. With only append's growth, each selected byte would be copied five times.
-func (b *pageBuilder) growSelection(previousBytes int, source service.Page, offset event.Offset) {
-	selected := b.Selection.Encoded
-	expectedBytes := float64(len(selected)-previousBytes) * float64(source.NextOffset-offset) / float64(offset-source.From)
-	expectedBytes = min(expectedBytes, float64(len(selected)/b.matchCount*(b.limit-b.matchCount)))
-	maxBytes := min(BoundSelectionBytes(previousBytes, source), maxSelectionBytes+minSampleBytes) - len(selected)
-	b.Selection.Encoded = slices.Grow(selected, int(min(expectedBytes*selectionMargin, float64(maxBytes))))
+func (b *pageBuilder) growSelection(previousBytes int, source service.Page, record *event.RecordView) {
+	selected, expectedBytes := b.Selection.Encoded, 0.0
+	if sampleBytes := len(selected) - previousBytes; sampleBytes > 0 {
+		expectedBytes = min(float64(sampleBytes)*float64(source.NextOffset-record.Offset)/float64(record.Offset-source.From),
+			float64(len(selected)/b.matchCount*(b.limit-b.matchCount)))
+	}
+	b.Selection.Encoded = growBuffer(selected, min(len(selected)+record.Size()+maxPrefixBytes+int(expectedBytes), BoundSelectionBytes(previousBytes, source)))
 }

@@ -10,8 +10,6 @@ const (
 	maxScanDuration = 500 * time.Millisecond
 	// maxSelectionBytes ends a page. Its last event may exceed it.
 	maxSelectionBytes = 1 << 20
-	// Once a scan has selected minSampleBytes, it allocates selectionMargin times what that predicts for the rest.
-	minSampleBytes, selectionMargin = 2 << 10, 1.25
 	// scanGrowthFactor multiplies the event limit from each underlying read to the next, so that
 	// a read of one matching event stays small.
 	scanGrowthFactor = 8
