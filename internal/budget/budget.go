@@ -60,7 +60,7 @@ type Budget struct {
 	entries list.List
 	// waiters holds the *entry values that are not charged yet.
 	waiters           [classCount]list.List
-	blocks            map[any]*Block
+	blocks            map[BlockKey]*heldBlock
 	retained          [retentionCount]retainedBlocks
 	isExpiryScheduled bool
 	// isPolling is true while a timer is due to evict on behalf of the waiters.
@@ -70,25 +70,35 @@ type Budget struct {
 	refusalCount uint64
 }
 
-// Block is memory that several reservations hold. It is charged once, to the class of the first.
+// Block describes memory that several reservations hold. It is charged once, to the class of the first.
 type Block struct {
-	// Key is comparable, and identifies the memory.
-	Key  any
+	Key  BlockKey
 	Size int
-	// Value is for the holders.
-	Value any
-	// Retention belongs to the Budget once the block has been passed to it.
+	// NewValue, unless nil, makes the Value if the budget does not have the block yet. It must not block.
+	NewValue func() any
+	// Value is the same for all holders. Reservation.Replace sets it.
+	Value     any
 	Retention Retention
+}
 
-	retainTime  time.Time
+// BlockKey identifies memory by its Address, or else by the ID of its content.
+type BlockKey struct {
+	Address *byte
+	ID      [2]uint64
+}
+
+// heldBlock is a Block that has a holder, or is retained.
+type heldBlock struct {
+	Block
 	class       Class
 	holderCount int
+	retainTime  time.Time
 }
 
 type entry struct {
 	class      Class
 	size       int
-	blocks     []*Block
+	blocks     []*heldBlock
 	changeTime time.Time
 	// evict is nil for a grant that its holder has not used yet, and can lose without harm.
 	evict func()
@@ -149,20 +159,35 @@ func (b *Budget) getUsedTotal() int {
 	return b.used[ClassRequest] + b.used[ClassPriorityRead] + b.used[ClassRead]
 }
 
-// addCharge replaces each block of added whose Key is held or retained with that block.
+// resolveBlocks sets the Value of each block. The caller must pass the result to addCharge.
+func (b *Budget) resolveBlocks(blocks []Block) []*heldBlock {
+	resolved := make([]*heldBlock, len(blocks))
+	for i := range blocks {
+		if resolved[i] = b.blocks[blocks[i].Key]; resolved[i] == nil {
+			resolved[i] = b.addBlock(blocks[i])
+		}
+		blocks[i].Value = resolved[i].Value
+	}
+	return resolved
+}
+
+func (b *Budget) addBlock(block Block) *heldBlock {
+	added := &heldBlock{Block: block}
+	if block.NewValue != nil {
+		added.Value = block.NewValue()
+	}
+	if b.blocks == nil {
+		b.blocks = make(map[BlockKey]*heldBlock)
+	}
+	if b.blocks[block.Key] = added; block.Retention != RetentionNone {
+		b.retainBlock(added)
+	}
+	return added
+}
+
 func (b *Budget) addCharge(added *entry) {
 	b.used[added.class] += added.size
-	for i, block := range added.blocks {
-		if existing := b.blocks[block.Key]; existing != nil {
-			block, added.blocks[i] = existing, existing
-		} else {
-			if b.blocks == nil {
-				b.blocks = make(map[any]*Block)
-			}
-			if b.blocks[block.Key] = block; block.Retention != RetentionNone {
-				b.retainBlock(block)
-			}
-		}
+	for _, block := range added.blocks {
 		if block.holderCount++; block.holderCount == 1 {
 			block.class = added.class
 			b.used[block.class] += block.Size

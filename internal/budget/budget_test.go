@@ -63,10 +63,10 @@ func TestChargesEqualWhatReservationsHold(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
 				synctest.Wait()
 			default:
-				reservation.Replace(class, size, []*Block{{Key: key, Size: 50 * key}})
+				reservation.Replace(class, size, []Block{{Key: BlockKey{ID: [2]uint64{uint64(key)}}, Size: 50 * key}})
 			}
 			shared.mutex.Lock()
-			heldBytes, blocks := 0, map[*Block]bool{}
+			heldBytes, blocks := 0, map[*heldBlock]bool{}
 			for _, current := range reservations {
 				if held := current.entry; held != nil && !held.isEvicted && held.granted == nil {
 					heldBytes += held.size

@@ -25,11 +25,11 @@ func (r *Reservation) Resize(size int) bool {
 	return r.Replace(ClassRequest, size, nil)
 }
 
-// Replace makes the reservation cover size and blocks. It overwrites each element of blocks whose Key
-// is already held with the held Block. It changes nothing and returns false if the reservation was
+// Replace makes the reservation cover size and blocks, and sets the Value of each block.
+// It changes nothing and returns false if the reservation was
 // evicted, or if it would grow beyond a limit or ahead of a waiter of its class.
 // A reservation keeps its class until it is empty.
-func (r *Reservation) Replace(class Class, size int, blocks []*Block) bool {
+func (r *Reservation) Replace(class Class, size int, blocks []Block) bool {
 	b := r.budget
 	if size -= size % b.Granularity; size == 0 && len(blocks) == 0 {
 		r.Release()
@@ -46,7 +46,7 @@ func (r *Reservation) Replace(class Class, size int, blocks []*Block) bool {
 			return false
 		}
 	}
-	next, previousTotal := &entry{class: class, size: size, blocks: blocks, evict: r.evict}, b.getUsedTotal()
+	next, previousTotal := &entry{class: class, size: size, blocks: b.resolveBlocks(blocks), evict: r.evict}, b.getUsedTotal()
 	if b.addCharge(next); previous != nil {
 		b.removeCharge(previous)
 	}

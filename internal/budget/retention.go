@@ -20,7 +20,7 @@ const (
 	retentionCount
 )
 
-// retainedBlocks holds the *Block values of one Retention, by ascending retainTime.
+// retainedBlocks holds the *heldBlock values of one Retention, by ascending retainTime.
 type retainedBlocks struct {
 	blocks    list.List
 	byteCount int
@@ -33,7 +33,7 @@ func (b *Budget) CountRetainedBytes() int {
 	return b.retained[RetentionLive].byteCount + b.retained[RetentionReplay].byteCount
 }
 
-func (b *Budget) retainBlock(block *Block) {
+func (b *Budget) retainBlock(block *heldBlock) {
 	queue := &b.retained[block.Retention]
 	queue.blocks.PushBack(block)
 	queue.byteCount, block.retainTime = queue.byteCount+block.Size, time.Now()
@@ -41,12 +41,12 @@ func (b *Budget) retainBlock(block *Block) {
 }
 
 func (b *Budget) dropOldestBlock(queue *retainedBlocks) {
-	block := queue.blocks.Remove(queue.blocks.Front()).(*Block)
+	block := queue.blocks.Remove(queue.blocks.Front()).(*heldBlock)
 	queue.byteCount, block.Retention = queue.byteCount-block.Size, RetentionNone
 	b.forgetBlockIfUnused(block)
 }
 
-func (b *Budget) forgetBlockIfUnused(block *Block) {
+func (b *Budget) forgetBlockIfUnused(block *heldBlock) {
 	if block.holderCount == 0 && block.Retention == RetentionNone {
 		delete(b.blocks, block.Key)
 	}
@@ -76,7 +76,7 @@ func (b *Budget) expireRetainedBlocks() {
 	b.isExpiryScheduled = false
 	for i := range b.retained {
 		queue := &b.retained[i]
-		for queue.blocks.Len() > 0 && time.Since(queue.blocks.Front().Value.(*Block).retainTime) >= b.EvictionAge {
+		for queue.blocks.Len() > 0 && time.Since(queue.blocks.Front().Value.(*heldBlock).retainTime) >= b.EvictionAge {
 			b.dropOldestBlock(queue)
 		}
 		if queue.blocks.Len() > 0 {

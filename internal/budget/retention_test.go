@@ -8,13 +8,13 @@ import (
 
 // useBlock holds and releases a block of 10 bytes, and reports whether the budget still had one with that key.
 func useBlock(t *testing.T, memory *Budget, key int, retention Retention) (wasRetained bool) {
-	block, reservation := &Block{Key: key, Size: 10, Retention: retention}, memory.NewReservation(func() {})
+	value, reservation := new(int), memory.NewReservation(func() {})
 	defer reservation.Release()
-	blocks := []*Block{block}
+	blocks := []Block{{Key: BlockKey{ID: [2]uint64{uint64(key)}}, Size: 10, NewValue: func() any { return value }, Retention: retention}}
 	if !reservation.Replace(ClassRead, 0, blocks) {
 		t.Fatalf("block %d was refused", key)
 	}
-	return blocks[0] != block
+	return blocks[0].Value != value
 }
 
 func TestReplaysDoNotDisplaceLiveBlocks(t *testing.T) {

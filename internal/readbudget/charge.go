@@ -1,6 +1,8 @@
 package readbudget
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
@@ -20,7 +22,7 @@ const (
 // charge is the memory that one page occupies.
 type charge struct {
 	privateBytes int
-	blocks       []*budget.Block
+	blocks       []budget.Block
 }
 
 // countBytes returns the size of the charge if no other reader holds any of its blocks.
@@ -38,34 +40,38 @@ func (c *charge) addStoredBatches(batches []event.Batch) {
 		if len(batch) < minSharedBytes {
 			c.privateBytes += len(batch)
 		} else {
-			c.blocks = append(c.blocks, &budget.Block{Key: &batch[0], Size: len(batch)})
+			c.blocks = append(c.blocks, budget.Block{Key: budget.BlockKey{Address: &batch[0]}, Size: len(batch)})
 		}
 	}
 }
 
-// addDecodings identifies a batch by its tip, because all its copies have the same decoding.
+// addDecodings identifies a batch by its index and chained checksum, because all its copies have the same decoding.
 func (c *charge) addDecodings(page *service.Page) {
 	retention, minBytes := budget.RetentionReplay, minSharedDecodingBytes
 	if page.From+maxLiveLagEvents >= page.EndOffset {
 		retention, minBytes = budget.RetentionLive, minLiveDecodingBytes
 	}
+	c.blocks = slices.Grow(c.blocks, len(page.Batches))
 	for _, batch := range page.Batches {
 		if size := batch.CountDecodingBytes(); size < minBytes {
 			c.privateBytes += size
 		} else {
-			c.blocks = append(c.blocks, &budget.Block{Key: batch.Tip(), Size: size + blockOverheadBytes, Value: new(event.SharedDecoding), Retention: retention})
+			key := budget.BlockKey{ID: [2]uint64{uint64(batch.Index()), uint64(batch.Checksum())}}
+			c.blocks = append(c.blocks, budget.Block{Key: key, Size: size + blockOverheadBytes, NewValue: newDecoding, Retention: retention})
 		}
 	}
 }
 
+func newDecoding() any { return new(event.SharedDecoding) }
+
 // getDecodings may be called once the charge is reserved.
 func (c *charge) getDecodings() (decodings map[event.Index]*event.SharedDecoding) {
 	for _, block := range c.blocks {
-		if tip, isDecoding := block.Key.(event.Tip); isDecoding {
+		if decoding, isDecoding := block.Value.(*event.SharedDecoding); isDecoding {
 			if decodings == nil {
 				decodings = make(map[event.Index]*event.SharedDecoding, len(c.blocks))
 			}
-			decodings[tip.Index] = block.Value.(*event.SharedDecoding)
+			decodings[event.Index(block.Key.ID[0])] = decoding
 		}
 	}
 	return decodings
