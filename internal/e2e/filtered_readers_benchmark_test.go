@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -8,8 +9,10 @@ import (
 	"fmt"
 	"math"
 	mathrand "math/rand/v2"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -75,11 +78,17 @@ func (w scanWorkload) appendAtPeakRate(b *testing.B) {
 type matchReader struct {
 	follower      *client.Client
 	filter        client.Filter
+	tailURL       string
 	expectedCount int
 }
 
-func (w scanWorkload) newMatchReader(b *testing.B, filter client.Filter) matchReader {
-	reader := matchReader{follower: connectToMember(b, w.GetMember("follower-1")), filter: filter}
+func (w scanWorkload) newMatchReader(b *testing.B, queryText string) matchReader {
+	query, err := url.ParseQuery(queryText)
+	requireNoError(b, err)
+	filter, err := event.ParseFilter(func(name string) []string { return query[name] })
+	requireNoError(b, err)
+	follower := w.GetMember("follower-1")
+	reader := matchReader{follower: connectToMember(b, follower), filter: filter, tailURL: follower.HTTPURL + "/v1/tail?" + queryText}
 	var view event.RecordView
 	for _, view.Event = range w.events {
 		if filter.Matches(&view) {
@@ -101,8 +110,29 @@ func (r matchReader) processMatches(ctx context.Context, b *testing.B, from clie
 	}
 }
 
-func selectScanPartition(index, count int) client.Filter {
-	return client.Filter{Topic: "scans", Partitions: client.PartitionSet{Count: count, Indexes: []client.Partition{client.Partition(index % count)}}}
+// processHTTPMatches is processMatches for records that have only a timestamp.
+func (r matchReader) processHTTPMatches(b *testing.B, from client.Offset, process func([]client.Record)) {
+	body := openResponseBody(b, fmt.Sprint(r.tailURL, "&from=", from))
+	defer body.Close()
+	lines := bufio.NewScanner(body)
+	for count := 0; count < r.expectedCount; {
+		if !lines.Scan() {
+			b.Errorf("the tail has %d of %d events, with error %v", count, r.expectedCount, lines.Err())
+			return
+		}
+		_, text, _ := strings.Cut(lines.Text(), `"timestamp":"`)
+		text, _, _ = strings.Cut(text, `"`)
+		if timestamp, err := time.Parse(time.RFC3339, text); err == nil {
+			count++
+			process([]client.Record{{Timestamp: client.Timestamp(timestamp.UnixNano())}})
+		}
+	}
+}
+
+func formatDepotQuery(index int) string { return fmt.Sprintf("key_prefix=depot-%d/", index) }
+
+func formatPartitionQuery(index, count int) string {
+	return fmt.Sprintf("topic=scans&partition=%d/%d", index%count, count)
 }
 
 // BenchmarkFilteredTails has a follower on four CPUs serve 200 filtered tails at 70,000 appends a second.
@@ -112,33 +142,36 @@ func BenchmarkFilteredTails(b *testing.B) {
 	workload := startScanWorkload(b, 5, "--threads", "4", "--cpus", "0,1,2,3")
 	var from client.Offset
 	for _, variant := range []struct {
-		name      string
-		newFilter func(index int) client.Filter
+		name        string
+		isHTTP      bool
+		formatQuery func(index int) string
 	}{
-		{"key", func(index int) client.Filter {
-			return client.Filter{Key: fmt.Appendf(nil, "depot-%d/%d", index/4, index%4)}
-		}},
-		{"key-prefix", func(index int) client.Filter { return client.Filter{KeyPrefix: fmt.Appendf(nil, "depot-%d/", index)} }},
-		{"partition", func(index int) client.Filter { return selectScanPartition(index, 12) }},
+		{"key", false, func(index int) string { return fmt.Sprintf("key=depot-%d/%d", index/4, index%4) }},
+		{"key-prefix", false, formatDepotQuery},
+		{"key-prefix-http", true, formatDepotQuery},
+		{"partition", false, func(index int) string { return formatPartitionQuery(index, 12) }},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			var readers [tailCount]matchReader
 			var lags [tailCount][]time.Duration
 			for index := range readers {
-				readers[index] = workload.newMatchReader(b, variant.newFilter(index))
+				readers[index] = workload.newMatchReader(b, variant.formatQuery(index))
 			}
 			for ; b.Loop(); from += client.Offset(len(workload.events)) {
 				var tails sync.WaitGroup
 				ctx := newWaitContext(b)
 				for index, reader := range readers {
-					tails.Go(func() {
-						reader.processMatches(ctx, b, from, func(records []client.Record) {
-							now := time.Now()
-							for i := range records {
-								lags[index] = append(lags[index], now.Sub(records[i].Timestamp.Time()))
-							}
-						})
-					})
+					recordLags := func(records []client.Record) {
+						now := time.Now()
+						for i := range records {
+							lags[index] = append(lags[index], now.Sub(records[i].Timestamp.Time()))
+						}
+					}
+					if variant.isHTTP {
+						tails.Go(func() { reader.processHTTPMatches(b, from, recordLags) })
+					} else {
+						tails.Go(func() { reader.processMatches(ctx, b, from, recordLags) })
+					}
 				}
 				workload.appendAtPeakRate(b)
 				tails.Wait()
@@ -171,7 +204,7 @@ func BenchmarkTopicReplay(b *testing.B) {
 			b.Run(fmt.Sprint(work.name, "/workers=", workerCount), func(b *testing.B) {
 				readers, eventCount := make([]matchReader, workerCount), 0
 				for index := range readers {
-					readers[index] = workload.newMatchReader(b, selectScanPartition(index, workerCount))
+					readers[index] = workload.newMatchReader(b, formatPartitionQuery(index, workerCount))
 					eventCount += readers[index].expectedCount
 				}
 				for b.Loop() {

@@ -2,6 +2,7 @@
 package readfilter
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,14 +52,18 @@ func Tail(ctx context.Context, reader service.Reader, request service.ReadReques
 		return reader.Tail(ctx, from, deliver)
 	}
 	var deliveryTime time.Time
+	// A reader that stops at the end that the log had at first needs that position at once.
+	var firstEndOffset event.Offset
 	return reader.Tail(ctx, from, func(source service.Page) error {
 		isIdle := source.From == source.NextOffset
+		firstEndOffset = cmp.Or(firstEndOffset, source.EndOffset)
 		for {
 			builder := newPageBuilder(source, filter, service.MaxPageEvents)
 			if err := builder.scanPage(source); err != nil {
 				return err
 			}
-			if builder.matchCount > 0 || isIdle || time.Since(deliveryTime) >= positionInterval {
+			reachesFirstEnd := from < firstEndOffset && builder.NextOffset >= firstEndOffset
+			if builder.matchCount > 0 || isIdle || reachesFirstEnd || time.Since(deliveryTime) >= positionInterval {
 				builder.From, from, deliveryTime = from, builder.NextOffset, time.Now()
 				if err := deliver(builder.Page); err != nil {
 					return err
