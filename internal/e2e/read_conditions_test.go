@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -120,7 +121,7 @@ func TestEveryInterfaceReadsByKeyTopicPartitionAndEndTime(t *testing.T) {
 	} {
 		expected := formatOffsets(slices.DeleteFunc(slices.Clone(log), func(r client.Record) bool { return !r.Timestamp.Time().Before(until) || !variant.matches(r) }))
 		query := conditions + "&until=" + until.Format(time.RFC3339Nano)
-		flags := strings.Fields("--from=0 --" + strings.ReplaceAll(query, "&", " --"))
+		flags := strings.Fields("--from=0 --" + strings.NewReplacer("&", " --", "_", "-").Replace(query))
 		results := map[string]string{"read": cluster.runCommand(append([]string{"read"}, flags...)...), "tail": cluster.runCommand(append([]string{"tail"}, flags...)...)}
 		for _, member := range []localcluster.Member{gateway, follower, cluster.GetMember("voter-1")} {
 			reader := connectToMember(t, member)
@@ -161,6 +162,10 @@ func TestReadsOfAnIdleLogReachTheirEndTime(t *testing.T) {
 	cursors, err := producer.ListCursors(t.Context(), "")
 	if err != nil || len(cursors) != 1 || cursors[0].NextOffset != 30 {
 		t.Errorf("the cursors are %+v, expected only billing at offset 30; error %v", cursors, err)
+	}
+	waitForBody(t, follower.HTTPURL+"/metrics", "\nquorlog_tails 0\n", "\nquorlog_filtered_tails 0\n")
+	if counters := regexp.MustCompile(`\nquorlog_(reads_total{result="served"}|read_sent_bytes_total) [1-9]`); len(counters.FindAllString(fetchText(t, follower.HTTPURL+"/metrics"), -1)) != 2 {
+		t.Errorf("the metrics do not have both of %s", counters)
 	}
 	for query, detail := range map[string]string{"until=17": "RFC 3339", "since=" + formatTime(0) + "&until=2000-01-01T00:00:00Z": "before since", "partition=4/4": "use 0 to 3"} {
 		requireHTTPText(t, http.MethodGet, follower.HTTPURL+"/v1/tail?"+query, "", http.StatusBadRequest, detail)

@@ -11,13 +11,13 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/localcluster"
 	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
 )
 
 func TestReleasedFollowersIgnoreNoReadCondition(t *testing.T) {
 	t.Parallel()
 	config := planCluster(t, localcluster.Config{VoterCount: 1, FollowerCount: 2, GatewayCount: 1})
-	cluster := startMixedCluster(t, config, buildReleasedBinary(t), func(member localcluster.Member) bool { return member.Role == service.RoleFollower })
+	cluster := startMixedCluster(t, config, buildReleasedBinary(t), func(localcluster.Member) bool { return true })
+	cluster.restartWithBinary(cluster.currentBinary, "gateway-1")
 	released := cluster.GetMember("follower-1")
 	_, err := connectToMember(t, cluster.GetMember("gateway-1")).Append(t.Context(), "a", client.Event{Key: []byte("DE12")}, client.Event{Key: []byte("DE1")})
 	requireNoError(t, err)

@@ -27,7 +27,7 @@ func startDecodePipeline(scan *Scan) *decodePipeline {
 	p, decodedBytes, isFiltered := &decodePipeline{tasks: make([]decodeTask, 0, len(scan.Batches))}, 0, !scan.Filter.IsZero()
 	for _, batch := range scan.Batches {
 		bounds := scan.findBounds(batch)
-		if bounds.From >= bounds.End {
+		if bounds.From >= bounds.End || scan.Filter.HasTopic() && !batch.MayHaveTopic(scan.Filter.Topic) {
 			continue
 		}
 		shared := scan.Decodings[batch.Index()]

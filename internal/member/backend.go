@@ -21,7 +21,8 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
-	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, AdvanceLogTime: (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry}
+	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}

@@ -7,6 +7,7 @@ package readbudget
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -55,15 +56,20 @@ type Format struct {
 
 // Reader holds one page at a time. One goroutine at a time may use it.
 type Reader struct {
-	client *Client
-	log    service.Reader
-	format Format
-	memory budget.Reservation
+	client  *Client
+	log     service.Reader
+	format  Format
+	support *service.ReadSupport
+	memory  budget.Reservation
 }
 
 // NewReader returns a Reader that holds nothing.
 func (c *Client) NewReader(log service.Reader, format Format) *Reader {
-	return &Reader{client: c, log: log, format: format, memory: c.Budget.NewReservation(c.Evict)}
+	support := c.Support
+	if support == nil {
+		support = new(service.ReadSupport)
+	}
+	return &Reader{client: c, log: log, format: format, support: support, memory: c.Budget.NewReservation(c.Evict)}
 }
 
 // Read is readfilter.Read. The page is charged until Release or the next call. Read returns
@@ -76,7 +82,11 @@ func (r *Reader) Read(ctx context.Context, request service.ReadRequest) (service
 }
 
 func (r *Reader) readPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	startTime := time.Now()
 	page, err := readfilter.Read(ctx, r.newPageSource(request), request)
+	if r.support.ObserveRead != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		r.support.ObserveRead(request, time.Since(startTime), err)
+	}
 	if err != nil {
 		r.Release()
 	} else if page.Selection != nil {
@@ -92,6 +102,8 @@ func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver 
 		return err
 	}
 	defer r.Release()
+	r.support.TailCount.Add(1)
+	defer r.support.TailCount.Add(-1)
 	source := r.newPageSource(request)
 	return readfilter.Tail(ctx, source, request, func(page service.Page) error {
 		source.refundSelection(page)
@@ -100,7 +112,7 @@ func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver 
 }
 
 func (r *Reader) newPageSource(request service.ReadRequest) *pageSource {
-	return &pageSource{Reader: readfilter.NewSource(r.log, r.client.Support, request), owner: r, isFiltered: !request.Filter.IsZero()}
+	return &pageSource{Reader: readfilter.NewSource(r.log, r.support, request), owner: r, isFiltered: !request.Filter.IsZero()}
 }
 
 // ReserveBytes replaces the charge for a page with byteCount, for an API that has copied the page.
@@ -116,6 +128,7 @@ func (r *Reader) ReserveBytes(ctx context.Context, byteCount int) error {
 // RecordProgress states that the connection has accepted byteCount more bytes, which postpones its eviction.
 func (r *Reader) RecordProgress(byteCount int) {
 	r.client.sentBytes.Add(int64(byteCount))
+	r.support.SentBytes.Add(int64(byteCount))
 	// A replay whose socket has room never blocks. Live tails would wait for a time slice of each one.
 	// With idle threads, a yield would only wake them.
 	if r.memory.Renew(); byteCount >= minYieldBytes && r.client.Budget.CountHolders() > budget.GetThreadLimit() {
@@ -141,6 +154,7 @@ func (r *Reader) replaceCharge(next charge) bool {
 }
 
 func (r *Reader) enqueueReservation(byteCount int) (granted <-chan struct{}) {
+	r.support.MemoryWaitCount.Add(1)
 	return r.memory.Enqueue(r.selectClass(byteCount), byteCount)
 }
 

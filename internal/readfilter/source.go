@@ -10,17 +10,17 @@ import (
 )
 
 // NewSource returns the Reader to pass to Read or Tail with request. It ends at request.Until, and its
-// pages may omit batches that have no event with request.Filter.Key. One goroutine at a time may use it.
+// pages may omit batches that have no match of request.Filter. One goroutine at a time may use it.
 func NewSource(log service.Reader, support *service.ReadSupport, request service.ReadRequest) service.Reader {
-	if support == nil {
-		support = new(service.ReadSupport)
-	}
 	source := log
 	if !request.Filter.IsZero() {
 		source = coalescingReader{Reader: source, tailCount: &support.FilteredTailCount}
 	}
 	if request.Filter.Key != nil && support.KeyIndex != nil {
 		source = &keyedReader{log: source, index: support.KeyIndex, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
+	}
+	if request.Filter.HasTopic() && support.Topics != nil {
+		source = &topicStartReader{source: source, topics: support.Topics, name: request.Filter.Topic}
 	}
 	if !request.Until.IsZero() {
 		source = untilReader{source: source, log: log, until: request.Until, advanceLogTime: support.AdvanceLogTime}

@@ -197,3 +197,34 @@ func TestManyLiveTailsScanSeveralBatchesAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// oneTopicRegistry has every topic start at firstOffset.
+type oneTopicRegistry struct {
+	service.TopicRegistry
+	firstOffset event.Offset
+}
+
+func (r oneTopicRegistry) GetTopic(context.Context, string) (service.Topic, error) {
+	return service.Topic{FirstOffset: r.firstOffset}, nil
+}
+
+func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
+	const firstOffset = 100
+	log, support := &countingLog{Log: servicetest.FillLog(t, firstOffset, 1, 1)}, &service.ReadSupport{Topics: oneTopicRegistry{firstOffset: firstOffset}}
+	scan, err := event.NewAppend("scan", "", event.Event{Topic: "scans"})
+	log.CommitBatch(scan)
+	checkPage := func(page service.Page) error {
+		if offsets := listOffsets(t, page); page.From != 0 || !slices.Equal(offsets, []event.Offset{firstOffset}) {
+			t.Errorf("the page from %d has %v, expected one from 0 with offset %d", page.From, offsets, firstOffset)
+		}
+		return io.EOF
+	}
+	request := service.ReadRequest{Limit: 10, Filter: event.Filter{Topic: "scans"}}
+	page, readError := Read(t.Context(), NewSource(log, support, request), request)
+	if _ = checkPage(page); errors.Join(err, readError) != nil || log.batchCount.Load() != 1 {
+		t.Errorf("the read took %d batches, expected 1; error %v", log.batchCount.Load(), errors.Join(err, readError))
+	}
+	if err := Tail(t.Context(), NewSource(log, support, request), request, checkPage); !errors.Is(err, io.EOF) {
+		t.Error(err)
+	}
+}

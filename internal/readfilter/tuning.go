@@ -37,6 +37,8 @@ const (
 	// A span of over longSpanGapCount such gaps may not fit one page, so no later span is read beside it.
 	longSpanGapCount = 16
 
+	// topicLookupTimeout bounds what the lookup of a topic's first offset adds to a read without a quorum.
+	topicLookupTimeout = 250 * time.Millisecond
 	// untilCheckInterval is the period and the timeout of the attempts to prove that the log has passed Until.
 	untilCheckInterval = time.Second
 )

@@ -3,14 +3,21 @@ package service
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // ReadSupport is what the reads of all of a member's clients share besides the Reader. The zero value is ready to use.
 type ReadSupport struct {
 	// KeyIndex is nil if reads by key must scan the log.
 	KeyIndex KeyIndex
+	// Topics is nil if reads of a topic must scan the log before its first event too.
+	Topics TopicRegistry
 	// AdvanceLogTime, unless nil, commits a batch without events, which gives an idle log a current timestamp.
 	AdvanceLogTime func(ctx context.Context) error
-	// FilteredTailCount is the number of open tails that have a filter.
-	FilteredTailCount atomic.Int64
+	// ObserveRead, unless nil, receives the result of each read that its client has not canceled.
+	ObserveRead func(request ReadRequest, duration time.Duration, err error)
+	// TailCount is the number of open tails, and FilteredTailCount that of those with a filter.
+	TailCount, FilteredTailCount atomic.Int64
+	// SentBytes and MemoryWaitCount are totals since the member started.
+	SentBytes, MemoryWaitCount atomic.Int64
 }
