@@ -3,10 +3,9 @@ package eventjson
 import (
 	"slices"
 	"strconv"
-	"unicode/utf8"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/segmentio/asm/base64"
+	"github.com/segmentio/asm/utf8"
 
 	"github.com/quorlog/quorlog/internal/event"
 )
@@ -55,7 +54,7 @@ func (e *Encoder) AppendView(buffer []byte, record *event.RecordView) []byte {
 	if record.Writer != "" {
 		buffer = appendText(e, append(buffer, `,"writer":`...), record.Writer)
 	}
-	if e.Encoding == EncodingJSON && isEmbeddable(record.Data) {
+	if e.Encoding == EncodingJSON && utf8.Valid(record.Data) && isEmbeddable(record.Data) {
 		buffer = e.appendJSON(append(buffer, `,"data_json":`...), record.Data)
 	} else {
 		buffer = e.appendBytesField(append(buffer, `,"data`...), record.Data, record.IsDataNull)
@@ -125,13 +124,7 @@ func appendText[Text string | []byte](e *Encoder, buffer []byte, text Text) []by
 	buffer = append(buffer, '"')
 	for len(text) > 0 {
 		length := min(len(text), textPieceBytes)
-		for length < min(len(text), textPieceBytes+utf8.UTFMax) && !utf8.RuneStart(text[length]) {
-			length++
-		}
-		start := len(buffer)
-		buffer, _ = jsontext.AppendQuote(buffer, text[:length]) // The error reports invalid UTF-8.
-		// This removes the piece's own quotes.
-		buffer, text = e.finishPiece(append(buffer[:start], buffer[start+1:len(buffer)-1]...)), text[length:]
+		buffer, text = e.finishPiece(appendEscaped(buffer, text[:length])), text[length:]
 	}
 	return append(buffer, '"')
 }
