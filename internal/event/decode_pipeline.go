@@ -26,14 +26,11 @@ type decodePipeline struct {
 func startDecodePipeline(scan *Scan) *decodePipeline {
 	p, decodedBytes, isFiltered := &decodePipeline{tasks: make([]decodeTask, 0, len(scan.Batches))}, 0, !scan.Filter.IsZero()
 	for _, batch := range scan.Batches {
-		bounds := scan.findBounds(batch)
-		if bounds.From >= bounds.End || scan.Filter.HasTopic() && !batch.MayHaveTopic(scan.Filter.Topic) {
+		if max(scan.From, batch.FirstOffset()) >= min(scan.End, batch.EndOffset()) || scan.Filter.HasTopic() && !batch.MayHaveTopic(scan.Filter.Topic) {
 			continue
 		}
 		shared := scan.Decodings[batch.Index()]
-		// Summaries parse the whole batch, which a few candidates do not justify.
-		needsSummaries := isFiltered && (scan.Candidates == nil || int(bounds.End-bounds.From) == batch.EventCount())
-		p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}, bounds: bounds, shared: shared, needsSummaries: needsSummaries})
+		p.tasks = append(p.tasks, decodeTask{batch: decodedBatch{Batch: batch}, shared: shared, needsSummaries: isFiltered})
 		if batch.Codec() != CodecNone && (shared == nil || !shared.isClaimed.Load()) {
 			decodedBytes += batch.getPayloadBytes()
 		}
@@ -80,8 +77,7 @@ func (p *decodePipeline) stopDecoders() {
 
 // decodeTask is the decompression of one batch. batch.payloads and err are valid once isDone is set.
 type decodeTask struct {
-	batch  decodedBatch
-	bounds OffsetSpan
+	batch decodedBatch
 	// shared may be nil.
 	shared         *SharedDecoding
 	needsSummaries bool

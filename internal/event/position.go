@@ -11,9 +11,6 @@ import (
 // Offset numbers events from 0, without gaps.
 type Offset uint64
 
-// OffsetSpan is the events with offsets in [From, End).
-type OffsetSpan struct{ From, End Offset }
-
 // Index numbers batches from 1, without gaps. Index 0 denotes the empty log.
 type Index uint64
 

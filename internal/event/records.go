@@ -3,7 +3,6 @@ package event
 import (
 	"fmt"
 	"iter"
-	"sort"
 
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -36,24 +35,8 @@ type Scan struct {
 	Batches   []Batch
 	From, End Offset
 	Filter    Filter
-	// Candidates, unless nil, ascend and contain every match, so that other appends need no parsing.
-	Candidates []OffsetSpan
 	// Decodings may name batches that are decoded only if no other reader has done that.
 	Decodings map[Index]*SharedDecoding
-}
-
-// findBounds returns the offsets of batch that may match. From is not below End if there are none.
-func (s *Scan) findBounds(batch Batch) OffsetSpan {
-	bounds := OffsetSpan{From: max(s.From, batch.FirstOffset()), End: min(s.End, batch.EndOffset())}
-	if s.Candidates == nil {
-		return bounds
-	}
-	first := sort.Search(len(s.Candidates), func(i int) bool { return s.Candidates[i].End > bounds.From })
-	end := sort.Search(len(s.Candidates), func(i int) bool { return s.Candidates[i].From >= bounds.End })
-	if first >= end {
-		return OffsetSpan{}
-	}
-	return OffsetSpan{From: max(bounds.From, s.Candidates[first].From), End: min(bounds.End, s.Candidates[end-1].End)}
 }
 
 // IterateViews is IterateRecords that yields the same RecordView with new content each time.
@@ -67,7 +50,7 @@ func (s Scan) IterateViews() iter.Seq2[*RecordView, error] {
 				yield(nil, err)
 				return
 			}
-			if bounds := pipeline.tasks[i].bounds; !matcher.yieldMatches(current, view, bounds.From, bounds.End, yield) {
+			if !matcher.yieldMatches(current, view, s.From, s.End, yield) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/problem"
@@ -17,7 +18,7 @@ const remainderTimeout = 100 * time.Millisecond
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
 // member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
 func needsEndConfirmation(query url.Values, request service.ReadRequest, page service.Page) bool {
-	if page.IsLeaderRead || page.IsUntilReached || query.Has("consistency") || query.Has("min_end_offset") {
+	if page.IsLeaderRead || page.IsUntilReached || hasLagBound(query) {
 		return false
 	}
 	// The Reader itself confirms a page that covers no offset.
@@ -25,11 +26,32 @@ func needsEndConfirmation(query url.Values, request service.ReadRequest, page se
 	return offsetCount > 0 && page.NextOffset >= page.EndOffset && (offsetCount < request.Limit || !request.Filter.IsZero())
 }
 
+func hasLagBound(query url.Values) bool {
+	return query.Has("consistency") || query.Has("min_end_offset")
+}
+
+// endConfirmer returns an empty page with the end of the leader's log, as of a time after the request began.
+type endConfirmer func() (service.Page, error)
+
+// newEndConfirmer asks the leader at once for a read by key, which almost always reaches the end of
+// the log. The confirmed batches then arrive during the lookup.
+func (h *handler) newEndConfirmer(ctx context.Context, query url.Values, request service.ReadRequest) endConfirmer {
+	confirmEnd := sync.OnceValues(func() (service.Page, error) {
+		ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
+		defer cancel()
+		return h.backend.Read(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1, Consistency: service.ConsistencyLeader})
+	})
+	if request.Filter.Key != nil && request.Wait == 0 && !hasLagBound(query) {
+		go func() { _, _ = confirmEnd() }() // A later call gets the result.
+	}
+	return confirmEnd
+}
+
 // confirmPageEnd returns page if the leader's log ends with it, and otherwise repeats request up to the leader's end.
-func (h *handler) confirmPageEnd(ctx context.Context, pages *readbudget.Reader, request service.ReadRequest, page service.Page) (service.Page, error) {
+func (h *handler) confirmPageEnd(ctx context.Context, pages *readbudget.Reader, request service.ReadRequest, page service.Page, confirmEnd endConfirmer) (service.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
 	defer cancel()
-	confirmed, err := h.backend.Read(ctx, service.ReadRequest{From: math.MaxInt64, Limit: 1, Consistency: service.ConsistencyLeader})
+	confirmed, err := confirmEnd()
 	if err != nil {
 		return service.Page{}, problem.Errorf(problem.Lagging, "%s; consistency=follower accepts a page that may lag", problem.Convert(err, problem.Lagging).Detail)
 	}

@@ -34,9 +34,10 @@ func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, respon
 		defer extendWriteDeadline(response)
 	}
 	defer context.AfterFunc(interruption, cancel)()
+	confirmEnd := h.newEndConfirmer(ctx, query, request)
 	page, err := pages.Read(ctx, request)
 	if err == nil && needsEndConfirmation(query, request, page) {
-		page, err = h.confirmPageEnd(ctx, pages, request, page)
+		page, err = h.confirmPageEnd(ctx, pages, request, page, confirmEnd)
 	}
 	if err != nil && h.serving.Err() != nil {
 		err = errReadInterrupted

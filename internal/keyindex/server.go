@@ -26,6 +26,11 @@ func (x *Index) serveLookup(ctx context.Context, payload []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	// The search is first, because the anchor is often still on its way to this follower.
+	found := x.searchParts(ctx, request.query)
+	if found.end == request.start.offset {
+		return nil, errMissing
+	}
 	waiting, cancel := context.WithTimeout(ctx, anchorTimeout)
 	defer cancel()
 	tip, err := x.log.AwaitTip(waiting, request.anchor.Index)
@@ -34,10 +39,6 @@ func (x *Index) serveLookup(ctx context.Context, payload []byte) ([]byte, error)
 	}
 	if err != nil {
 		return nil, err
-	}
-	found := x.searchParts(ctx, request.query)
-	if found.end == request.start.offset {
-		return nil, errMissing
 	}
 	return found.encode(), nil
 }

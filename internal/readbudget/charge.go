@@ -47,6 +47,10 @@ func (c *charge) addStoredBatches(batches []event.Batch) {
 
 // addDecodings identifies a batch by its index and chained checksum, because all its copies have the same decoding.
 func (c *charge) addDecodings(page *service.Page) {
+	if page.KeyEvents != nil {
+		c.privateBytes += cap(page.KeyEvents.Encoded)
+		return
+	}
 	retention, minBytes := budget.RetentionReplay, minSharedDecodingBytes
 	if page.From+maxLiveLagEvents >= page.EndOffset {
 		retention, minBytes = budget.RetentionLive, minLiveDecodingBytes

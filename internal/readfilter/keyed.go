@@ -2,6 +2,7 @@ package readfilter
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/event"
@@ -16,6 +17,8 @@ type keyedReader struct {
 	// candidates is the result of the last search, and is valid from the offset searchedFrom.
 	candidates   service.Candidates
 	searchedFrom event.Offset
+	// isIndexed is false while candidates is a range to scan.
+	isIndexed bool
 	// mergedGapEvents and parallelSpanCount follow the size of the last page's batches, so that a
 	// large batch is read once, and few reads exceed maxKeyedPageBytes.
 	mergedGapEvents   event.Offset
@@ -59,9 +62,9 @@ func (r *keyedReader) updateCandidates(ctx context.Context, remaining service.Of
 	if remaining.From < r.searchedFrom || remaining.From >= r.candidates.End {
 		scanEnd := min(remaining.From+event.Offset(max(limit, minIndexedEvents)), remaining.End)
 		r.candidates = service.Candidates{Spans: []service.OffsetSpan{{From: remaining.From, End: scanEnd}}, End: scanEnd}
-		if remaining.End-remaining.From >= minIndexedEvents {
+		if r.isIndexed = false; remaining.End-remaining.From >= minIndexedEvents {
 			if found, err := r.index.FindCandidates(ctx, r.key, remaining.From, min(limit, maxCandidateSpans)); err == nil && found.End > remaining.From {
-				r.candidates = found
+				r.candidates, r.isIndexed = found, true
 			}
 		}
 	}
@@ -97,15 +100,20 @@ func (r *keyedReader) selectSpans(searched service.OffsetSpan, limit int) (spans
 // readSpans sets page.Batches, and lowers page.NextOffset to the first candidate that they lack.
 func (r *keyedReader) readSpans(ctx context.Context, page *service.Page, spans []service.OffsetSpan) error {
 	parts, failures := make([]service.Page, len(spans)), make([]error, len(spans))
+	isSparse := r.isIndexed && !slices.ContainsFunc(spans, func(span service.OffsetSpan) bool { return span.End-span.From > 2*r.mergedGapEvents })
 	var reads sync.WaitGroup
 	for i, span := range spans {
 		reads.Go(func() {
 			request := service.ReadRequest{From: span.From, Limit: int(span.End - span.From), Consistency: service.ConsistencyFollower, MinEndOffset: span.End}
-			parts[i], failures[i] = r.log.Read(ctx, request)
+			if parts[i], failures[i] = r.log.Read(ctx, request); failures[i] == nil && isSparse {
+				parts[i].KeyEvents, failures[i] = selectKeyEvents(parts[i], r.key)
+			}
 		})
 	}
 	reads.Wait()
-	page.Batches, page.Candidates = nil, spans
+	if page.Batches = nil; isSparse {
+		page.KeyEvents = new(event.Selection)
+	}
 	byteCount := 0
 	for i, part := range parts {
 		if i == 0 && failures[i] != nil {
@@ -120,6 +128,9 @@ func (r *keyedReader) readSpans(ctx context.Context, page *service.Page, spans [
 				page.Batches, byteCount = append(page.Batches, batch), byteCount+batch.UncompressedLength()
 				r.mergedGapEvents = event.Offset(max(batch.EventCount(), minMergedGapEvents))
 			}
+		}
+		if isSparse {
+			page.KeyEvents.Encoded = append(page.KeyEvents.Encoded, part.KeyEvents.Encoded...)
 		}
 		r.parallelSpanCount = min(max(maxKeyedPageBytes*(i+1)/max(byteCount, 1), 1), maxParallelSpans)
 		if part.NextOffset < spans[i].End {

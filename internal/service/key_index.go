@@ -6,8 +6,8 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// OffsetSpan is a range of offsets.
-type OffsetSpan = event.OffsetSpan
+// OffsetSpan is the events with offsets in [From, End).
+type OffsetSpan struct{ From, End event.Offset }
 
 // Candidates locates the events of one key. They may include events with other keys.
 type Candidates struct {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"iter"
+	"math"
 
 	"github.com/quorlog/quorlog/internal/event"
 )
@@ -14,8 +15,8 @@ type Page struct {
 	// Batches are consecutive and cover the page. They may hold other events too. Below a filter
 	// by key, those without that key may be omitted.
 	Batches []event.Batch
-	// Candidates, unless nil, is as in event.Scan for that filter.
-	Candidates []OffsetSpan
+	// KeyEvents, unless nil, has all events of the page with that key, so that Batches need no decoding.
+	KeyEvents *event.Selection
 	// Selection replaces Batches in a filtered page, and is otherwise nil.
 	Selection  *event.Selection
 	From       event.Offset
@@ -81,14 +82,28 @@ func (p Page) IterateViews() iter.Seq2[*event.RecordView, error] {
 
 // IterateMatches is IterateViews for the events that match filter. The page must not have a Selection.
 func (p Page) IterateMatches(filter event.Filter) iter.Seq2[*event.RecordView, error] {
+	if p.KeyEvents != nil {
+		return p.iterateKeyEvents(filter)
+	}
 	return func(yield func(*event.RecordView, error) bool) {
 		for remaining := p.Batches; len(remaining) > 0; {
 			group := event.LimitUncompressedBytes(remaining, decodeBytes)
 			remaining = remaining[len(group):]
-			for view, err := range (event.Scan{Batches: group, From: p.From, End: p.NextOffset, Filter: filter, Candidates: p.Candidates, Decodings: p.Decodings}).IterateViews() {
+			for view, err := range (event.Scan{Batches: group, From: p.From, End: p.NextOffset, Filter: filter, Decodings: p.Decodings}).IterateViews() {
 				if !yield(view, err) || err != nil {
 					return
 				}
+			}
+		}
+	}
+}
+
+func (p Page) iterateKeyEvents(filter event.Filter) iter.Seq2[*event.RecordView, error] {
+	return func(yield func(*event.RecordView, error) bool) {
+		for view, err := range p.KeyEvents.IterateViews(0, math.MaxUint64) {
+			isSkipped := err == nil && (view.Offset < p.From || view.Offset >= p.NextOffset || !filter.Matches(view))
+			if !isSkipped && !yield(view, err) || err != nil {
+				return
 			}
 		}
 	}
