@@ -39,6 +39,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [segment-format](segment-format.md): Torn writes, damage and start-up time
 - [disk-writes](disk-writes.md): Direct or buffered writes
+- [topics-and-writers](topics-and-writers.md): New fields in batches that released clients still read, and who creates a topic
 - [compression](compression.md): The codec of batches
 - [request-id-index](request-id-index.md): The first design of the request ID index
 - [index-at-scale](index-at-scale.md): That index at a billion IDs and beyond

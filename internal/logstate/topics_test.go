@@ -55,7 +55,7 @@ func TestEventsLeavePartOfTheTopicQuotaToAdmins(t *testing.T) {
 	if count := len(m.List(TopicPrefix)); count != event.MaxAutomaticTopics {
 		t.Errorf("%d topics exist, expected %d", count, event.MaxAutomaticTopics)
 	}
-	m.commitRecords(nil, m.newTopicCreation("late", 3))
+	m.commitRecords(nil, m.newTopicCreation("late", event.MaxPartitionCount))
 }
 
 func TestGatewayMayCreateButNotChangeATopic(t *testing.T) {
