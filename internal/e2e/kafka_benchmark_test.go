@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/loadgen"
 )
 
@@ -45,14 +47,35 @@ func newNativeSender(c kafkaCluster, index int) sendFunc {
 	}
 }
 
-func configureFranzSender(options ...kgo.Opt) func(kafkaCluster, int) sendFunc {
+// newKeyedRecord spreads records over the partitions of kafkaTopic.
+func newKeyedRecord(data []byte) *kgo.Record {
+	return &kgo.Record{Topic: kafkaTopic, Key: strconv.AppendUint(nil, xxh3.Hash(data), 36), Value: data}
+}
+
+func newRecordWithRequestID(data []byte) *kgo.Record {
+	record := newKeyedRecord(data)
+	record.Headers = []kgo.RecordHeader{{Key: kafkarecord.RequestIDHeader, Value: record.Key}}
+	return record
+}
+
+func (c kafkaCluster) startSenders(newSender func(kafkaCluster, int) sendFunc) (senders []sendFunc) {
+	const producerCount = 8
+	for index := range producerCount {
+		senders = append(senders, newSender(c, index))
+	}
+	return senders
+}
+
+func configureFranzSender(newRecord func(data []byte) *kgo.Record, options ...kgo.Opt) func(kafkaCluster, int) sendFunc {
 	return func(c kafkaCluster, index int) sendFunc {
 		producer, ctx := c.newFranzClient(append(options, kgo.ClientID(fmt.Sprint("producer-", index)))...), c.t.Context()
 		return func(data []byte, done func(client.Offset, error)) {
-			producer.Produce(ctx, kgo.SliceRecord(data), func(record *kgo.Record, err error) { done(client.Offset(record.Offset), err) })
+			producer.Produce(ctx, newRecord(data), func(record *kgo.Record, err error) { done(client.Offset(record.Offset), err) })
 		}
 	}
 }
+
+const unlimitedRate = 1e9
 
 // sendAtRate returns each event's offset, and its latency from the time at which it was due.
 func sendAtRate(b *testing.B, senders []sendFunc, events [][]byte, rate int) ([]client.Offset, []time.Duration) {
@@ -97,18 +120,20 @@ func (c kafkaCluster) requireEventsAt(offsets []client.Offset, events [][]byte) 
 
 // BenchmarkKafkaProduce has eight ordered producers send 70,000 events/s for 5 s through two gateways.
 func BenchmarkKafkaProduce(b *testing.B) {
-	const rate, producerCount = 70_000, 8
+	const rate = 70_000
 	cluster, events := connectToKafka(startCluster(b)), generateMixedEvents(5*rate)
 	for _, variant := range []struct {
 		name      string
 		newSender func(kafkaCluster, int) sendFunc
-	}{{"native", newNativeSender}, {"franz-no-linger", configureFranzSender(kgo.ProducerLinger(0))}, {"franz-defaults", configureFranzSender()}} {
+	}{
+		{"native", newNativeSender},
+		{"franz-no-linger", configureFranzSender(kgo.SliceRecord, kgo.ProducerLinger(0))},
+		{"franz-partitions", configureFranzSender(newKeyedRecord, kgo.ProducerLinger(0))},
+		{"franz-defaults", configureFranzSender(kgo.SliceRecord)},
+	} {
 		b.Run(variant.name, func(b *testing.B) {
 			cluster.t = b
-			senders := make([]sendFunc, producerCount)
-			for index := range senders {
-				senders[index] = variant.newSender(cluster, index)
-			}
+			senders := cluster.startSenders(variant.newSender)
 			sendAtRate(b, senders, events[:rate/4], rate)
 			var allLatencies []time.Duration
 			for b.Loop() {
@@ -126,11 +151,29 @@ func BenchmarkKafkaProduce(b *testing.B) {
 	}
 }
 
+// BenchmarkKafkaRequestIDs sends 70,000 records/s with their own request IDs for 5 s, and then all again without a limit.
+func BenchmarkKafkaRequestIDs(b *testing.B) {
+	const rate = 70_000
+	for b.Loop() {
+		cluster, events := connectToKafka(startCluster(b)), generateMixedEvents(6*rate)
+		senders := cluster.startSenders(configureFranzSender(newRecordWithRequestID, kgo.ProducerLinger(0)))
+		sendAtRate(b, senders, events[:rate], rate)
+		_, latencies := sendAtRate(b, senders, events[rate:], rate)
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+		start := time.Now()
+		sendAtRate(b, senders, events, unlimitedRate)
+		b.ReportMetric(float64(len(events))/time.Since(start).Seconds(), "resends/s")
+		if endOffset := cluster.appendGap(0); int(endOffset) != len(events) {
+			b.Fatalf("the log has %d events, expected %d", endOffset, len(events))
+		}
+	}
+}
+
 // BenchmarkKafkaReplay has one franz-go consumer with default settings read and check 1 GB of event data.
 func BenchmarkKafkaReplay(b *testing.B) {
-	const unlimitedRate = 1e9
 	cluster, events, byteCount := connectToKafka(startCluster(b)), slices.Repeat(generateMixedEvents(200_000), 10), 0
-	sendAtRate(b, []sendFunc{configureFranzSender()(cluster, 0)}, events, unlimitedRate)
+	sendAtRate(b, []sendFunc{configureFranzSender(kgo.SliceRecord)(cluster, 0)}, events, unlimitedRate)
 	for _, data := range events {
 		byteCount += len(data)
 	}

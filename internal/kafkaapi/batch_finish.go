@@ -33,49 +33,61 @@ func (e *conflictError) Error() string {
 
 func (*conflictError) Unwrap() error { return kerr.InvalidRecord }
 
-// finishBatch returns the batch's base offset. The responder calls it in the order of the batches.
-func (s *server) finishBatch(ctx context.Context, pending *pendingBatch) (int64, error) {
-	if pending.err != nil {
-		return 0, pending.err
+// awaitBatches fills in each batch's err, or else its receipts and resends. The responder calls it in the order of the
+// requests. The resends of all partitions are compared together, because their originals are interleaved in the log.
+func (s *server) awaitBatches(ctx context.Context, batches []*pendingBatch) {
+	var resends []*resend
+	for _, pending := range batches {
+		if pending.err == nil {
+			pending.err = s.awaitBatch(ctx, pending)
+		}
+		resends = append(resends, pending.resends...)
 	}
+	err := s.compareResends(ctx, resends)
+	for _, pending := range batches {
+		if pending.resends != nil {
+			pending.err = err
+		}
+	}
+}
+
+func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 	// The leader may hold this batch until its deadline, and producers retry only once all their batches are answered.
 	if pending.run.chainError != nil {
-		return 0, pending.run.chainError
+		return pending.run.chainError
 	}
 	refusal := <-pending.outcome
 	if refusal == nil {
 		pending.run.settledCount.Add(uint64(len(pending.appends)))
-		return s.combineReceipts(ctx, pending)
+		for i, receipt := range pending.receipts {
+			if receipt.Count == 0 {
+				pending.resends = append(pending.resends, &resend{request: pending.appends[i]})
+			}
+		}
 	}
-	if errors.Is(refusal, problem.OutcomeUnknown) {
-		return 0, refusal
+	if refusal == nil || errors.Is(refusal, problem.OutcomeUnknown) {
+		return refusal
 	}
-	offset, err := s.resolveRefusal(ctx, pending, refusal)
+	err := s.resolveRefusal(ctx, pending, refusal)
 	// successorError may come from a later batch, which the receiver rejected before this one failed.
 	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, refusal))
 	if errors.Is(err, errSequenceReused) {
 		pending.run.recordSequenceReuse(pending.endSequence)
 	}
-	return int64(offset), err
+	return err
 }
 
-// combineReceipts takes a batch all of whose request IDs are in the log.
-func (s *server) combineReceipts(ctx context.Context, pending *pendingBatch) (baseOffset int64, err error) {
-	var resends []*resend
-	for i, receipt := range pending.receipts {
-		if receipt.Count == 0 {
-			resends = append(resends, &resend{request: pending.appends[i]})
-		}
-	}
-	if err := s.compareResends(ctx, resends); err != nil {
-		return 0, err
+// getBaseOffset returns the answer to a batch that awaitBatches has filled in.
+func (p *pendingBatch) getBaseOffset() (baseOffset int64, err error) {
+	if p.err != nil {
+		return 0, p.err
 	}
 	var conflicts conflictError
-	recordIndex := 0
-	for i, receipt := range pending.receipts {
+	recordIndex, resends := 0, p.resends
+	for i, receipt := range p.receipts {
 		if receipt.Count == 0 {
 			if !resends[0].isEqual {
-				conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, pending.appends[i].RequestID)
+				conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, p.appends[i].RequestID)
 				conflicts.records = append(conflicts.records, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: int32(recordIndex)})
 			}
 			receipt, resends = resends[0].stored, resends[1:]
@@ -85,7 +97,7 @@ func (s *server) combineReceipts(ctx context.Context, pending *pendingBatch) (ba
 		} else if int64(receipt.Offset) != baseOffset+int64(recordIndex) {
 			baseOffset = unknownBaseOffset
 		}
-		recordIndex += pending.appends[i].EventCount
+		recordIndex += p.appends[i].EventCount
 	}
 	if conflicts.records != nil {
 		return 0, new(conflicts)
@@ -93,23 +105,24 @@ func (s *server) combineReceipts(ctx context.Context, pending *pendingBatch) (ba
 	return baseOffset, nil
 }
 
-// resolveRefusal returns the offset of a refused batch that is in fact stored, or else its error for the producer.
-func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) (event.Offset, error) {
+// resolveRefusal returns nil for a refused batch that is in fact stored, or else its error for the producer.
+func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) error {
 	switch first := pending.appends[0]; {
 	case errors.Is(refusal, problem.RequestIDConflict):
 		// kafkajs stamps records each time that it encodes a request.
 		retried := &resend{request: first}
 		if err := s.compareResends(ctx, []*resend{retried}); err != nil || retried.isEqual {
-			return retried.stored.Offset, err
+			pending.receipts[0] = retried.stored
+			return err
 		}
-		return 0, errSequenceReused
+		return errSequenceReused
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.isFirstOfRun && first.After != "":
 		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
 		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
-			return 0, errPredecessorRejected
+			return errPredecessorRejected
 		}
 	}
-	return 0, refusal
+	return refusal
 }
 
 func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -25,7 +26,7 @@ type pendingBatch struct {
 	run         *producerRun
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
-	// err is why the batch was refused without an append.
+	// err is the answer to a batch that has failed. The responder may set it too.
 	err error
 
 	appends []event.Append
@@ -41,6 +42,8 @@ type pendingBatch struct {
 	// receipts has the zero value for each append of a split batch that had a request ID conflict.
 	receipts      []event.Receipt
 	answeredCount atomic.Int64
+	// resends belongs to the responder, and has an element for each of those conflicts.
+	resends []*resend
 }
 
 func (c *connection) joinRun(pending *pendingBatch, selected partition) error {
@@ -87,12 +90,43 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 		return
 	}
 	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.link.Sequence == 0
-	for i, current := range pending.appends {
-		link := run.takeLink()
-		link.SkipsConflict, current.ConnectionID = pending.isSplit, c.id
-		chain.Append(c.Backend.Appender, current, link, received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
-			pending.recordResult(i, receipt, err)
+	if !pending.isSplit {
+		chain.Append(c.Backend.Appender, pending.appends[0], run.takeLink(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+			pending.recordResult(0, receipt, err)
 		})
+	} else if err := c.startSplitAppends(ctx, pending); err != nil {
+		pending.recordFailure(err)
+	}
+}
+
+// startSplitAppends blocks while the connection's window is full. Admission would otherwise refuse the
+// last appends of a large batch, and its producer would send the whole batch again, with the same result.
+func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatch) error {
+	for i, current := range pending.appends {
+		weight := int64(min(current.Size()+appendOverheadBytes, splitWindowBytes))
+		if err := c.splitWindow.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		if err := pending.run.successorError.Load(); err != nil {
+			c.splitWindow.Release(weight)
+			return *err
+		}
+		link := pending.run.takeLink()
+		link.SkipsConflict = true
+		chain.Append(c.Backend.Appender, current, link, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+			pending.recordResult(i, receipt, err)
+			c.splitWindow.Release(weight)
+		})
+	}
+	return nil
+}
+
+// recordFailure keeps the first failure.
+func (p *pendingBatch) recordFailure(err error) {
+	p.run.recordFailure(err)
+	select {
+	case p.outcome <- err:
+	default:
 	}
 }
 
@@ -102,12 +136,7 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 		p.receipts[index] = receipt
 	case p.isSplit && errors.Is(err, problem.RequestIDConflict):
 	default:
-		err = problem.ConvertForUser(err, problem.OutcomeUnknown)
-		p.run.recordFailure(err)
-		select {
-		case p.outcome <- err:
-		default:
-		}
+		p.recordFailure(problem.ConvertForUser(err, problem.OutcomeUnknown))
 		return
 	}
 	if p.answeredCount.Add(1) == int64(len(p.receipts)) {
@@ -124,6 +153,7 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	appendBytes := 0
 	for i := range pending.appends {
 		current := &pending.appends[i]
+		current.ConnectionID = c.id
 		if err := current.Validate(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/service"
@@ -24,6 +25,8 @@ type connection struct {
 	closeMode  closeMode
 	clientHost string
 	memory     connectionMemory
+	// splitWindow counts the bytes of the unanswered appends of split batches.
+	splitWindow *semaphore.Weighted
 
 	// These fields belong to the receiver.
 	reader       *bufio.Reader
@@ -50,7 +53,7 @@ type pendingResponse struct {
 
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
-	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket)}
+	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
 	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[partition]*producerRun{}
 	serving := ctx
 	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()

@@ -29,6 +29,9 @@ const (
 	maxProduceEntries = 4096
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
+	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
+	// the default window of a client in package admission.
+	splitWindowBytes = 2 << 20
 	// maxBatchGap is the interval between two batches after which the producer's entry is read again.
 	// Otherwise a gateway that was paused would store what waited in its sockets, although the
 	// producer has since abandoned those batches and taken a new epoch.

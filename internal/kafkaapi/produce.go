@@ -75,10 +75,11 @@ func (s *server) checkProduce(body *produceRequest) error {
 }
 
 func (s *server) finishProduce(ctx context.Context, received *request, batches []*pendingBatch) (_ kmsg.Response, failure error) {
+	s.awaitBatches(ctx, batches)
 	response := kmsg.NewPtrProduceResponse()
 	for i, pending := range batches {
 		result := kmsg.NewProduceResponseTopicPartition()
-		baseOffset, err := s.finishBatch(ctx, pending)
+		baseOffset, err := pending.getBaseOffset()
 		if result.Partition, result.BaseOffset, result.LogStartOffset = pending.partition, baseOffset, 0; err == nil {
 			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
 		} else {

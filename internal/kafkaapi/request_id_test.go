@@ -1,13 +1,19 @@
 package kafkaapi
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
 )
 
@@ -71,4 +77,30 @@ func TestBatchWithRequestIDsDoesNotOvertakeItsPredecessor(t *testing.T) {
 	slow.sendBatch(testBatch{}, "a=1").expectOffset(0)
 	next.sendBatch(testBatch{sequence: 1}, "b=2").sendBatch(testBatch{sequence: 2}, "c=3").expectOffset(1)
 	next.expectOffset(2)
+}
+
+func TestLargeBatchWithRequestIDsStaysWithinTheClientWindow(t *testing.T) {
+	log, value := servicetest.NewLog(), strings.Repeat("x", 3000)
+	config, unanswered := newConfig(log), make(chan func(), splitWindowBytes/len(value))
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		select {
+		case unanswered <- func() { log.Append(request, deadline, callback) }:
+		default:
+			callback(event.Receipt{}, problem.Overloaded)
+		}
+	})
+	var records []string
+	for number := range 1300 {
+		records = append(records, fmt.Sprint(number, "=", value))
+	}
+	conn := dialNewServer(t, config).sendBatch(testBatch{}, records...)
+	go func() {
+		// This leader is slower than the gateway.
+		for notify.Sleep(t.Context(), 50*time.Millisecond) {
+			for range len(unanswered) {
+				(<-unanswered)()
+			}
+		}
+	}()
+	conn.expectOffset(0)
 }
