@@ -221,3 +221,18 @@ func BenchmarkReplayThroughFollower(b *testing.B) {
 		requireNoError(b, <-c.startTail(follower, 0, c.getTip().EndOffset))
 	}
 }
+
+func TestReadThatOmitsEventsNeedsNoHistoryAndHasTheCurrentEnd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	c.replicas[0].store.isDamaged.Store(true)
+	gateway := c.startMember(service.RoleGateway, "gateway-1")
+	for range 2 {
+		c.commitBatches(5, 1, 50)
+		c.waitUntil("the gateway reports the new end", func() bool {
+			page, err := gateway.Read(c.ctx, service.ReadRequest{Limit: 1, Consistency: service.ConsistencyFollower, OmitsEvents: true})
+			requireNoError(t, err)
+			return page.NextOffset == 0 && page.EndOffset == c.getTip().EndOffset
+		})
+	}
+}

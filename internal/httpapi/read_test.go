@@ -165,6 +165,27 @@ func TestPlainPageThatReachesTheEndOfAFollowerIsConfirmed(t *testing.T) {
 	}
 }
 
+func TestLookupOnAFollowerIncludesWhatTheLeaderHasConfirmed(t *testing.T) {
+	newLog := func(keys ...string) *servicetest.Log {
+		log := servicetest.NewLog()
+		for number, key := range keys {
+			request, err := event.NewAppend(fmt.Sprint(number), "", event.Event{Key: []byte(key)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			log.CommitBatch(request)
+		}
+		return log
+	}
+	server := startServer(t, service.Backend{Reader: staleReader{Reader: newLog("a", "b", "a"), stale: newLog("a", "b")}})
+	for key, expectedCount := range map[string]int{"a": 2, "b": 1, "c": 0} {
+		body := server.getTarget("/v1/events?key=" + key).readBody(200)
+		if strings.Count(body, `"request_id"`) != expectedCount || !strings.Contains(body, `"next_offset":3`) {
+			t.Errorf("the page of key %s is %s, expected %d events and next_offset 3", key, body, expectedCount)
+		}
+	}
+}
+
 func TestPageBeforeSinceIsMarkedOrRefused(t *testing.T) {
 	server := startServer(t, servicetest.FillLog(t, 3, 1, 1).NewBackend())
 	server.getTarget("/v1/events?since=9999-01-01T00:00:00Z").expectBody(200, `{"events":[],"next_offset":3,"end_offset":3,"repeat_since":true}`)

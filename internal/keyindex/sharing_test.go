@@ -131,10 +131,14 @@ func TestSizeLimitEvictsArchivedRunsAndLosesNoCoverage(t *testing.T) {
 func TestRestoredClusterUsesOnlyTheCommonArchivedRuns(t *testing.T) {
 	t.Parallel()
 	archive := newTestArchive(t)
-	original, follower := startIndexedCluster(t, archive)
+	original := startCluster(t, archive)
+	follower := original.startFollower("follower-1", vfs.NewMemory(), 0)
+	original.commitEvents(1, 1500)
+	original.waitUntilArchived(follower)
+	original.commitEvents(2, 900)
 	original.waitUntilArchived(follower)
 	restored := startFork(t, archive, 2400)
-	restored.waitUntilComplete(restored.startFollower("follower-1", vfs.NewMemory(), 0), 2368-1024)
+	restored.waitUntilComplete(restored.startFollower("follower-1", vfs.NewMemory(), 0), 2368-1024-256)
 }
 
 func TestDamagedArchivedRunIsRebuiltAndUploadedAgain(t *testing.T) {

@@ -79,6 +79,10 @@ func (w gaugeWriter) writeStatus(status service.Status) {
 		w.writeGauge("quorlog_archive_lag_seconds", "The age of the oldest event that is not archived.", archive.LagSeconds, nil)
 		w.writeFlag("quorlog_archive_failing", "1 while this voter cannot write or verify the archive.", archive.IsFailing)
 	}
+	if index := status.KeyIndex; index != nil {
+		w.writeGauge("quorlog_key_index_missing_events", "The number of old events that this follower's key index does not cover.", float64(index.MissingEventCount), nil)
+		w.writeGauge("quorlog_key_index_size_bytes", "The disk space of this follower's key index.", float64(index.DiskBytes), nil)
+	}
 	if status.Credentials != nil {
 		w.writeGauge("quorlog_certificate_expiry_timestamp_seconds", "When this member's certificate expires.", float64(status.Credentials.CertificateExpiresAt.Unix()), nil)
 	}
