@@ -41,7 +41,7 @@ func chargeDeliveries(ctx context.Context, config client.Config) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	deliveries := client.Filter{Headers: []client.Header{{Name: "status", Value: []byte("delivered")}}}
+	deliveries := client.Filter{Topic: "parcel-scans", Headers: []client.Header{{Name: "status", Value: []byte("delivered")}}}
 	for page, err := range cluster.TailFiltered(ctx, cursor.NextOffset, deliveries) {
 		if err != nil {
 			return err

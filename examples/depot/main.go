@@ -70,7 +70,7 @@ func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader
 		if err != nil {
 			return fmt.Errorf("scan %d: %w", scanNumber, err)
 		}
-		event := client.Event{Data: data, Key: []byte(parsed.Parcel), Headers: []client.Header{{Name: "status", Value: []byte(parsed.Status)}}}
+		event := client.Event{Topic: "parcel-scans", Data: data, Key: []byte(parsed.Parcel), Headers: []client.Header{{Name: "status", Value: []byte(parsed.Status)}}}
 		if err := producer.Append(ctx, parsed.ID, callback, event); err != nil {
 			return err
 		}

@@ -1,0 +1,768 @@
+openapi: 3.0.3
+info:
+  title: quorlog HTTP API
+  version: "1"
+  description: >-
+    A replicated, append-only event log. api.md explains retries, ordering and limits.
+    Later releases may add fields to responses.
+servers:
+  - url: http://127.0.0.1:7415
+    description: A gateway of `quorlog dev`
+security:
+  - token: []
+  - {}
+
+paths:
+  /v1/events:
+    post:
+      operationId: appendEvent
+      summary: Append one event
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: The request ID. A retry must repeat it, with the same body and parameters.
+          schema: {$ref: "#/components/schemas/RequestID"}
+        - {name: topic, in: query, schema: {$ref: "#/components/schemas/TopicName"}}
+        - {name: key, in: query, description: The key as text, schema: {type: string}}
+        - {name: header, in: query, description: NAME=VALUE, schema: {type: array, items: {type: string}}}
+        - {name: producer_time_ms, in: query, schema: {$ref: "#/components/schemas/ProducerTime"}}
+      requestBody:
+        description: The event's data, which is stored exactly. Content-Type is ignored.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "201":
+          description: This attempt stored the event.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "200":
+          description: The event was already stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: readPage
+      summary: Read a page of events
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/key_base64"
+        - $ref: "#/components/parameters/key_prefix"
+        - $ref: "#/components/parameters/header"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/consistency"
+        - $ref: "#/components/parameters/min_end_offset"
+        - $ref: "#/components/parameters/cluster_id"
+        - {name: limit, in: query, description: The most events to return, schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: A page. It can be short or, with a filter, empty before the end of the log.
+          headers:
+            Quorlog-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/appends:
+    post:
+      operationId: appendLines
+      summary: Store many appends
+      requestBody:
+        required: true
+        description: JSON Lines. The schema describes one line.
+        content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Append"}}}
+      responses:
+        "200":
+          description: JSON Lines, with a result for each line of the request. Check every result.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Problem"}]
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/events/{offset}:
+    get:
+      operationId: readEvent
+      summary: Read the data of one event
+      parameters:
+        - {name: offset, in: path, required: true, schema: {$ref: "#/components/schemas/Offset"}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/consistency"
+        - $ref: "#/components/parameters/min_end_offset"
+        - $ref: "#/components/parameters/cluster_id"
+      responses:
+        "200":
+          description: The exact bytes
+          headers:
+            Quorlog-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tail:
+    get:
+      operationId: tailEvents
+      summary: Receive events as they commit
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/key_base64"
+        - $ref: "#/components/parameters/key_prefix"
+        - $ref: "#/components/parameters/header"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/cluster_id"
+        - {name: Last-Event-ID, in: header, description: Resume after this offset. It overrides from and since., schema: {$ref: "#/components/schemas/Offset"}}
+      responses:
+        "200":
+          description: >-
+            Server-sent events. A message without a type has an Event as its data and the offset as its id.
+            The types position and end have an object with next_offset, and the type error has a Problem.
+          headers:
+            Quorlog-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/requests/{id}:
+    get:
+      operationId: findRequest
+      summary: Find the events of a request ID
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/RequestID"}}
+      responses:
+        "200":
+          description: The append has committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestLocation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/topics:
+    get:
+      operationId: listTopics
+      summary: List the topics
+      responses:
+        "200":
+          description: The topics that the token may use
+          content: {application/json: {schema: {$ref: "#/components/schemas/TopicList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/topics/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/TopicName"}}
+    get:
+      operationId: getTopic
+      summary: Describe a topic
+      responses:
+        "200":
+          description: The topic
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: createTopic
+      summary: Create a topic
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TopicCreation"}}}
+      responses:
+        "201":
+          description: The topic is new.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
+        "200":
+          description: The topic already existed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cursors:
+    get:
+      operationId: listCursors
+      summary: List cursors
+      parameters:
+        - {name: prefix, in: query, description: The start of the names, schema: {type: string}}
+      responses:
+        "200":
+          description: The cursors in the order of their names
+          content: {application/json: {schema: {$ref: "#/components/schemas/CursorList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cursors/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    get:
+      operationId: getCursor
+      summary: Read a cursor
+      responses:
+        "200":
+          description: The cursor
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cursor"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setCursor
+      summary: Create or move a cursor
+      parameters:
+        - $ref: "#/components/parameters/if_version"
+        - $ref: "#/components/parameters/cluster_id"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CursorWrite"}}}
+      responses:
+        "200":
+          description: The stored cursor
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cursor"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteCursor
+      summary: Delete a cursor
+      parameters:
+        - $ref: "#/components/parameters/if_version"
+      responses:
+        "204":
+          description: The cursor does not exist now.
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this member's status
+      responses:
+        "200":
+          description: This member's own view
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:
+    get:
+      operationId: listReplicas
+      summary: Get the status of other members
+      responses:
+        "200":
+          description: Each voter and live follower, and a sample of the gateways
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReplicaReport"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members:
+    get:
+      operationId: listMembers
+      summary: List the members
+      responses:
+        "200":
+          description: The members that this one knows
+          content: {application/json: {schema: {$ref: "#/components/schemas/MemberList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/elections:
+    get:
+      operationId: listElections
+      summary: List elections and their evidence
+      responses:
+        "200":
+          description: The elections, oldest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/ElectionReport"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Check that the process serves HTTP
+      security: []
+      responses:
+        "200":
+          description: The process is running.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the member can serve its role
+      security: []
+      responses:
+        "200":
+          description: The member is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Readiness"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200":
+          description: The Prometheus text format
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: Get a Go profile
+      parameters:
+        - {name: profile, in: path, required: true, schema: {type: string, example: heap}}
+        - {name: seconds, in: query, description: The duration of the profile, schema: {type: integer}}
+        - {name: debug, in: query, description: 1 or 2 selects text., schema: {type: integer}}
+        - {name: gc, in: query, description: 1 collects garbage before a heap profile., schema: {type: integer}}
+      responses:
+        "200":
+          description: The output of Go's net/http/pprof
+          content: {"*/*": {}}
+  /:
+    get:
+      operationId: getDashboard
+      summary: Get the dashboard
+      security: []
+      responses:
+        "200":
+          description: The dashboard's page
+          content: {text/html: {}}
+  /assets/{file}:
+    get:
+      operationId: getDashboardAsset
+      summary: Get a static file of the dashboard
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The file
+          content: {"*/*": {}}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The output of `quorlog token create`. A cluster without credentials needs none.
+
+  headers:
+    ClusterID:
+      description: Store it with your offset, and send it as cluster_id.
+      schema: {type: string}
+
+  responses:
+    Problem:
+      description: An error
+      headers:
+        Retry-After: {description: The seconds to wait after status 429 or 503, schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  parameters:
+    from:
+      name: from
+      in: query
+      description: The first offset. It is 0 if neither from nor since is set.
+      schema: {$ref: "#/components/schemas/Offset"}
+    since:
+      name: since
+      in: query
+      description: Start at the first event at or after this time, instead of at from.
+      schema: {type: string, format: date-time}
+    until:
+      name: until
+      in: query
+      description: Stop before the first event at or after this time.
+      schema: {type: string, format: date-time}
+    topic:
+      name: topic
+      in: query
+      description: Select the events of this topic.
+      schema: {$ref: "#/components/schemas/TopicName"}
+    partition:
+      name: partition
+      in: query
+      description: Select partitions, as INDEX/COUNT or INDEX,INDEX/COUNT.
+      schema: {type: string, example: 0/4}
+    key:
+      name: key
+      in: query
+      description: Select the events with exactly this key.
+      schema: {type: string}
+    key_base64:
+      name: key_base64
+      in: query
+      description: Select the events with exactly this binary key.
+      schema: {type: string}
+    key_prefix:
+      name: key_prefix
+      in: query
+      description: Select the events whose key starts with this text.
+      schema: {type: string}
+    header:
+      name: header
+      in: query
+      description: Select the events that have each header, given as NAME=VALUE or as NAME for any value.
+      schema: {type: array, maxItems: 16, items: {type: string}}
+    encoding:
+      name: encoding
+      in: query
+      description: Selects the fields that hold data, keys and header values. See the schema Event.
+      schema: {type: string, enum: [base64, text, json], default: base64}
+    wait:
+      name: wait
+      in: query
+      description: How long to wait for the first event, up to 5m.
+      schema: {type: string, example: 10s}
+    consistency:
+      name: consistency
+      in: query
+      description: A leader read includes every acknowledged append. The default is follower on followers, and leader elsewhere.
+      schema: {type: string, enum: [leader, follower]}
+    min_end_offset:
+      name: min_end_offset
+      in: query
+      description: Answer only once the member has the events before this offset.
+      schema: {$ref: "#/components/schemas/Offset"}
+    cluster_id:
+      name: cluster_id
+      in: query
+      description: The Quorlog-Cluster-Id header of an earlier response. Another cluster answers 409.
+      schema: {type: string}
+    if_version:
+      name: if_version
+      in: query
+      description: Answer 412 unless the cursor has this version. 0 means that it must not exist.
+      schema: {type: integer, format: int64, minimum: 0}
+
+  schemas:
+    Offset: {type: integer, format: int64, minimum: 0}
+    RequestID: {type: string, minLength: 1, maxLength: 255, description: At most 255 bytes of UTF-8 without control characters. It is unique in the whole log.}
+    TopicName: {type: string, pattern: "^[A-Za-z0-9._-]{1,249}$", description: The name events means the whole log.}
+    ProducerTime: {type: integer, format: int64, minimum: 0, description: The event's own time in milliseconds since the Unix epoch}
+    ProducerPartition: {type: integer, minimum: 0, maximum: 255, description: The partition that a Kafka producer chose}
+    Role: {type: string, enum: [voter, follower, gateway]}
+
+    Append:
+      type: object
+      additionalProperties: false
+      required: [request_id, events]
+      properties:
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        after: {type: string, nullable: true, description: A request ID that must precede this append in the log}
+        events: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/NewEvent"}}
+    NewEvent:
+      type: object
+      additionalProperties: false
+      description: >-
+        Give exactly one data field and at most one key field. An event with a text or JSON field must
+        name its base64 fields with the suffix _base64.
+      properties:
+        topic: {$ref: "#/components/schemas/TopicName"}
+        data_json: {nullable: true, description: Any JSON value. Its source text is stored.}
+        data_text: {type: string, nullable: true, description: Null is a tombstone.}
+        data_base64: {type: string, format: byte, nullable: true}
+        data: {type: string, format: byte, nullable: true}
+        key_text: {type: string, nullable: true}
+        key_base64: {type: string, format: byte, nullable: true}
+        key: {type: string, format: byte, nullable: true}
+        headers: {type: array, items: {$ref: "#/components/schemas/Header"}}
+        producer_time_ms: {$ref: "#/components/schemas/ProducerTime"}
+        producer_partition: {$ref: "#/components/schemas/ProducerPartition"}
+    Header:
+      type: object
+      description: It has exactly one value field.
+      required: [name]
+      properties:
+        name: {type: string}
+        value_text: {type: string, nullable: true}
+        value_base64: {type: string, format: byte, nullable: true}
+        value: {type: string, format: byte, nullable: true}
+    Event:
+      type: object
+      description: >-
+        It has exactly one data field. encoding=base64 uses data, key and value. encoding=text uses the suffix _text for
+        valid UTF-8, and otherwise _base64. encoding=json also uses data_json where that is exact. A tombstone has data null.
+      required: [offset, request_id, timestamp]
+      properties:
+        offset: {$ref: "#/components/schemas/Offset"}
+        request_id: {$ref: "#/components/schemas/RequestID"}
+        timestamp: {type: string, format: date-time}
+        topic: {$ref: "#/components/schemas/TopicName"}
+        writer: {type: string, description: The name of the token that appended the event}
+        data_json: {nullable: true, description: Any JSON value}
+        data_text: {type: string}
+        data_base64: {type: string, format: byte}
+        data: {type: string, format: byte, nullable: true}
+        key_text: {type: string}
+        key_base64: {type: string, format: byte}
+        key: {type: string, format: byte}
+        headers: {type: array, items: {$ref: "#/components/schemas/Header"}}
+        producer_time_ms: {$ref: "#/components/schemas/ProducerTime"}
+        producer_partition: {$ref: "#/components/schemas/ProducerPartition"}
+    Page:
+      type: object
+      required: [events, next_offset]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_offset: {type: integer, format: int64, description: The from of the next request}
+        end_offset: {type: integer, format: int64, description: The offset after the last committed event. Only a leader read has it.}
+        until_reached: {type: boolean, description: No more events precede until.}
+        repeat_since: {type: boolean, description: No event has reached since yet. Repeat the same request.}
+    Receipt:
+      type: object
+      required: [offset, duplicate]
+      properties:
+        offset: {$ref: "#/components/schemas/Offset"}
+        count: {type: integer, description: The number of events. Only /v1/appends returns it.}
+        duplicate: {type: boolean, description: The events were already stored.}
+    Problem:
+      type: object
+      required: [code, detail, status, title]
+      properties:
+        code:
+          type: string
+          enum: [invalid_request, unauthenticated, forbidden, not_found, history_mismatch, predecessor_missing, version_conflict,
+            too_large, request_id_conflict, overloaded, no_quorum, lagging, outcome_unknown, storage_full]
+        detail: {type: string, description: The cause and the remedy}
+        outcome: {type: string, enum: [refused, unknown], description: With unknown the append may be stored. Retry it with the same request ID.}
+        status: {type: integer}
+        title: {type: string}
+    RequestLocation:
+      type: object
+      required: [offset, count]
+      properties:
+        offset: {$ref: "#/components/schemas/Offset"}
+        count: {type: integer, format: int64}
+
+    Topic:
+      type: object
+      required: [name, partition_count, first_offset]
+      properties:
+        name: {$ref: "#/components/schemas/TopicName"}
+        partition_count: {type: integer, format: int64}
+        first_offset: {$ref: "#/components/schemas/Offset"}
+    TopicList:
+      type: object
+      required: [topics]
+      properties:
+        topics: {type: array, items: {$ref: "#/components/schemas/Topic"}}
+    TopicCreation:
+      type: object
+      additionalProperties: false
+      properties:
+        partition_count: {type: integer, minimum: 1, maximum: 256, description: The default is 12. It can never change.}
+    Cursor:
+      type: object
+      required: [name, next_offset, version]
+      properties:
+        name: {type: string}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        version: {type: integer, format: int64, description: It rises with each write.}
+        owner: {type: string, description: The token name that may change the cursor besides admins}
+        lag: {type: integer, format: int64, description: The number of events from next_offset on. Only lists have it.}
+    CursorList:
+      type: object
+      required: [cursors]
+      properties:
+        cursors: {type: array, items: {$ref: "#/components/schemas/Cursor"}}
+    CursorWrite:
+      type: object
+      additionalProperties: false
+      required: [next_offset]
+      properties:
+        name: {type: string, description: It must equal the name in the path.}
+        next_offset: {$ref: "#/components/schemas/Offset"}
+        version: {type: integer, format: int64, description: The same condition as if_version}
+        owner: {type: string, description: Only an admin may change it. An empty string removes the owner.}
+
+    Health:
+      type: object
+      required: [alive]
+      properties:
+        alive: {type: boolean}
+    Readiness:
+      type: object
+      required: [ready]
+      properties:
+        ready: {type: boolean}
+    Status:
+      type: object
+      required: [name, role, state, version, leader, term, end_offset, has_quorum, waiting_for, ready, cluster_id]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        state: {type: string, enum: [leader, replica, candidate, recovering, serving]}
+        version: {type: string}
+        uptime_ms: {type: integer, format: int64}
+        feature_level: {type: integer, format: int64}
+        max_feature_level: {type: integer, format: int64}
+        leader: {type: string, nullable: true}
+        term: {type: integer, format: int64}
+        end_offset: {$ref: "#/components/schemas/Offset"}
+        has_quorum: {type: boolean}
+        commit_stalled: {type: boolean}
+        link_congested: {type: boolean}
+        commit_blockers: {type: array, items: {$ref: "#/components/schemas/CommitBlocker"}}
+        slow_voters: {type: array, items: {$ref: "#/components/schemas/SlowVoter"}}
+        transfer_hold_down_seconds: {type: integer, format: int64}
+        waiting_for: {type: array, items: {type: string}}
+        ready: {type: boolean}
+        cluster_id: {type: string}
+        allows_unpinned_reads: {type: boolean}
+        voters: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+        warnings: {type: array, items: {type: string}}
+        accepted_attestation: {type: string}
+        commit_latency: {$ref: "#/components/schemas/LatencySummary"}
+        appends: {$ref: "#/components/schemas/AppendCounts"}
+        cursors: {type: array, items: {$ref: "#/components/schemas/Cursor"}}
+        catch_up: {$ref: "#/components/schemas/CatchUpProgress"}
+        archive: {$ref: "#/components/schemas/ArchiveStatus"}
+        key_index: {$ref: "#/components/schemas/KeyIndexStatus"}
+        credentials: {$ref: "#/components/schemas/CredentialsStatus"}
+    CommitBlocker:
+      type: object
+      required: [name, cause]
+      properties:
+        name: {type: string}
+        cause: {type: string}
+    SlowVoter:
+      type: object
+      required: [name, cause, measured, alternative, alternative_measured]
+      properties:
+        name: {type: string}
+        cause: {type: string}
+        measured: {$ref: "#/components/schemas/VoterMeasurement"}
+        alternative: {type: string}
+        alternative_measured: {$ref: "#/components/schemas/VoterMeasurement"}
+    VoterMeasurement:
+      type: object
+      required: [round_trip_ms, loss_ratio, paused_ms]
+      properties:
+        round_trip_ms: {type: number}
+        loss_ratio: {type: number}
+        paused_ms: {type: integer, format: int64}
+    Endpoint:
+      type: object
+      required: [name, address]
+      properties:
+        name: {type: string}
+        address: {type: string}
+    LatencySummary:
+      type: object
+      required: [p50_ms, p99_ms]
+      properties:
+        p50_ms: {type: number}
+        p99_ms: {type: number}
+    AppendCounts:
+      type: object
+      required: [acknowledged_by_wait_us, failed_count, pending_count]
+      properties:
+        acknowledged_by_wait_us: {type: object, additionalProperties: {type: integer, format: int64}}
+        failed_count: {type: integer, format: int64}
+        pending_count: {type: integer, format: int64}
+    CatchUpProgress:
+      type: object
+      required: [end_offset, target_end_offset, copied_bytes, bytes_from_leader, bytes_per_second, remaining_seconds]
+      properties:
+        end_offset: {$ref: "#/components/schemas/Offset"}
+        target_end_offset: {$ref: "#/components/schemas/Offset"}
+        copied_bytes: {type: integer, format: int64}
+        bytes_from_leader: {type: integer, format: int64}
+        bytes_per_second: {type: number}
+        remaining_seconds: {type: number}
+    ArchiveStatus:
+      type: object
+      required: [location, end_offset, object_count, total_bytes, uploader, lag_seconds, local_start_offset, free_bytes, failing]
+      properties:
+        location: {type: string}
+        end_offset: {$ref: "#/components/schemas/Offset"}
+        object_count: {type: integer, format: int64}
+        total_bytes: {type: integer, format: int64}
+        uploader: {type: string}
+        lag_seconds: {type: number}
+        local_start_offset: {$ref: "#/components/schemas/Offset"}
+        free_bytes: {type: integer, format: int64}
+        failing: {type: boolean}
+    KeyIndexStatus:
+      type: object
+      required: [end_offset, missing_event_count, scanned_event_count, run_count, archived_run_count, disk_bytes]
+      properties:
+        end_offset: {$ref: "#/components/schemas/Offset"}
+        missing_event_count: {type: integer, format: int64}
+        scanned_event_count: {type: integer, format: int64}
+        run_count: {type: integer, format: int64}
+        archived_run_count: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64}
+    CredentialsStatus:
+      type: object
+      required: [certificate_id, certificate_expires_at, ca_ids, gossip_key_ids, token_key_ids, revoked_token_count]
+      properties:
+        certificate_id: {type: string}
+        certificate_expires_at: {type: string, format: date-time}
+        ca_ids: {type: array, items: {type: string}}
+        gossip_key_ids: {type: array, items: {type: string}}
+        token_key_ids: {type: array, items: {type: string}}
+        revoked_token_count: {type: integer, format: int64}
+    ReplicaReport:
+      type: object
+      required: [replicas, gateways]
+      properties:
+        replicas: {type: array, items: {$ref: "#/components/schemas/StatusReply"}}
+        gateways: {type: array, items: {$ref: "#/components/schemas/StatusReply"}}
+    StatusReply:
+      type: object
+      required: [name, role, response_ms]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        response_ms: {type: integer, format: int64}
+        status: {nullable: true, allOf: [{$ref: "#/components/schemas/Status"}], description: Null if the member did not answer in time}
+    MemberList:
+      type: object
+      required: [members]
+      properties:
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Member:
+      type: object
+      required: [name, role, state, phi, address, http_url]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        state: {type: string, enum: [alive, suspect, dead, left]}
+        phi: {type: number, nullable: true}
+        address: {type: string}
+        http_url: {type: string}
+        kafka_address: {type: string}
+        accusations: {type: array, items: {$ref: "#/components/schemas/Accusation"}}
+        impairments: {type: array, items: {$ref: "#/components/schemas/Impairment"}}
+    Accusation:
+      type: object
+      required: [accuser, reason]
+      properties:
+        accuser: {type: string}
+        reason: {type: string}
+    Impairment:
+      type: object
+      required: [cause, reporter, evidence]
+      properties:
+        cause: {type: string}
+        reporter: {type: string}
+        evidence: {type: string}
+    ElectionReport:
+      type: object
+      required: [elections, unreachable_voters]
+      properties:
+        elections: {type: array, items: {$ref: "#/components/schemas/Election"}}
+        unreachable_voters: {type: array, items: {type: string}}
+    Election:
+      type: object
+      required: [time, outcome, term, explanation, events]
+      properties:
+        time: {type: string, format: date-time}
+        outcome: {type: string, enum: [elected, transferred, declined, tolerated, unresolved]}
+        term: {type: integer, format: int64}
+        leader: {type: string}
+        new_term: {type: integer, format: int64}
+        winner: {type: string}
+        commit_gap_ms: {type: number}
+        explanation: {type: array, items: {type: string}}
+        events: {type: array, items: {$ref: "#/components/schemas/ElectionEvent"}}
+    ElectionEvent:
+      type: object
+      required: [time, voter, term, kind]
+      properties:
+        time: {type: string, format: date-time}
+        voter: {type: string}
+        term: {type: integer, format: int64}
+        kind: {type: string}
+        peer: {type: string}
+        evidence: {$ref: "#/components/schemas/LeaderEvidence"}
+        slow_leader: {$ref: "#/components/schemas/SlowVoter"}
+        commit_gap_ms: {type: number}
+    LeaderEvidence:
+      type: object
+      required: [phi, silence_ms, kernel, allowance_raised]
+      properties:
+        reason: {type: string}
+        phi: {type: number}
+        silence_ms: {type: integer, format: int64}
+        kernel: {type: string}
+        allowance_raised: {type: boolean}

@@ -1,0 +1,63 @@
+// Uploads a depot's scans in order. Each scan has its own request ID, so a second run stores nothing twice.
+
+import { open } from "node:fs/promises";
+import { Cluster, createError } from "./quorlog-http.mjs";
+
+const LINES_PER_REQUEST = 1000;
+
+function parseScan(line, lineNumber) {
+  try {
+    const scan = JSON.parse(line);
+    if (!scan.id || !scan.parcel || !scan.status) throw new Error("a field is missing");
+    return scan;
+  } catch (cause) {
+    throw new Error(`line ${lineNumber} is not a JSON object with id, parcel and status`, { cause });
+  }
+}
+
+// Yields arrays with an append for each line of the file.
+async function* convertScans(backlogPath) {
+  // readLines would replace invalid UTF-8 silently.
+  const decoder = new TextDecoder("utf-8", { fatal: true });
+  let appends = [], lineNumber = 0, previousId, requestId;
+  for await (const bytes of (await open(backlogPath)).readLines({ encoding: "latin1" })) {
+    const line = decoder.decode(Buffer.from(bytes, "latin1")).trim();
+    lineNumber++;
+    if (line === "") continue;
+    const scan = parseScan(line, lineNumber);
+    if (scan.id !== requestId) [previousId, requestId] = [requestId, scan.id];
+    // A retry must repeat the same bytes, so the data is the line itself.
+    const event = { topic: "parcel-scans", key_text: scan.parcel, headers: [{ name: "status", value_text: scan.status }], data_text: line };
+    appends.push({ request_id: requestId, after: previousId, events: [event] });
+    if (appends.length === LINES_PER_REQUEST) {
+      yield appends;
+      appends = [];
+    }
+  }
+  if (appends.length > 0) yield appends;
+}
+
+// Returns a receipt for each append.
+async function sendAppends(cluster, appends) {
+  const { text } = await cluster.sendRequest("/v1/appends", appends.map((append) => JSON.stringify(append) + "\n").join(""));
+  const results = text.trim().split("\n").map((line) => JSON.parse(line));
+  // The response has status 200 even if some lines failed.
+  for (const [index, result] of results.entries()) {
+    if (result.code) throw createError(result.status, `scan ${appends[index]?.request_id}: ${result.detail}`);
+  }
+  return results;
+}
+
+async function uploadBacklog(backlogPath) {
+  const cluster = new Cluster("http://127.0.0.1:7415,http://127.0.0.1:7417");
+  let storedCount = 0, duplicateCount = 0;
+  for await (const appends of convertScans(backlogPath)) {
+    const receipts = await cluster.callWithRetries(() => sendAppends(cluster, appends));
+    storedCount += receipts.length;
+    duplicateCount += receipts.filter((receipt) => receipt.duplicate).length;
+  }
+  console.log(`${storedCount - duplicateCount} new, ${duplicateCount} already stored`);
+}
+
+if (process.argv.length !== 3) throw new Error("usage: node examples/node/depot.mjs examples/depot/backlog.jsonl");
+await uploadBacklog(process.argv[2]);

@@ -1,0 +1,53 @@
+// Requests to quorlog's HTTP API, with retries through several members.
+//
+// QUORLOG_URLS lists the members' HTTP URLs, separated by commas. A secure cluster also needs
+// QUORLOG_TOKEN, and NODE_EXTRA_CA_CERTS with the path of ca.pem.
+
+import { setTimeout } from "node:timers/promises";
+
+const RETRYABLE_STATUS_CODES = [429, 502, 503, 504, 507];
+const REQUEST_TIMEOUT_MS = 30_000;
+const RETRY_DELAY_MS = 1000;
+
+// The same request may succeed later, or through another member.
+class RetryableError extends Error {}
+
+export function createError(statusCode, detail) {
+  const ErrorClass = RETRYABLE_STATUS_CODES.includes(statusCode) ? RetryableError : Error;
+  return new ErrorClass(`status ${statusCode}: ${detail}`);
+}
+
+export class Cluster {
+  constructor(defaultUrls) {
+    this.urls = (process.env.QUORLOG_URLS ?? defaultUrls).split(",");
+    this.headers = process.env.QUORLOG_TOKEN ? { Authorization: `Bearer ${process.env.QUORLOG_TOKEN}` } : {};
+  }
+
+  // Makes one attempt, which is a POST if body is set.
+  async sendRequest(path, body, headers) {
+    let response, text;
+    try {
+      const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+      response = await fetch(this.urls[0] + path, { method: body ? "POST" : "GET", headers: { ...this.headers, ...headers }, body, signal });
+      text = await response.text();
+    } catch (error) {
+      throw new RetryableError((error.cause ?? error).message);
+    }
+    if (!response.ok) throw createError(response.status, text.trim());
+    return { headers: response.headers, text };
+  }
+
+  // Calls attempt until it throws no RetryableError, each time through the next member.
+  async callWithRetries(attempt) {
+    for (;;) {
+      try {
+        return await attempt();
+      } catch (error) {
+        if (!(error instanceof RetryableError)) throw error;
+        console.error(`${this.urls[0]}: ${error.message}; retrying`);
+        this.urls.push(this.urls.shift());
+        await setTimeout(RETRY_DELAY_MS);
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+"""Upload a depot's scans in order. Each scan has its own request ID, so a second run stores nothing twice.
+
+Usage: python3 examples/python/depot.py examples/depot/backlog.jsonl
+"""
+
+import itertools
+import json
+import sys
+
+from quorlog_http import Cluster, PermanentError, create_error
+
+LINES_PER_REQUEST = 1000
+
+
+def convert_scans(backlog):
+    """Yield an append for each line of backlog."""
+    previous_id = request_id = None
+    for line_number, line in enumerate(backlog, 1):
+        if line.isspace():
+            continue
+        try:
+            scan = json.loads(line)
+            if scan["id"] != request_id:
+                previous_id, request_id = request_id, scan["id"]
+            # A retry must repeat the same bytes, so the data is the line itself.
+            event = {
+                "topic": "parcel-scans",
+                "key_text": scan["parcel"],
+                "headers": [{"name": "status", "value_text": scan["status"]}],
+                "data_text": line.strip(),
+            }
+        except (ValueError, KeyError, TypeError) as error:
+            raise PermanentError(f"line {line_number} is not a JSON object with id, parcel and status") from error
+        yield {"request_id": request_id, "after": previous_id, "events": [event]}
+
+
+def send_appends(cluster, appends):
+    """Return a receipt for each append."""
+    body = "".join(json.dumps(append) + "\n" for append in appends).encode()
+    _, response_body = cluster.send_request("/v1/appends", body)
+    results = [json.loads(line) for line in response_body.splitlines()]
+    # The response has status 200 even if some lines failed.
+    for append, result in zip(appends, results):
+        if "code" in result:
+            raise create_error(result["status"], f"scan {append['request_id']}: {result['detail']}")
+    return results
+
+
+def upload_backlog(backlog_path):
+    cluster = Cluster("http://127.0.0.1:7415,http://127.0.0.1:7417")
+    stored_count = duplicate_count = 0
+    with open(backlog_path, encoding="utf-8-sig") as backlog:
+        remaining_appends = convert_scans(backlog)
+        while appends := list(itertools.islice(remaining_appends, LINES_PER_REQUEST)):
+            receipts = cluster.call_with_retries(send_appends, cluster, appends)
+            stored_count += len(receipts)
+            duplicate_count += sum(receipt["duplicate"] for receipt in receipts)
+    print(f"{stored_count - duplicate_count} new, {duplicate_count} already stored")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    try:
+        upload_backlog(sys.argv[1])
+    except PermanentError as error:
+        sys.exit(str(error))

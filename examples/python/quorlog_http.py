@@ -1,0 +1,59 @@
+"""Requests to quorlog's HTTP API, with retries through several members.
+
+QUORLOG_URLS lists the members' HTTP URLs, separated by commas. A secure cluster also needs
+QUORLOG_TOKEN, and SSL_CERT_FILE with the path of ca.pem.
+"""
+
+import collections
+import http.client
+import os
+import sys
+import time
+import urllib.error
+import urllib.request
+
+RETRYABLE_STATUS_CODES = {429, 502, 503, 504, 507}
+REQUEST_TIMEOUT_SECONDS = 30
+RETRY_DELAY_SECONDS = 1
+
+
+class RetryableError(Exception):
+    """The same request may succeed later, or through another member."""
+
+
+class PermanentError(Exception):
+    """The request or the token must be corrected."""
+
+
+def create_error(status_code, detail):
+    error_class = RetryableError if status_code in RETRYABLE_STATUS_CODES else PermanentError
+    return error_class(f"status {status_code}: {detail}")
+
+
+class Cluster:
+    def __init__(self, default_urls):
+        self.urls = collections.deque(os.environ.get("QUORLOG_URLS", default_urls).split(","))
+        token = os.environ.get("QUORLOG_TOKEN")
+        self.headers = {"Authorization": f"Bearer {token}"} if token else {}
+
+    def send_request(self, path, body=None):
+        """Make one attempt, which is a POST if body is set. Return the response's headers and body."""
+        request = urllib.request.Request(self.urls[0] + path, body, self.headers)
+        try:
+            try:
+                with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                    return response.headers, response.read()
+            except urllib.error.HTTPError as error:
+                raise create_error(error.code, error.read().decode(errors="replace").strip()) from error
+        except (OSError, http.client.HTTPException) as error:
+            raise RetryableError(str(error)) from error
+
+    def call_with_retries(self, function, *arguments):
+        """Call function until it raises no RetryableError, each time through the next member."""
+        while True:
+            try:
+                return function(*arguments)
+            except RetryableError as error:
+                print(f"{self.urls[0]}: {error}; retrying", file=sys.stderr)
+                self.urls.rotate(-1)
+                time.sleep(RETRY_DELAY_SECONDS)
