@@ -46,8 +46,8 @@ const (
 	actionClose
 )
 
-// moveAllowance limits the comparisons of a session and of those that replace it.
-type moveAllowance struct {
+// comparisonLimits limits the comparisons of a session and of those that replace it.
+type comparisonLimits struct {
 	budget phi.HedgeBudget
 	// slowComparisonAt is the earliest time of a comparison for slowRoundTrip, and reportComparisonAt for isReportedSlow.
 	slowComparisonAt, reportComparisonAt clock.Instant
@@ -64,7 +64,7 @@ type liveness struct {
 	hasBeenFast     bool
 	// isReportedSlow is true if the reply to the last ping said that the gateway's path to the leader is slow.
 	isReportedSlow bool
-	allowance      moveAllowance
+	limits         comparisonLimits
 
 	// silentSince is the last evidence of the server, or the start of the calls if that is later.
 	silentSince clock.Instant
@@ -104,7 +104,7 @@ func (l *liveness) recordPingReply(now clock.Instant, isQueued bool) {
 	if !isQueued {
 		l.recordRoundTrip(now.Sub(l.pingedAt))
 	}
-	l.allowance.budget.RecordRequest()
+	l.limits.budget.RecordRequest()
 	l.silentSince, l.isPingOutstanding = now, false
 }
 
@@ -118,14 +118,14 @@ func (l *liveness) recordRoundTrip(roundTrip time.Duration) {
 
 // takeSlowComparison reports whether to compare a server that answers, but always slowly or with isReportedSlow.
 func (l *liveness) takeSlowComparison(now clock.Instant) bool {
-	if l.isReportedSlow && now >= l.allowance.reportComparisonAt {
-		l.allowance.reportComparisonAt = now.Add(reportComparisonInterval)
+	if l.isReportedSlow && now >= l.limits.reportComparisonAt {
+		l.limits.reportComparisonAt = now.Add(reportComparisonInterval)
 		return true
 	}
-	if l.slowSampleCount < minSlowSampleCount || l.hasBeenFast && l.slowSampleCount < minSlowedSampleCount || now < l.allowance.slowComparisonAt {
+	if l.slowSampleCount < minSlowSampleCount || l.hasBeenFast && l.slowSampleCount < minSlowedSampleCount || now < l.limits.slowComparisonAt {
 		return false
 	}
-	l.allowance.slowComparisonAt = now.Add(comparisonInterval)
+	l.limits.slowComparisonAt = now.Add(comparisonInterval)
 	return true
 }
 
@@ -133,7 +133,7 @@ func (l *liveness) recordReply(now clock.Instant) {
 	if !l.hasPingedSinceReply {
 		l.pingDelay = max(l.pingDelay/2, l.pingDelays.Min)
 	}
-	l.allowance.budget.RecordRequest()
+	l.limits.budget.RecordRequest()
 	l.silentSince, l.hasPingedSinceReply = now, false
 }
 
@@ -182,7 +182,7 @@ func (l *liveness) takeAction(now clock.Instant, canCompare bool) livenessAction
 			l.pingDelay, l.hasPingedSinceReply = l.pingDelays.GetDelay(l.pingDelay), true
 		}
 		return actionPing
-	case canCompare && silence >= 2*l.comparedSilence && l.allowance.budget.TryHedge(&l.roundTrips, silence-mean):
+	case canCompare && silence >= 2*l.comparedSilence && l.limits.budget.TryHedge(&l.roundTrips, silence-mean):
 		l.comparedSilence, l.comparedAt = silence, now
 		return actionCompare
 	}

@@ -104,7 +104,7 @@ func TestTimeoutRisesWithJitterAndFallsAfterIt(t *testing.T) {
 	s := newSimulatedSession(newRoundTrips(2*time.Millisecond, 0))
 	s.getRoundTrip = newRoundTrips(2*time.Millisecond, 140*time.Millisecond)
 	s.runCalls(100, 100*time.Millisecond, 15*time.Millisecond)
-	s.comparisonCount, s.allowance = 0, moveAllowance{}
+	s.comparisonCount, s.limits = 0, comparisonLimits{}
 	if s.runCalls(2000, 100*time.Millisecond, 15*time.Millisecond); s.comparisonCount != 0 {
 		t.Errorf("jitter of 140ms caused %d comparisons with a timeout of %s, expected none", s.comparisonCount, s.getPingTimeout())
 	}

@@ -65,8 +65,8 @@ func (p *sessionPool) compareServers(suspect *session, preferredRole Role) {
 		other.close()
 		return
 	}
-	allowance := suspect.getLiveness().allowance
-	other.updateLiveness(func(l *liveness) { l.allowance = allowance })
+	limits := suspect.getLiveness().limits
+	other.updateLiveness(func(l *liveness) { l.limits = limits })
 	p.watchSession(other, preferredRole)
 	p.replaceSession(suspect, other, preferredRole)
 }

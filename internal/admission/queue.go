@@ -90,7 +90,7 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 	if reply.IsNewlyStored {
 		// The latency of an append that was sent before the end of a stall measures neither the path nor a rate.
 		previousLimitBytes, hasSpannedStall := q.window.limitBytes, e.sentAt < q.shedder.resumedAt
-		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogAllowance(now), e.loadAtSend, !reply.IsMarked && !hasSpannedStall)
+		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogDelay(now), e.loadAtSend, !reply.IsMarked && !hasSpannedStall)
 		if hasSpannedStall {
 			q.window.limitBytes = max(q.window.limitBytes, previousLimitBytes)
 		}

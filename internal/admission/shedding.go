@@ -36,14 +36,14 @@ func (s *shedder) observeReply(now, answeredQueuedAt, oldestQueuedAt clock.Insta
 		s.resumedAt = now
 	}
 	if s.lastReplyAt = now; (s.resumedAt == now || !isCongested) && now >= s.overloadedUntil {
-		s.congestionStart, s.initialWait = now, max(now.Sub(answeredQueuedAt), s.getBacklogAllowance(now))
+		s.congestionStart, s.initialWait = now, max(now.Sub(answeredQueuedAt), s.getBacklogDelay(now))
 	}
-	if now.Sub(oldestQueuedAt) >= max(maxWait, s.getBacklogAllowance(now)*3/2) {
+	if now.Sub(oldestQueuedAt) >= max(maxWait, s.getBacklogDelay(now)*3/2) {
 		s.prolongOverload(now)
 	}
 }
 
-func (s *shedder) getBacklogAllowance(now clock.Instant) time.Duration {
+func (s *shedder) getBacklogDelay(now clock.Instant) time.Duration {
 	return max(0, s.initialWait-now.Sub(s.congestionStart)/drainFactor)
 }
 

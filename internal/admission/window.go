@@ -46,16 +46,16 @@ func (w *window) isLeaderBehind(now clock.Instant) bool {
 // This is the rule of FAST TCP. The latency settles at baseLatency + targetDelay * (1 + offered / answered).
 // All members see the same latency, so all have the same share answered.
 //
-// allowance is the latency that the backlog of a stall explains. At most maxWait of it counts,
+// backlogDelay is the latency that the backlog of a stall explains. At most maxWait of it counts,
 // because appends would otherwise expire in a leader that is also overloaded.
-func (w *window) observeLatency(now clock.Instant, latency, allowance time.Duration, atSend load, mayRaiseBase bool) {
+func (w *window) observeLatency(now clock.Instant, latency, backlogDelay time.Duration, atSend load, mayRaiseBase bool) {
 	if w.lastLatency = latency; mayRaiseBase && w.inFlightBytes < congestedBytes {
 		w.baseLatency = w.minLatency.ObserveSample(now, latency, stallTimeout)
 	}
 	w.baseLatency = min(w.baseLatency, latency)
 	answeredBytes := float64(atSend.inFlightBytes)
 	offeredBytes := min(float64(w.offeredBytes-atSend.offeredBytes), maxOverloadFactor*answeredBytes)
-	w.limitBytes = int((answeredBytes*float64(max(w.baseLatency, min(allowance, maxWait))+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
+	w.limitBytes = int((answeredBytes*float64(max(w.baseLatency, min(backlogDelay, maxWait))+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
 }
 
 // isOpen reports whether an append may be sent that arrived span after the oldest one in flight,

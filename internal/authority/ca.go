@@ -15,8 +15,8 @@ import (
 
 const (
 	caValidity = 10 * DefaultValidity
-	// clockSkewAllowance lets a member whose clock is behind accept a new certificate.
-	clockSkewAllowance = 24 * time.Hour
+	// clockSkewTolerance lets a member whose clock is behind accept a new certificate.
+	clockSkewTolerance = 24 * time.Hour
 )
 
 // CA is a certificate authority, in DER.
@@ -77,7 +77,7 @@ func (a *Authority) addCA(ca *CA) error {
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 	now := time.Now()
-	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(validity), BasicConstraintsValid: true}
+	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: now.Add(-clockSkewTolerance), NotAfter: now.Add(validity), BasicConstraintsValid: true}
 }
 
 func (ca CA) signCertificate(template *x509.Certificate, publicKey *ecdsa.PublicKey) ([]byte, error) {

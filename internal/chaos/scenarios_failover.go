@@ -92,7 +92,7 @@ var failoverScenarios = []Scenario{
 }
 
 // newLeaderChangeScenario returns a scenario whose steps cause exactly one election. It continues
-// for longer than the pause allowance, so that a second election would be counted.
+// for longer than the pause timeout, so that a second election would be counted.
 func newLeaderChangeScenario(name, description string, maxGapMilliseconds Figure, steps ...step) Scenario {
 	return Scenario{
 		Name: name, Description: description, usesClients: true,

@@ -11,7 +11,7 @@ import (
 
 // predicates have PEER in place of the event's peer.
 var predicates = map[raft.NoticeKind]string{
-	raft.NoticeLeaderSilent:       "suspected PEER after the whole pause allowance",
+	raft.NoticeLeaderSilent:       "suspected PEER after the whole pause timeout",
 	raft.NoticeLeaderSuspected:    "suspected PEER",
 	raft.NoticeLeaderResigned:     "received the resignation of PEER",
 	raft.NoticePreVoteStarted:     "asked for pre-votes",
@@ -67,8 +67,8 @@ func formatEvidence(evidence *service.LeaderEvidence) string {
 	if evidence.Reason != "" {
 		text = evidence.Reason + ": " + text
 	}
-	if evidence.IsAllowanceRaised {
-		text += ", allowance raised"
+	if evidence.IsTimeoutRaised {
+		text += ", timeout raised"
 	}
 	return " (" + strings.ReplaceAll(text, "_", " ") + ")"
 }

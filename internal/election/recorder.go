@@ -109,7 +109,7 @@ func (r *Recorder) findEvidence(leader string) *service.LeaderEvidence {
 	}
 	return &service.LeaderEvidence{
 		Reason: string(evidence.Reason), Phi: evidence.Phi, SilenceMilliseconds: evidence.SilenceMilliseconds,
-		Kernel: string(evidence.Kernel), IsAllowanceRaised: evidence.IsAllowanceRaised,
+		Kernel: string(evidence.Kernel), IsTimeoutRaised: evidence.IsTimeoutRaised,
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	ReasonHostSilent Reason = "host_silent"
 	// ReasonPaused means that phi was high for a Monitor that replaces a paused leader.
 	ReasonPaused Reason = "paused"
-	// ReasonPauseExceeded means that heartbeats were missing for the whole pause allowance.
+	// ReasonPauseExceeded means that heartbeats were missing for the whole pause timeout.
 	ReasonPauseExceeded Reason = "pause_exceeded"
 )
 
@@ -45,6 +45,6 @@ type Evidence struct {
 	// SilenceMilliseconds is the time since the last heartbeat, without the observer's own pauses.
 	SilenceMilliseconds int64       `json:"silence_ms"`
 	Kernel              KernelState `json:"kernel"`
-	// IsAllowanceRaised is true while every silence gets the whole pause allowance.
-	IsAllowanceRaised bool `json:"allowance_raised"`
+	// IsTimeoutRaised is true while every silence gets the whole pause timeout.
+	IsTimeoutRaised bool `json:"allowance_raised"`
 }

@@ -5,7 +5,7 @@
 //
 //	connection reset, and redial refused   the process is dead     suspect at once
 //	phi high, and the kernel is silent     host or link is down    suspect after three timeouts of phi
-//	phi high, and the kernel acknowledges  the process is paused   suspect after PauseAllowance
+//	phi high, and the kernel acknowledges  the process is paused   suspect after PauseTimeout
 //
 // A Monitor does no I/O, starts no goroutine and reads no clock. Package witness drives it.
 package failover
@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// PauseAllowance is how long the leader's process may be silent.
-	PauseAllowance = raft.PauseAllowance
+	// PauseTimeout is how long the leader's process may be silent.
+	PauseTimeout = raft.PauseTimeout
 	// kernelTimeoutCount is how many timeouts of phi, plus a round trip, the leader's kernel has to
 	// acknowledge a probe. On a LAN, Linux delays an acknowledgement by up to 40 ms.
 	kernelTimeoutCount = 2
@@ -50,7 +50,7 @@ const (
 
 // Monitor is one voter's judgement of the leader. It is not safe for concurrent use.
 type Monitor struct {
-	// ReplacesPausedLeader suspects a leader whose kernel acknowledges too, unless the allowance is raised.
+	// ReplacesPausedLeader suspects a leader whose kernel acknowledges too, unless the timeout is raised.
 	ReplacesPausedLeader bool
 	// RoundTrip is the shortest recent round trip to the leader, or 0 if none was measured.
 	RoundTrip time.Duration
@@ -66,16 +66,16 @@ type Monitor struct {
 	// unansweredDuration is how long the heartbeats before silenceStart had no majority's answer.
 	unansweredDuration time.Duration
 	// checkAt is when the next probe or verdict is due.
-	checkAt   clock.Instant
-	kernel    kernelView
-	allowance allowancePolicy
+	checkAt       clock.Instant
+	kernel        kernelView
+	timeoutPolicy timeoutPolicy
 	// suspicion has a Reason from ActionSuspect until the next WatchLeader.
 	suspicion Evidence
 }
 
 // NewMonitor returns a Monitor that watches no leader.
 func NewMonitor() *Monitor {
-	return &Monitor{allowance: allowancePolicy{processNonces: map[string]uint64{}, raisedUntil: math.MinInt64}}
+	return &Monitor{timeoutPolicy: timeoutPolicy{processNonces: map[string]uint64{}, raisedUntil: math.MinInt64}}
 }
 
 // ObserveHeartbeat is WatchLeader for a heartbeat, which is also a sample for phi. isUnanswered is its raft.FlagUnanswered.
@@ -105,7 +105,7 @@ func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string)
 		m.term, m.leader, m.intervals, m.heartbeatAt = term, leader, phi.NewModel(heartbeatBounds), clock.Never
 		m.intervals.Observe(raft.HeartbeatInterval)
 	}
-	m.allowance.recordHeartbeat(term)
+	m.timeoutPolicy.recordHeartbeat(term)
 	m.silenceStart, m.suspicion, m.unansweredDuration = now, Evidence{}, 0
 	m.checkAt = now.Add(m.intervals.GetTimeout())
 	m.kernel.probeCount, m.kernel.unacknowledgedCount = 0, 0
@@ -116,7 +116,7 @@ func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string)
 func (m *Monitor) ClearLeader() {
 	// The other voters can depose a silent leader just before this one would suspect it.
 	if m.IsWatching() && (m.kernel.unacknowledgedCount > 1 || m.ReplacesPausedLeader && m.kernel.probeCount > 0) {
-		m.allowance.recordSilence(m.leader, m.term, m.silenceStart)
+		m.timeoutPolicy.recordSilence(m.leader, m.term, m.silenceStart)
 	}
 	m.leader, m.kernel = "", kernelView{}
 }
@@ -131,7 +131,7 @@ func (m *Monitor) ObserveAccusation(now clock.Instant, name string) {
 
 // ObserveVoter records any message from a voter. processNonce differs between its processes.
 func (m *Monitor) ObserveVoter(now clock.Instant, name string, processNonce uint64) {
-	m.allowance.recordMessage(now, name, processNonce, m.term)
+	m.timeoutPolicy.recordMessage(now, name, processNonce, m.term)
 }
 
 // ObserveOwnElection records that this voter leads term, in which it watches nobody.
@@ -140,11 +140,11 @@ func (m *Monitor) ObserveOwnElection(term event.Term) { m.term = term }
 // ObserveOwnDeposition records that this voter was deposed while it still led. It saw no silence,
 // but is itself the proof that the deposed leader was alive.
 func (m *Monitor) ObserveOwnDeposition(now clock.Instant) {
-	m.allowance.raisedUntil = now.Add(RaisedAllowanceDuration)
+	m.timeoutPolicy.raisedUntil = now.Add(RaisedTimeoutDuration)
 }
 
-// GetRaisedUntil returns the end of the raised allowance, which may be in the past.
-func (m *Monitor) GetRaisedUntil() clock.Instant { return m.allowance.raisedUntil }
+// GetRaisedUntil returns the end of the raised timeout, which may be in the past.
+func (m *Monitor) GetRaisedUntil() clock.Instant { return m.timeoutPolicy.raisedUntil }
 
 // NextDeadline returns when Tick next has work, or clock.Never. Any input may change it.
 func (m *Monitor) NextDeadline() clock.Instant {
@@ -173,27 +173,27 @@ func (m *Monitor) Tick(now clock.Instant) Action {
 	m.suspicion = m.GetEvidence(now)
 	m.suspicion.Reason = reason
 	if reason == ReasonHostSilent || reason == ReasonPaused {
-		m.allowance.recordSilence(m.leader, m.term, m.silenceStart)
+		m.timeoutPolicy.recordSilence(m.leader, m.term, m.silenceStart)
 	}
 	return ActionSuspect
 }
 
 // getVerdict returns why and when the leader is suspected if the evidence does not change.
 func (m *Monitor) getVerdict(now clock.Instant) (Reason, clock.Instant) {
-	timeout, pauseEnd := m.intervals.GetTimeout(), m.silenceStart.Add(PauseAllowance)
+	timeout, pauseEnd := m.intervals.GetTimeout(), m.silenceStart.Add(PauseTimeout)
 	switch m.kernel.getState() {
 	case KernelRefusing, KernelOtherProcess:
 		return ReasonProcessExited, now
 	case KernelSilent:
 		silentEnd := max(m.silenceStart.Add(timeout), m.kernel.acknowledgedAt).Add(kernelTimeoutCount*timeout + cmp.Or(m.RoundTrip, unmeasuredRoundTrip))
-		if m.allowance.isRaised(now) {
+		if m.timeoutPolicy.isRaised(now) {
 			// A leader that cannot receive sends heartbeats until TCP's first retransmission timeout.
-			// It resigns PauseAllowance after the last answer, when no connection can deliver that.
+			// It resigns PauseTimeout after the last answer, when no connection can deliver that.
 			silentEnd = max(silentEnd, pauseEnd.Add(-m.unansweredDuration))
 		}
 		return ReasonHostSilent, min(pauseEnd, silentEnd)
 	}
-	if m.ReplacesPausedLeader && !m.allowance.isRaised(now) {
+	if m.ReplacesPausedLeader && !m.timeoutPolicy.isRaised(now) {
 		return ReasonPaused, m.silenceStart.Add(pausedTimeoutCount * timeout)
 	}
 	return ReasonPauseExceeded, pauseEnd
@@ -205,7 +205,7 @@ func (m *Monitor) GetEvidence(now clock.Instant) Evidence {
 	if m.suspicion.Reason != ReasonNone {
 		return m.suspicion
 	}
-	evidence := Evidence{Leader: m.leader, Term: m.term, Kernel: m.kernel.getState(), IsAllowanceRaised: m.allowance.isRaised(now)}
+	evidence := Evidence{Leader: m.leader, Term: m.term, Kernel: m.kernel.getState(), IsTimeoutRaised: m.timeoutPolicy.isRaised(now)}
 	if m.leader != "" {
 		evidence.Phi, evidence.SilenceMilliseconds = m.intervals.GetPhi(now.Sub(m.silenceStart)), now.Sub(m.silenceStart).Milliseconds()
 	}

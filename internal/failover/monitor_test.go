@@ -14,8 +14,8 @@ const (
 	leaderProcessID = 1
 	firstNonce      = 1
 	toleratedPause  = 900 * time.Millisecond
-	// quietAllowance is how long a host may be silent after regular heartbeats on a LAN.
-	quietAllowance = 150 * time.Millisecond
+	// quietTimeout is how long a host may be silent after regular heartbeats on a LAN.
+	quietTimeout = 150 * time.Millisecond
 )
 
 // harness drives a Monitor in virtual time.
@@ -155,12 +155,12 @@ func TestSilentKernelSuspectsOnceForEachSilence(t *testing.T) {
 	for range 3 {
 		h.hasNewSegment = true // A keepalive from before the silence must not postpone the verdict.
 		h.cutLink(time.Minute)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 		h.followLeader(1, "a")
 	}
 }
 
-func TestAcknowledgingKernelGetsThePauseAllowance(t *testing.T) {
+func TestAcknowledgingKernelGetsThePauseTimeout(t *testing.T) {
 	h := newHarness(t)
 	for range 10 {
 		h.advanceTime(toleratedPause - 90*time.Millisecond)
@@ -169,7 +169,7 @@ func TestAcknowledgingKernelGetsThePauseAllowance(t *testing.T) {
 	}
 	h.requireNoSuspicion()
 	h.advanceTime(time.Minute)
-	h.requireSuspicion(ReasonPauseExceeded, KernelAcknowledging, PauseAllowance)
+	h.requireSuspicion(ReasonPauseExceeded, KernelAcknowledging, PauseTimeout)
 }
 
 func TestLongestDelayedAcknowledgementIsNoSilence(t *testing.T) {
@@ -193,7 +193,7 @@ func TestOneSilentConnectionIsNoEvidence(t *testing.T) {
 	h.ObserveDisconnection()
 	h.ObserveDisconnection()
 	h.cutLink(time.Minute)
-	h.requireSuspicion(ReasonPauseExceeded, KernelUnknown, PauseAllowance)
+	h.requireSuspicion(ReasonPauseExceeded, KernelUnknown, PauseTimeout)
 }
 
 func TestOwnPauseIsNoEvidence(t *testing.T) {
@@ -203,8 +203,8 @@ func TestOwnPauseIsNoEvidence(t *testing.T) {
 		h.now = h.now.Add(time.Minute)
 		h.cutLink(10 * time.Millisecond)
 		h.requireNoSuspicion()
-		h.cutLink(quietAllowance)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+		h.cutLink(quietTimeout)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 	}
 }
 
@@ -217,9 +217,9 @@ func TestClearedAndFormerLeadersAreNotWatched(t *testing.T) {
 	h.requireNoSuspicion()
 }
 
-func TestAllowanceRisesAfterALiveLeaderWasDeposed(t *testing.T) {
+func TestTimeoutRisesAfterALiveLeaderWasDeposed(t *testing.T) {
 	// The shorter silence ends when the others elect b, before this voter's own verdict.
-	for _, silence := range []time.Duration{quietAllowance - 20*time.Millisecond, quietAllowance + 20*time.Millisecond} {
+	for _, silence := range []time.Duration{quietTimeout - 20*time.Millisecond, quietTimeout + 20*time.Millisecond} {
 		h := newHarness(t)
 		h.cutLink(silence)
 		h.suspicions = nil
@@ -230,32 +230,32 @@ func TestAllowanceRisesAfterALiveLeaderWasDeposed(t *testing.T) {
 			h.followLeader(2, "b")
 		}
 		h.requireNoSuspicion()
-		h.cutLink(RaisedAllowanceDuration)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, PauseAllowance)
+		h.cutLink(RaisedTimeoutDuration)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, PauseTimeout)
 		h.followLeader(2, "b")
 		h.cutLink(toleratedPause)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 	}
 }
 
-func TestDeposedLeaderRaisesItsOwnAllowance(t *testing.T) {
+func TestDeposedLeaderRaisesItsOwnTimeout(t *testing.T) {
 	h := newHarness(t)
 	h.ObserveOwnDeposition(h.now)
 	h.cutLink(toleratedPause)
 	h.requireNoSuspicion()
 }
 
-func TestAllowanceStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
+func TestTimeoutStaysShortAfterTheDeposedLeaderRestarted(t *testing.T) {
 	h := newHarness(t)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 	h.followLeader(2, "b")
 	h.ObserveVoter(h.now, "a", firstNonce+1)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 }
 
-func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
+func TestRaisedTimeoutCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
 	h := newHarness(t)
 	h.ObserveOwnDeposition(h.now)
 	for _, heartbeatCount := range []int{5, 40, 0} {
@@ -264,25 +264,25 @@ func TestRaisedAllowanceCountsFromTheLastAnsweredHeartbeat(t *testing.T) {
 			h.advanceTime(raft.HeartbeatInterval)
 			h.ObserveHeartbeat(h.now, 1, "a", true)
 		}
-		h.cutLink(2 * PauseAllowance)
-		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(quietAllowance, PauseAllowance-time.Duration(heartbeatCount)*raft.HeartbeatInterval))
+		h.cutLink(2 * PauseTimeout)
+		h.requireSuspicion(ReasonHostSilent, KernelSilent, max(quietTimeout, PauseTimeout-time.Duration(heartbeatCount)*raft.HeartbeatInterval))
 	}
 }
 
-func TestAllowanceStaysShortAfterALongOutage(t *testing.T) {
+func TestTimeoutStaysShortAfterALongOutage(t *testing.T) {
 	h := newHarness(t)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 	for range 10 {
 		h.followLeader(2, "b")
 	}
 	h.ObserveVoter(h.now, "a", firstNonce)
 	h.cutLink(toleratedPause)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 }
 
 // No constant timeout passes: it would have to be below 175 ms and above 400 ms.
-func TestAllowanceFollowsTheJitterOfHeartbeats(t *testing.T) {
+func TestTimeoutFollowsTheJitterOfHeartbeats(t *testing.T) {
 	const outage = 400 * time.Millisecond
 	h := newHarness(t)
 	for range 100 {
@@ -297,14 +297,14 @@ func TestAllowanceFollowsTheJitterOfHeartbeats(t *testing.T) {
 		h.followLeader(1, "a")
 	}
 	h.cutLink(outage)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout)
 }
 
 func TestLeaderWithoutAMeasuredRoundTripGetsMoreTime(t *testing.T) {
 	h := newHarness(t)
 	h.RoundTrip = 0
 	h.cutLink(time.Minute)
-	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietAllowance+unmeasuredRoundTrip)
+	h.requireSuspicion(ReasonHostSilent, KernelSilent, quietTimeout+unmeasuredRoundTrip)
 }
 
 func TestSwitchReplacesAPausedLeaderOnceInFiveMinutes(t *testing.T) {
@@ -315,7 +315,7 @@ func TestSwitchReplacesAPausedLeaderOnceInFiveMinutes(t *testing.T) {
 	h.ObserveVoter(h.now, "a", firstNonce)
 	h.followLeader(2, "b")
 	h.ObserveVoter(h.now, "a", firstNonce)
-	for start := h.now; h.now.Sub(start) < RaisedAllowanceDuration-2*time.Second; h.followLeader(2, "b") {
+	for start := h.now; h.now.Sub(start) < RaisedTimeoutDuration-2*time.Second; h.followLeader(2, "b") {
 		h.advanceTime(toleratedPause)
 	}
 	h.requireNoSuspicion()

@@ -29,7 +29,7 @@ func (s *ParentSelector) chooseCandidate(now clock.Instant, topology Topology) {
 		return
 	}
 	if slices.Contains(topology.Followers, source.Endpoint) {
-		next.allowance = relayAllowance
+		next.lagTolerance = followerLagTolerance
 	}
 	s.lastID++
 	next.Subscription = Subscription{ID: s.lastID, Source: source.Endpoint}
@@ -68,7 +68,7 @@ func (s *ParentSelector) findHedge(now clock.Instant) (source *alternative, requ
 		})
 	}
 	if source != nil {
-		if !s.hedgeBudget.TryHedge(&s.lagModel, now.Sub(overdue.time)-s.getAllowance(now)) && now.Sub(s.parent.frameTime) < failedSilence {
+		if !s.hedgeBudget.TryHedge(&s.lagModel, now.Sub(overdue.time)-s.getLagTolerance(now)) && now.Sub(s.parent.frameTime) < failedSilence {
 			s.deadline = min(s.deadline, now.Add(budgetInterval))
 			return nil, 0
 		}

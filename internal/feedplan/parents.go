@@ -19,11 +19,11 @@ const (
 	ReportInterval = 25 * time.Millisecond
 
 	maxParentLag = 90 * time.Millisecond
-	// relayAllowance is added to the timeout for a parent that is a follower, so that it replaces
+	// followerLagTolerance is added to the timeout for a parent that is a follower, so that it replaces
 	// its own bad parent before its children leave. It lapses if the parent's idle notice is late.
-	relayAllowance = 50 * time.Millisecond
-	// commitAllowance is added for an index from the leader, which the other voters learn later.
-	commitAllowance = 150 * time.Millisecond
+	followerLagTolerance = 50 * time.Millisecond
+	// commitLagTolerance is added for an index from the leader, which the other voters learn later.
+	commitLagTolerance = 150 * time.Millisecond
 	// budgetInterval is the duration of a feed that counts as one request of the hedge budget.
 	budgetInterval = 50 * time.Millisecond
 	// failedSilence is the silence from which a parent's replacement is no hedge, and needs no budget.
@@ -92,16 +92,16 @@ type ParentSelector struct {
 
 type parent struct {
 	Subscription
-	// allowance is relayAllowance or 0.
-	allowance time.Duration
-	frameTime clock.Instant
+	// lagTolerance is followerLagTolerance or 0.
+	lagTolerance time.Duration
+	frameTime    clock.Instant
 	// isIdle is true if the latest frame had no batches.
 	isIdle bool
 }
 
 type candidate struct {
 	Subscription
-	allowance time.Duration
+	lagTolerance time.Duration
 	// requiredIndex is what the candidate must reach. If isHedge, it must do so before the parent.
 	requiredIndex event.Index
 	isHedge       bool
@@ -133,8 +133,8 @@ func (s *ParentSelector) SelectSubscriptions(now clock.Instant, topology Topolog
 		}
 		s.ObserveFailure(now, s.candidate.ID)
 	}
-	s.hasElapsed(now, s.getAllowanceDeadline()) // The lag timeouts shorten then.
-	commitDeadline := s.commitLag.getDeadline(s.getLagTimeout(now) + commitAllowance)
+	s.hasElapsed(now, s.getToleranceDeadline()) // The lag timeouts shorten then.
+	commitDeadline := s.commitLag.getDeadline(s.getLagTimeout(now) + commitLagTolerance)
 	if progress.ConfirmTime < commitDeadline {
 		s.reconfirmTime = clock.Never
 	} else {
@@ -206,21 +206,21 @@ func (s *ParentSelector) findFirst(isMatch func(*alternative) bool) *alternative
 	return nil
 }
 
-// getAllowance returns 0 for a silent parent. One that waits for its own parent sends an idle notice.
-func (s *ParentSelector) getAllowance(now clock.Instant) time.Duration {
-	if now >= s.getAllowanceDeadline() {
+// getLagTolerance returns 0 for a silent parent. One that waits for its own parent sends an idle notice.
+func (s *ParentSelector) getLagTolerance(now clock.Instant) time.Duration {
+	if now >= s.getToleranceDeadline() {
 		return 0
 	}
-	return s.parent.allowance
+	return s.parent.lagTolerance
 }
 
 func (s *ParentSelector) getLagTimeout(now clock.Instant) time.Duration {
-	return s.lagModel.GetTimeout() + s.getAllowance(now)
+	return s.lagModel.GetTimeout() + s.getLagTolerance(now)
 }
 
-// getAllowanceDeadline is no later than getSilenceDeadline.
-func (s *ParentSelector) getAllowanceDeadline() clock.Instant {
-	if s.parent.allowance == 0 {
+// getToleranceDeadline is no later than getSilenceDeadline.
+func (s *ParentSelector) getToleranceDeadline() clock.Instant {
+	if s.parent.lagTolerance == 0 {
 		return s.getSilenceDeadline()
 	}
 	return s.getNoticeDeadline(s.lagModel.GetTimeout() / 2)
@@ -280,7 +280,7 @@ func (s *ParentSelector) ObserveFrame(now clock.Instant, id uint64, sourceIndex,
 	}
 	mustSelect = mustSelect || now >= s.getSilenceDeadline()
 	s.parent.frameTime, s.parent.isIdle = now, !hasBatches
-	return mustSelect || s.getAllowanceDeadline() < s.deadline
+	return mustSelect || s.getToleranceDeadline() < s.deadline
 }
 
 func (s *ParentSelector) observeReport(now clock.Instant, id uint64, sourceIndex event.Index) (mustSelect bool) {
@@ -307,7 +307,7 @@ func (s *ParentSelector) promoteCandidate(now clock.Instant) {
 	if source := s.findAlternative(s.candidate.Source); source != nil {
 		source.retryDelay = 0
 	}
-	s.parent = parent{Subscription: s.candidate.Subscription, allowance: s.candidate.allowance, frameTime: now}
+	s.parent = parent{Subscription: s.candidate.Subscription, lagTolerance: s.candidate.lagTolerance, frameTime: now}
 	s.candidate, s.trialExtension = candidate{}, 0
 	// The lag so far is not the new parent's.
 	s.commitLag.restartTiming(now)

@@ -17,8 +17,8 @@ const (
 	// pings itself, so a slow leader causes no bypass.
 	relayPingDelay = 20 * time.Millisecond
 	// A relay that sends late also sends steadily. Late replies therefore postpone the ping, and then
-	// the bypass, only up to lateReplyAllowance. The pong may be queued behind the replies to a backlog.
-	lateReplyAllowance = 75 * time.Millisecond
+	// the bypass, only up to lateReplyTimeout. The pong may be queued behind the replies to a backlog.
+	lateReplyTimeout = 75 * time.Millisecond
 	// A relay is used only if its round trip is at most negligibleRoundTrip, or the latency without it.
 	// It is bypassed after two round trips above maxRelayRoundTrip.
 	negligibleRoundTrip = 20 * time.Millisecond
@@ -76,9 +76,9 @@ var noRelayLink = relayLink{
 // observeLateReply postpones what is scheduled for a responsive relay.
 func (r *relayLink) observeLateReply(now clock.Instant) {
 	if r.bypassAt != clock.Never {
-		r.bypassAt = max(r.bypassAt, min(now.Add(r.roundTrip.GetTimeout()), r.pingedAt.Add(lateReplyAllowance)))
+		r.bypassAt = max(r.bypassAt, min(now.Add(r.roundTrip.GetTimeout()), r.pingedAt.Add(lateReplyTimeout)))
 	} else if r.isResponsive && r.pingAt != clock.Never {
-		r.pingAt = max(r.pingAt, min(now.Add(relayPingDelay), r.contactAt.Add(lateReplyAllowance)))
+		r.pingAt = max(r.pingAt, min(now.Add(relayPingDelay), r.contactAt.Add(lateReplyTimeout)))
 	}
 }
 
@@ -139,7 +139,7 @@ func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
 func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
 	isTimely := false
 	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
-		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyAllowance)
+		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyTimeout)
 		f.observeProgress(now, a, &reply)
 		f.handleRelayReply(now, a, reply)
 		f.dispatchAppends(now)

@@ -20,8 +20,8 @@ import (
 const (
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
 	seedGracePeriod = 500 * time.Millisecond
-	// electionAllowance is how long a member waits for seeds without a leader that outnumber those with one.
-	electionAllowance = 3 * time.Second
+	// seedElectionTimeout is how long a member waits for seeds without a leader that outnumber those with one.
+	seedElectionTimeout = 3 * time.Second
 )
 
 var (
@@ -95,7 +95,7 @@ func chooseCluster(reports []seedReport, seedCount int) (choice seedChoice) {
 // It returns false if ctx ends first.
 func (h *Host) selectCluster(ctx context.Context) bool {
 	addresses := h.listSeedAddresses()
-	electionEnd := time.Now().Add(electionAllowance)
+	electionEnd := time.Now().Add(seedElectionTimeout)
 	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
 		reports := h.surveySeeds(ctx, addresses)
 		switch choice := chooseCluster(reports, len(addresses)); {

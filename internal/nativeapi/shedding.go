@@ -62,7 +62,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
 		return false
 	}
-	if delay <= header.Timeout && processLateAllowance.admitAppend(now) {
+	if delay <= header.Timeout && processLateBudget.admitAppend(now) {
 		return false
 	}
 	budget.CPURefusalCount.Add(1)

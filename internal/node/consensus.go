@@ -34,7 +34,7 @@ type Consensus struct {
 	hasNewWitnessTarget bool
 	// isTransferringAsSlow is true during the transfer that SlowTransfer caused.
 	isTransferringAsSlow bool
-	// inputAt is the time of the last input, and longPauseEndedAt that of the last one after PauseAllowance without any.
+	// inputAt is the time of the last input, and longPauseEndedAt that of the last one after PauseTimeout without any.
 	inputAt, longPauseEndedAt clock.Instant
 	effects                   Effects
 }
@@ -60,7 +60,7 @@ type Effects struct {
 func NewConsensus(config raft.Config, names []string, now clock.Instant, image raft.DiskImage) *Consensus {
 	return &Consensus{
 		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(),
-		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseAllowance),
+		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseTimeout),
 		Summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
 		names:   names, self: config.Self, witnessTarget: raft.NoVoter,
 	}

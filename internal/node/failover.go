@@ -34,7 +34,7 @@ func (c *Consensus) ReportDisconnect(now clock.Instant, id raft.VoterID, nonce r
 // Watching only from a heartbeat on would allow this:
 //  1. The leader exits. Its port refuses the witness connections, and the replica suspects it.
 //  2. A message that was still in a socket arrives, and the replica follows that leader again.
-//  3. No further heartbeat follows, so the voter refuses pre-votes for the whole pause allowance.
+//  3. No further heartbeat follows, so the voter refuses pre-votes for the whole pause timeout.
 func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 	current := &c.Summary
 	if current.Term != previous.Term || current.Phase != previous.Phase {
@@ -44,12 +44,12 @@ func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 	if current.IsServing && !previous.IsServing {
 		c.Monitor.ObserveOwnElection(current.Term)
 	}
-	if clock.MeasurePause(now, c.inputAt) >= raft.PauseAllowance {
+	if clock.MeasurePause(now, c.inputAt) >= raft.PauseTimeout {
 		c.longPauseEndedAt = now
 	}
 	c.inputAt = now
-	// No allowance would have prevented the deposition that follows a long pause.
-	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring && now.Sub(c.longPauseEndedAt) >= raft.PauseAllowance {
+	// No timeout would have prevented the deposition that follows a long pause.
+	if current.Term != previous.Term && previous.IsServing && !previous.IsTransferring && now.Sub(c.longPauseEndedAt) >= raft.PauseTimeout {
 		c.Monitor.ObserveOwnDeposition(now)
 	}
 	if c.isFollowing() && !c.Monitor.IsWatching() && c.Monitor.WatchLeader(now, current.Term, c.names[current.Leader]) {

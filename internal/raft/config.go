@@ -11,8 +11,8 @@ const (
 	TickInterval = 5 * time.Millisecond
 	// HeartbeatInterval is how often the leader contacts each voter.
 	HeartbeatInterval = 25 * time.Millisecond
-	// PauseAllowance is the silence that always counts as evidence of a failure.
-	PauseAllowance = 1100 * time.Millisecond
+	// PauseTimeout is the silence that always counts as evidence of a failure.
+	PauseTimeout = 1100 * time.Millisecond
 
 	// presenceInterval is how often every voter contacts every other.
 	presenceInterval = 200 * time.Millisecond

@@ -32,7 +32,7 @@ func (r *Replica) SuspectLeader(now clock.Instant, term event.Term) {
 }
 
 func (r *Replica) tickFollower() {
-	if r.following.leader != NoVoter && r.now.Sub(r.following.contactAt) >= PauseAllowance {
+	if r.following.leader != NoVoter && r.now.Sub(r.following.contactAt) >= PauseTimeout {
 		r.clearLeader(NoticeLeaderSilent)
 	}
 }
@@ -138,7 +138,7 @@ func (r *Replica) getCatchUp() CatchUp {
 		return CatchUpNone
 	case r.phase == PhaseRestoring:
 		return CatchUpUrgent
-	case r.now.Sub(f.contactAt) > PauseAllowance+electionTimeout:
+	case r.now.Sub(f.contactAt) > PauseTimeout+electionTimeout:
 		return CatchUpPaced // Only this voter's link to the leader is down.
 	}
 	return CatchUpNone

@@ -151,7 +151,7 @@ func (r *Replica) tickLeader() {
 }
 
 func (r *Replica) isResponsive(id VoterID) bool {
-	return r.now.Sub(r.leading.progress[id].repliedAt) < PauseAllowance
+	return r.now.Sub(r.leading.progress[id].repliedAt) < PauseTimeout
 }
 
 func (r *Replica) broadcastHeartbeat() {

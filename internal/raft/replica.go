@@ -173,7 +173,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 		return
 	}
 	if r.isQuarantined(message) {
-		r.takeover.disputedUntil = now.Add(PauseAllowance)
+		r.takeover.disputedUntil = now.Add(PauseTimeout)
 		return
 	}
 	r.provenance.recognizeSender(message)
@@ -188,7 +188,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 			r.replyToOutdatedSender(message)
 			return
 		}
-		r.contacts[message.From] = contact{expiresAt: now.Add(PauseAllowance), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}
+		r.contacts[message.From] = contact{expiresAt: now.Add(PauseTimeout), nonce: message.Nonce, term: message.Term, flags: message.Flags, last: message.Last, commit: message.Commit}
 	}
 	switch message.Kind {
 	case KindPresence:

@@ -60,7 +60,7 @@ func (r *Replica) tickRestore() {
 }
 
 func (r *Replica) lacksRestoreSource() bool {
-	return r.phase == PhaseRestoring && r.now.Sub(r.recovery.restore.sourceSeenAt) > PauseAllowance
+	return r.phase == PhaseRestoring && r.now.Sub(r.recovery.restore.sourceSeenAt) > PauseTimeout
 }
 
 func (r *Replica) requestCopy(source VoterID) {

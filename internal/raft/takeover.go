@@ -8,7 +8,7 @@ import (
 )
 
 // displacementDelay is how long a name must stay in use before a process concludes that the owner
-// is not its own predecessor, whose last message can keep the name in use for PauseAllowance.
+// is not its own predecessor, whose last message can keep the name in use for PauseTimeout.
 // The name must then stay free for as long, so that a restart of the owner does not end its ownership.
 const displacementDelay = 3 * time.Second
 
@@ -111,7 +111,7 @@ func (r *Replica) tickTakeover() {
 	t := &r.takeover
 	// A peer that has stopped answering may no longer hear the owner, or be trusted.
 	r.discardReports(&r.recovery.asked, func(id VoterID) bool {
-		return r.phase == PhaseAsking && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseAllowance
+		return r.phase == PhaseAsking && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseTimeout
 	})
 	if r.countPeers(r.reportsNameInUse) < r.majority {
 		t.inUseSince = clock.Never

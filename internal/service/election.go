@@ -84,6 +84,6 @@ type LeaderEvidence struct {
 	SilenceMilliseconds int64   `json:"silence_ms"`
 	// Kernel is what TCP showed of the leader's host.
 	Kernel string `json:"kernel"`
-	// IsAllowanceRaised is true if every silence had the whole pause allowance.
-	IsAllowanceRaised bool `json:"allowance_raised"`
+	// IsTimeoutRaised is true if every silence had the whole pause timeout.
+	IsTimeoutRaised bool `json:"allowance_raised"`
 }

@@ -3,7 +3,7 @@ package sim
 import "github.com/quorlog/quorlog/internal/raft"
 
 // maxExitDetectionSteps counts background steps, so that a pause of the observer does not count. They
-// take 500 ms, which exceeds phi's timeout under any simulated jitter and is far below the pause allowance.
+// take 500 ms, which exceeds phi's timeout under any simulated jitter and is far below the pause timeout.
 const maxExitDetectionSteps = 25
 
 // checkExitDetection fails if v keeps following a leader that sends nothing and whose port refuses connections.

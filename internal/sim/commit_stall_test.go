@@ -12,7 +12,7 @@ import (
 )
 
 // stallDetectionDelay is enough for every member to learn of a stall that began with a voter's death.
-const stallDetectionDelay = raft.PauseAllowance + raft.CommitStallTimeout + 5*settleDelay
+const stallDetectionDelay = raft.PauseTimeout + raft.CommitStallTimeout + 5*settleDelay
 
 func setDisksStalled(isStalled bool, voters ...*voter) {
 	applyToEach(func(v *voter) { v.disk.isStalled = isStalled }, voters...)

@@ -144,8 +144,8 @@ func TestLeaderThatHearsNoMajorityResigns(t *testing.T) {
 			s.network.isCut[v.index][s.a.index] = true
 		}
 		s.runFor(toleratedPause)
-		s.expectTrue(s.a.isLeading(), "A leads during the pause allowance")
-		s.runFor(raft.PauseAllowance - toleratedPause + settleDelay)
+		s.expectTrue(s.a.isLeading(), "A leads during the pause timeout")
+		s.runFor(raft.PauseTimeout - toleratedPause + settleDelay)
 		s.expectTrue(!s.a.isLeading(), "A has resigned")
 		s.commitAppend("next")
 		s.expectTrue(s.waitForLeader().summary.Term == 2, "one election replaced A")

@@ -26,7 +26,7 @@ func TestLateMessageOfAnExitedLeaderDoesNotDelayTheElection(t *testing.T) {
 				s.allowAllCandidates()
 				deliveredAt := s.now
 				s.waitForLeader()
-				s.expectTrue(s.now.Sub(deliveredAt) < raft.PauseAllowance/4, "the election does not wait for the pause allowance")
+				s.expectTrue(s.now.Sub(deliveredAt) < raft.PauseTimeout/4, "the election does not wait for the pause timeout")
 			})
 		})
 	}

@@ -10,5 +10,5 @@ var plantedNodeBugs = []plantedBug{
 		"hasUnknownReply: errors.Is(", "hasUnknownReply: false && errors.Is("},
 }
 
-// plantedFailoverRace violates no promise. It delays the election after a leader's exit to the pause allowance.
+// plantedFailoverRace violates no promise. It delays the election after a leader's exit to the pause timeout.
 var plantedFailoverRace = plantedBug{"only-a-heartbeat-arms-the-monitor", "node/failover.go", "if c.isFollowing() &&", "if false &&"}

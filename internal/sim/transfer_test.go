@@ -78,7 +78,7 @@ func TestLostResignationIsRepeated(t *testing.T) {
 		resignations.stopCollecting()
 		resignedAt := s.now
 		s.waitForLeader()
-		s.expectTrue(s.now.Sub(resignedAt) < raft.PauseAllowance/2, "the election does not wait for the pause allowance")
+		s.expectTrue(s.now.Sub(resignedAt) < raft.PauseTimeout/2, "the election does not wait for the pause timeout")
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // These equal the timeouts of package witness.
 const (
 	witnessDialTimeout    = 1500 * time.Millisecond
-	unacknowledgedTimeout = failover.PauseAllowance + 100*time.Millisecond
+	unacknowledgedTimeout = failover.PauseTimeout + 100*time.Millisecond
 )
 
 // witnessTarget is one period of watching one leader. It models that leader's kernel, which refuses

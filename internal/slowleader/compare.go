@@ -162,7 +162,7 @@ func (c Comparison) Describe(names []string) service.SlowVoter {
 // ListSlowVoters returns the evidence against each voter that answers probes and is measurably slower than another.
 func (p *Policy) ListSlowVoters() (comparisons []Comparison) {
 	for id := range raft.VoterID(p.voterCount) {
-		if id != p.self && p.now >= p.peers[id].reportExpiresAt.Add(raft.PauseAllowance) {
+		if id != p.self && p.now >= p.peers[id].reportExpiresAt.Add(raft.PauseTimeout) {
 			continue
 		}
 		if comparison := p.findAlternative(id, func(raft.VoterID) bool { return true }); comparison.Cause != "" {

@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-func TestOnlyLateHandshakesBeyondTheAllowanceAreRefused(t *testing.T) {
+func TestOnlyLateHandshakesBeyondTheBudgetAreRefused(t *testing.T) {
 	var shedder handshakeShedder
 	now, lateAge := clock.Instant(time.Hour), maxHelloAge+time.Millisecond
 	for range lateHelloBurst {

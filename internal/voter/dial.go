@@ -24,7 +24,7 @@ const (
 	maxDialInterval = 500 * time.Millisecond
 	// unacknowledgedTimeout replaces a connection instead of waiting for TCP's backoff, which
 	// would stretch an outage of 900 ms to 1.4 s and so cause an election. It counts from the first
-	// retransmission, so 500 ms can keep a connection for longer than raft.PauseAllowance.
+	// retransmission, so 500 ms can keep a connection for longer than raft.PauseTimeout.
 	unacknowledgedTimeout = 250 * time.Millisecond
 	// fallbackLifetime bounds a connection to an address other than that of the voter's incarnation.
 	fallbackLifetime = 2 * time.Second

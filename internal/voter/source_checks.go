@@ -42,7 +42,7 @@ func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
 	defer cancel()
 	return c.log.VerifySource(ctx, c.getPeerEndpoint(id), func(ctx context.Context, minIndex event.Index) (event.Tip, error) {
 		// The peer may have heard of a commit first.
-		ctx, cancel := context.WithTimeout(ctx, raft.PauseAllowance)
+		ctx, cancel := context.WithTimeout(ctx, raft.PauseTimeout)
 		defer cancel()
 		for {
 			if target := c.getCatchUpTarget(); target.Index >= minIndex || !notify.Sleep(ctx, raft.HeartbeatInterval) {

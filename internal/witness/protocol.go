@@ -26,7 +26,7 @@ const (
 	dialTimeout = 1500 * time.Millisecond
 	// unacknowledgedTimeout makes the kernel end a connection whose probes are lost. TCP's backoff
 	// would keep it silent long after the outage, and the next pause would look like a dead host.
-	unacknowledgedTimeout = failover.PauseAllowance + 100*time.Millisecond
+	unacknowledgedTimeout = failover.PauseTimeout + 100*time.Millisecond
 )
 
 // ownProcessID distinguishes this process from others that listen on the same address.

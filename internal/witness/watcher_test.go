@@ -136,7 +136,7 @@ func TestResetAndAcknowledgingKernelMeanAPause(t *testing.T) {
 	receiveValue(t, f.leaderConns).Abort()
 	f.applyInput(func(now clock.Instant) { f.monitor.ObserveAccusation(now, "a") })
 	f.stopHeartbeats()
-	f.requireSuspicion(t, failover.ReasonPauseExceeded, failover.KernelAcknowledging, failover.PauseAllowance)
+	f.requireSuspicion(t, failover.ReasonPauseExceeded, failover.KernelAcknowledging, failover.PauseTimeout)
 }
 
 func TestDroppedSegmentsMeanASilentHostAndCauseARedial(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 func TestLateAppendsAreAdmittedOnlyAtALowRate(t *testing.T) {
 	const seconds = 3
 	for rate, expectedRate := range map[int]int{200: 200, 10_000: lateAppendsPerSecond} {
-		var allowance lateAllowance
+		var lateBudget lateAppendBudget
 		admittedCount := 0
 		for index := range seconds * rate {
-			if allowance.admitAppend(clock.Instant(index * int(time.Second) / rate)) {
+			if lateBudget.admitAppend(clock.Instant(index * int(time.Second) / rate)) {
 				admittedCount++
 			}
 		}

@@ -11,16 +11,16 @@ import (
 // causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
 const lateAppendsPerSecond = 500
 
-var processLateAllowance lateAllowance
+var processLateBudget lateAppendBudget
 
-// lateAllowance counts the appends that exceed maxQueueDelay in each second.
-type lateAllowance struct {
+// lateAppendBudget counts the appends that exceed maxQueueDelay in each second.
+type lateAppendBudget struct {
 	mutex     sync.Mutex
 	windowEnd clock.Instant
 	count     int
 }
 
-func (a *lateAllowance) admitAppend(now clock.Instant) (isAdmitted bool) {
+func (a *lateAppendBudget) admitAppend(now clock.Instant) (isAdmitted bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now >= a.windowEnd {

@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// RaisedAllowanceDuration is how long every silence gets PauseAllowance after an election that
-	// PauseAllowance would have prevented.
-	RaisedAllowanceDuration = 5 * time.Minute
-	// maxTransientOutage is PauseAllowance plus the time to reconnect. A longer outage causes an
-	// election with any allowance, so a raised one would only delay the next failover.
+	// RaisedTimeoutDuration is how long every silence gets PauseTimeout after an election that
+	// PauseTimeout would have prevented.
+	RaisedTimeoutDuration = 5 * time.Minute
+	// maxTransientOutage is PauseTimeout plus the time to reconnect. A longer outage causes an
+	// election with any timeout, so a raised one would only delay the next failover.
 	maxTransientOutage = 2 * time.Second
 )
 
-// allowancePolicy detects elections that a transient outage of the leader's host caused.
-type allowancePolicy struct {
+// timeoutPolicy detects elections that a transient outage of the leader's host caused.
+type timeoutPolicy struct {
 	// processNonces holds the latest nonce of each voter.
 	processNonces map[string]uint64
-	// silent is the latest leader that got less than PauseAllowance, until it sends again.
+	// silent is the latest leader that got less than PauseTimeout, until it sends again.
 	silent      *silentLeader
 	raisedUntil clock.Instant
 }
@@ -34,20 +34,20 @@ type silentLeader struct {
 	resumedAt clock.Instant
 }
 
-func (p *allowancePolicy) isRaised(now clock.Instant) bool { return now < p.raisedUntil }
+func (p *timeoutPolicy) isRaised(now clock.Instant) bool { return now < p.raisedUntil }
 
-func (p *allowancePolicy) recordSilence(leader string, term event.Term, silenceStart clock.Instant) {
+func (p *timeoutPolicy) recordSilence(leader string, term event.Term, silenceStart clock.Instant) {
 	p.silent = &silentLeader{name: leader, term: term, processNonce: p.processNonces[leader], silenceStart: silenceStart, resumedAt: clock.Never}
 }
 
 // recordHeartbeat discards a silence that the leader survived: no election resulted from it.
-func (p *allowancePolicy) recordHeartbeat(term event.Term) {
+func (p *timeoutPolicy) recordHeartbeat(term event.Term) {
 	if p.silent != nil && p.silent.term == term {
 		p.silent = nil
 	}
 }
 
-func (p *allowancePolicy) recordMessage(now clock.Instant, name string, processNonce uint64, currentTerm event.Term) {
+func (p *timeoutPolicy) recordMessage(now clock.Instant, name string, processNonce uint64, currentTerm event.Term) {
 	p.processNonces[name] = processNonce
 	silent := p.silent
 	if silent == nil || silent.name != name || silent.processNonce != processNonce {
@@ -57,6 +57,6 @@ func (p *allowancePolicy) recordMessage(now clock.Instant, name string, processN
 	if silent.resumedAt.Sub(silent.silenceStart) > maxTransientOutage {
 		p.silent = nil
 	} else if currentTerm > silent.term {
-		p.raisedUntil, p.silent = silent.resumedAt.Add(RaisedAllowanceDuration), nil
+		p.raisedUntil, p.silent = silent.resumedAt.Add(RaisedTimeoutDuration), nil
 	}
 }
