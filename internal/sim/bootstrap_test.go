@@ -44,6 +44,6 @@ func TestNewClusterWaitsForAllVoters(t *testing.T) {
 	runScriptFromEmptyDisks(t, func(s *script) {
 		applyToEach((*voter).start, s.a, s.b, s.c, s.d)
 		s.expectNoElection()
-		s.expectObstacle(s.a, raft.ObstacleFounders, s.e)
+		s.expectWaitReason(s.a, raft.WaitReasonFounders, s.e)
 	})
 }

@@ -59,9 +59,9 @@ func (c *cluster) hasConverged() bool {
 func (c *cluster) describeMembers() string {
 	var description strings.Builder
 	for _, v := range c.machines {
-		obstacle, missing := v.replica.FindObstacle()
-		fmt.Fprintf(&description, "%s: running %t, %+v, obstacle %d %v, indexed %d, damage %v\n",
-			v.name, v.isRunning, v.summary, obstacle, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())
+		waitReason, missing := v.replica.FindWaitReason()
+		fmt.Fprintf(&description, "%s: running %t, %+v, wait reason %d %v, indexed %d, damage %v\n",
+			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())
 	}
 	for _, f := range c.followers {
 		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.Tip().Index)

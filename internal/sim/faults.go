@@ -158,7 +158,7 @@ func (c *cluster) mayLoseDisk(target *voter) bool {
 // attestIntactDisks is an operator who knows which disks lost nothing.
 func (f *faultInjector) attestIntactDisks() {
 	for _, target := range f.voters {
-		if target.getObstacle() == raft.ObstacleUnprovenDisk && !target.hasLostDisk() && !target.isContested() {
+		if target.getWaitReason() == raft.WaitReasonUnprovenDisk && !target.hasLostDisk() && !target.isContested() {
 			f.tracef("%s is attested to be intact", target.name)
 			target.replica.AttestIntact()
 		}

@@ -102,7 +102,7 @@ func TestLoadedClusterRecoversFromSlowLeaderDiskAndIsDiagnosableWithoutQuorum(t 
 			s.runFor(2 * time.Second)
 			applyToEach((*voter).kill, s.c, s.d, s.e)
 			s.runFor(3 * time.Second)
-			s.expectObstacle(s.a, raft.ObstacleNoMajority, s.c, s.d, s.e)
+			s.expectWaitReason(s.a, raft.WaitReasonNoMajority, s.c, s.d, s.e)
 			applyToEach((*voter).start, s.c, s.d, s.e)
 			s.runFor(observationPeriod)
 		})

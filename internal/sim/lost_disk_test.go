@@ -13,7 +13,7 @@ func TestWipedVoterDoesNotRecoverFromTwoPeers(t *testing.T) {
 		s.partitionVoters(s.a, s.b)
 		s.c.restartWiped()
 		s.expectNoElection()
-		s.expectObstacle(s.c, raft.ObstacleLostDisk, s.a, s.b)
+		s.expectWaitReason(s.c, raft.WaitReasonLostDisk, s.a, s.b)
 	})
 }
 
@@ -62,7 +62,7 @@ func TestRollbackIsDetectedDespiteEqualTermAndLongerLog(t *testing.T) {
 		s.a.rollBackDisk()
 		s.a.start()
 		s.expectNoElection()
-		s.expectObstacle(s.a, raft.ObstacleLostDisk, s.b, s.c)
+		s.expectWaitReason(s.a, raft.WaitReasonLostDisk, s.b, s.c)
 	})
 }
 
@@ -72,7 +72,7 @@ func TestFourRebootedVotersWaitForTheOnlyCopy(t *testing.T) {
 		leaveOnlyCopyOnE(s)
 		applyToEach((*voter).rebootHost, s.c, s.d)
 		s.expectNoElection()
-		s.expectObstacle(s.a, raft.ObstacleUnprovenDisk, s.e)
+		s.expectWaitReason(s.a, raft.WaitReasonUnprovenDisk, s.e)
 	})
 }
 
@@ -94,7 +94,7 @@ func TestThreeLostDisksStopTheClusterUntilOneReturns(t *testing.T) {
 		applyToEach((*voter).restartWiped, s.a, s.b, s.c)
 		s.expectNoElection()
 		for _, v := range []*voter{s.a, s.b, s.c} {
-			s.expectObstacle(v, raft.ObstacleLostMajority)
+			s.expectWaitReason(v, raft.WaitReasonLostMajority)
 			v.replica.AttestIntact() // An attestation does not override a known loss.
 		}
 		s.expectNoElection()

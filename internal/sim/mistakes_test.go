@@ -21,7 +21,7 @@ func TestDuplicateWaitsWhileTheOwnerRuns(t *testing.T) {
 				prepare(s.e, duplicate)
 				duplicate.start()
 				s.expectNoElection()
-				s.expectObstacle(duplicate, raft.ObstacleNameInUse)
+				s.expectWaitReason(duplicate, raft.WaitReasonNameInUse)
 				s.e.restartProcess()
 				s.expectNoElection()
 				duplicate.undoReplacement()
@@ -56,7 +56,7 @@ func TestRetiredVoterReturnsAfterARestart(t *testing.T) {
 		s.commitAppend("missed")
 		replacement.undoReplacement()
 		s.expectNoElection()
-		s.expectObstacle(s.e, raft.ObstacleRetired)
+		s.expectWaitReason(s.e, raft.WaitReasonRetired)
 		s.e.restartProcess()
 		s.waitForVerification(s.e)
 		s.expectTrue(s.e.storesEvent("missed"), "E has caught up")
@@ -90,7 +90,7 @@ func TestIntactDisksResumeAfterThreeReplacementsFenceAtOnce(t *testing.T) {
 				applyToEach((*voter).undoReplacement, replacements...)
 				s.expectNoElection()
 				for _, original := range originals {
-					s.expectTrue(original.getObstacle() == raft.ObstacleTakeover, original.name+" asks for the attestation")
+					s.expectTrue(original.getWaitReason() == raft.WaitReasonTakeover, original.name+" asks for the attestation")
 				}
 				s.completeTakeovers()
 				s.commitAppend("next")
@@ -352,7 +352,7 @@ func TestForkOfABareMajorityDoesNotOutrankRebootedVoters(t *testing.T) {
 		s.e.misplaceDirectory(forked)
 		s.startAll()
 		s.expectNoElection()
-		s.expectObstacle(s.e, raft.ObstacleTakeover)
+		s.expectWaitReason(s.e, raft.WaitReasonTakeover)
 	})
 }
 
@@ -396,7 +396,7 @@ func TestIntactVotersWithoutProofOfOriginResumeAfterAnAttestation(t *testing.T) 
 		s.startAll()
 		s.expectNoElection()
 		for _, intact := range []*voter{s.a, s.b} {
-			s.expectTrue(intact.getObstacle() == raft.ObstacleUnprovenOrigin, intact.name+" asks for the attestation")
+			s.expectTrue(intact.getWaitReason() == raft.WaitReasonUnprovenOrigin, intact.name+" asks for the attestation")
 		}
 		s.completeTakeovers()
 		s.commitAppend("next")

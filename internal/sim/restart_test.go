@@ -13,7 +13,7 @@ func TestKillThreeAndRestartOneResumes(t *testing.T) {
 	runScript(t, func(s *script) {
 		applyToEach((*voter).kill, s.a, s.b, s.c)
 		s.expectNoElection()
-		s.expectObstacle(s.d, raft.ObstacleNoMajority, s.a, s.b, s.c)
+		s.expectWaitReason(s.d, raft.WaitReasonNoMajority, s.a, s.b, s.c)
 		s.c.start()
 		s.commitAppend("next")
 	})
@@ -25,7 +25,7 @@ func TestThreeRebootedVotersWaitForMissingVoterOrAttestation(t *testing.T) {
 		applyToEach((*voter).rebootHost, s.a, s.b, s.c)
 		s.expectNoElection()
 		for _, v := range []*voter{s.a, s.b, s.c} {
-			s.expectObstacle(v, raft.ObstacleUnprovenDisk, s.e)
+			s.expectWaitReason(v, raft.WaitReasonUnprovenDisk, s.e)
 			v.replica.AttestIntact()
 		}
 		s.commitAppend("next")
@@ -44,7 +44,7 @@ func TestRebootedVotersAskForAttestationWhenTheRestoreSourceDies(t *testing.T) {
 		s.expectNoElection()
 		for _, v := range []*voter{s.b, s.c, s.d, s.e} {
 			s.expectTrue(v.summary.Phase == raft.PhaseRestoring, v.name+" is restoring")
-			s.expectObstacle(v, raft.ObstacleUnprovenDisk, s.a)
+			s.expectWaitReason(v, raft.WaitReasonUnprovenDisk, s.a)
 			v.replica.AttestIntact()
 		}
 		s.commitAppend("next")

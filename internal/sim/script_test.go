@@ -142,11 +142,11 @@ func (s *script) expectTerm(expected event.Term) {
 	}
 }
 
-func (s *script) expectObstacle(v *voter, expected raft.Obstacle, expectedMissing ...*voter) {
+func (s *script) expectWaitReason(v *voter, expected raft.WaitReason, expectedMissing ...*voter) {
 	s.t.Helper()
-	obstacle, missing := v.replica.FindObstacle()
-	if obstacle != expected || !slices.EqualFunc(missing, expectedMissing, func(id raft.VoterID, peer *voter) bool { return id == peer.id }) {
-		s.t.Errorf("%s reports obstacle %d and missing voters %v; expected obstacle %d and %d voters", v.name, obstacle, missing, expected, len(expectedMissing))
+	waitReason, missing := v.replica.FindWaitReason()
+	if waitReason != expected || !slices.EqualFunc(missing, expectedMissing, func(id raft.VoterID, peer *voter) bool { return id == peer.id }) {
+		s.t.Errorf("%s reports wait reason %d and missing voters %v; expected wait reason %d and %d voters", v.name, waitReason, missing, expected, len(expectedMissing))
 	}
 }
 

@@ -103,8 +103,8 @@ func TestRestartedVoterLearnsTheHoldDown(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.expectTerm(2)
 		s.expectTrue(s.a.node.Policy.GetHoldDown() > slowleader.HoldDownDuration-10*time.Second, "A knows the hold-down")
-		evidence, obstacle := leader.node.Policy.FindObstacle()
-		s.expectTrue(evidence.Cause == service.SlowDelay && obstacle == slowleader.ObstacleHoldDown, "the leader reports why it stays")
+		evidence, waitReason := leader.node.Policy.FindWaitReason()
+		s.expectTrue(evidence.Cause == service.SlowDelay && waitReason == slowleader.WaitReasonHoldDown, "the leader reports why it stays")
 	})
 }
 

@@ -59,9 +59,9 @@ func (c *cluster) completeTakeovers() {
 		if v.isContested() {
 			v.removeRival()
 		}
-		if obstacle := v.getObstacle(); obstacle == raft.ObstacleTakeover || obstacle == raft.ObstacleUnprovenOrigin {
+		if waitReason := v.getWaitReason(); waitReason == raft.WaitReasonTakeover || waitReason == raft.WaitReasonUnprovenOrigin {
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestTakeover() })
-		} else if obstacle == raft.ObstacleRetired {
+		} else if waitReason == raft.WaitReasonRetired {
 			v.kill()
 			v.start()
 		}

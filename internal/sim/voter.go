@@ -177,10 +177,10 @@ func (v *voter) receiveMessage(sender *voter, message *raft.Message) {
 
 func (v *voter) isVerified() bool { return v.isRunning && v.summary.Phase == raft.PhaseVerified }
 
-func (v *voter) getObstacle() raft.Obstacle {
+func (v *voter) getWaitReason() raft.WaitReason {
 	if !v.isRunning {
-		return raft.ObstacleNone
+		return raft.WaitReasonNone
 	}
-	obstacle, _ := v.replica.FindObstacle()
-	return obstacle
+	waitReason, _ := v.replica.FindWaitReason()
+	return waitReason
 }

@@ -154,28 +154,28 @@ func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
 	return requested
 }
 
-// Obstacle is why a slow leader has not transferred.
-type Obstacle uint8
+// WaitReason is why a slow leader has not transferred.
+type WaitReason uint8
 
-// The obstacles.
+// The wait reasons.
 const (
-	ObstacleNone Obstacle = iota
-	ObstacleHoldDown
-	ObstacleCPUBound
-	// ObstacleNoSuccessor means that the trials or the transfers have failed.
-	ObstacleNoSuccessor
+	WaitReasonNone WaitReason = iota
+	WaitReasonHoldDown
+	WaitReasonCPUBound
+	// WaitReasonNoSuccessor means that the trials or the transfers have failed.
+	WaitReasonNoSuccessor
 )
 
-// FindObstacle returns ObstacleNone unless this voter leads, and has been slow for minReportedDuration.
-func (p *Policy) FindObstacle() (Comparison, Obstacle) {
+// FindWaitReason returns WaitReasonNone unless this voter leads, and has been slow for minReportedDuration.
+func (p *Policy) FindWaitReason() (Comparison, WaitReason) {
 	switch l := p.leading; {
 	case l == nil || l.slowSince > p.now.Add(-minReportedDuration):
-		return Comparison{}, ObstacleNone
+		return Comparison{}, WaitReasonNone
 	case p.GetHoldDown() > 0:
-		return l.latest, ObstacleHoldDown
+		return l.latest, WaitReasonHoldDown
 	case p.load.isCPUBound():
-		return l.latest, ObstacleCPUBound
+		return l.latest, WaitReasonCPUBound
 	default:
-		return l.latest, ObstacleNoSuccessor
+		return l.latest, WaitReasonNoSuccessor
 	}
 }

@@ -111,8 +111,8 @@ func TestCandidateThatFailsItsTrialIsPassedOver(t *testing.T) {
 			return delayLeaderTo(1, 2, 3, 4)(probe)
 		})
 		decision := h.runUntilDecision(time.Minute)
-		if _, obstacle := h.policies[0].FindObstacle(); healthy == raft.NoVoter && (decision.Cause != "" || obstacle != ObstacleNoSuccessor) {
-			t.Errorf("the decision is %+v with obstacle %d, expected none and ObstacleNoSuccessor", decision, obstacle)
+		if _, waitReason := h.policies[0].FindWaitReason(); healthy == raft.NoVoter && (decision.Cause != "" || waitReason != WaitReasonNoSuccessor) {
+			t.Errorf("the decision is %+v with wait reason %d, expected none and WaitReasonNoSuccessor", decision, waitReason)
 		} else if healthy != raft.NoVoter && decision.Alternative != healthy {
 			t.Errorf("the decision is %+v, expected the alternative %d", decision, healthy)
 		}
@@ -141,8 +141,8 @@ func TestLeaderStaysWhileItsOwnWorkSaturatesItsCores(t *testing.T) {
 	h := newHarness(5, delayLeaderTo(1, 2, 3, 4))
 	h.leaderUsage = CPUUsage{Duration: 2 * raft.TickInterval, CoreCount: 2}
 	decision := h.runUntilDecision(10 * time.Second)
-	if _, obstacle := h.policies[0].FindObstacle(); decision.Cause != "" || obstacle != ObstacleCPUBound {
-		t.Fatalf("the decision is %+v with obstacle %d, expected none and ObstacleCPUBound", decision, obstacle)
+	if _, waitReason := h.policies[0].FindWaitReason(); decision.Cause != "" || waitReason != WaitReasonCPUBound {
+		t.Fatalf("the decision is %+v with wait reason %d, expected none and WaitReasonCPUBound", decision, waitReason)
 	}
 	h.leaderUsage.CoreCount = 8
 	if decision := h.runUntilDecision(3 * time.Second); decision.Cause != service.SlowDelay {

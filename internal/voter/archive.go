@@ -30,9 +30,9 @@ type tieredLog struct {
 	consensus *consensus
 	// archiver is nil without --archive.
 	archiver *archive.Archiver
-	// bootstrapObstacle, unless nil, is why this voter may not form a new cluster.
-	bootstrapObstacle atomic.Pointer[error]
-	logObstacleOnce   sync.Once
+	// bootstrapWaitReason, unless nil, is why this voter may not form a new cluster.
+	bootstrapWaitReason atomic.Pointer[error]
+	logWaitReasonOnce   sync.Once
 	// isPullSuspended is true while a checkpoint is to replace the batches that this voter lacks.
 	isPullSuspended atomic.Bool
 	// releaseFailure, unless nil, is why retained segments stay on the disk.
@@ -79,8 +79,8 @@ func (t *tieredLog) addArchiveStatus(status *service.Status) {
 	if failure := t.releaseFailure.Load(); failure != nil {
 		warnings = append(warnings, (*failure).Error())
 	}
-	if obstacle := t.bootstrapObstacle.Load(); obstacle != nil && t.GetClusterID().IsZero() {
-		warnings = append(warnings, (*obstacle).Error())
+	if waitReason := t.bootstrapWaitReason.Load(); waitReason != nil && t.GetClusterID().IsZero() {
+		warnings = append(warnings, (*waitReason).Error())
 	}
 	status.Warnings = append(status.Warnings, warnings...)
 	if progress := t.checkpointProgress.Load(); progress != nil {

@@ -24,7 +24,7 @@ var errCheckingArchive = errors.New("this voter has no data, and is checking tha
 // the archive. It can join an existing cluster meanwhile. The replica has had no input yet.
 func (t *tieredLog) holdBootstrap(image raft.DiskImage) {
 	if t.archiver != nil && !image.State.IsEstablished && image.RestoredFrom.IsZero() {
-		t.bootstrapObstacle.Store(&errCheckingArchive)
+		t.bootstrapWaitReason.Store(&errCheckingArchive)
 		t.consensus.replica.HoldBootstrap(clock.Now(), true)
 	}
 }
@@ -38,16 +38,16 @@ func (t *tieredLog) releaseBootstrap(ctx context.Context) {
 		defer cancel()
 		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.Phase != raft.PhaseBootstrapping }) // It fails only when ctx ends.
 	}()
-	for isRunning := t.bootstrapObstacle.Load() != nil; isRunning; isRunning = notify.Sleep(ctx, newClusterCheckInterval) {
+	for isRunning := t.bootstrapWaitReason.Load() != nil; isRunning; isRunning = notify.Sleep(ctx, newClusterCheckInterval) {
 		err := t.archiver.CheckNewCluster(ctx)
 		if err == nil {
-			t.bootstrapObstacle.Store(nil)
+			t.bootstrapWaitReason.Store(nil)
 			c.applyInput(func(now clock.Instant) { c.replica.HoldBootstrap(now, false) })
 			return
 		}
 		// A replaced voter normally joins its cluster before the second check.
-		if t.bootstrapObstacle.Swap(&err) != &errCheckingArchive && ctx.Err() == nil {
-			t.logObstacleOnce.Do(func() { c.logger.Warn("waiting for a cluster", "cause", err) })
+		if t.bootstrapWaitReason.Swap(&err) != &errCheckingArchive && ctx.Err() == nil {
+			t.logWaitReasonOnce.Do(func() { c.logger.Warn("waiting for a cluster", "cause", err) })
 		}
 	}
 }

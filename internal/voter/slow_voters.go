@@ -18,18 +18,18 @@ const (
 	minSlowCheckCount = 3
 )
 
-var slowLeaderObstacles = map[slowleader.Obstacle]string{
-	slowleader.ObstacleHoldDown:    "the leader has changed within five minutes; check its host and network, or run `quorlog transfer-leader`",
-	slowleader.ObstacleCPUBound:    "its own work causes the delay; reduce the load, or give the voters more cores",
-	slowleader.ObstacleNoSuccessor: "no other voter was measurably better under its load; reduce the load, or check the voters' network",
+var slowLeaderWaitReasons = map[slowleader.WaitReason]string{
+	slowleader.WaitReasonHoldDown:    "the leader has changed within five minutes; check its host and network, or run `quorlog transfer-leader`",
+	slowleader.WaitReasonCPUBound:    "its own work causes the delay; reduce the load, or give the voters more cores",
+	slowleader.WaitReasonNoSuccessor: "no other voter was measurably better under its load; reduce the load, or check the voters' network",
 }
 
 // addSlowVotersLocked warns only of a leader that stays slow, because a slow replica delays no append.
 func (c *consensus) addSlowVotersLocked(status *service.Status) {
 	status.SlowVoters, status.TransferHoldDownSeconds = c.node.ListSlowVoters(), int64(math.Ceil(c.node.Policy.GetHoldDown().Seconds()))
-	if evidence, obstacle := c.node.Policy.FindObstacle(); obstacle != slowleader.ObstacleNone {
+	if evidence, waitReason := c.node.Policy.FindWaitReason(); waitReason != slowleader.WaitReasonNone {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the leader is slow (%s), and stays because %s",
-			evidence.Describe(c.names).Describe(), slowLeaderObstacles[obstacle]))
+			evidence.Describe(c.names).Describe(), slowLeaderWaitReasons[waitReason]))
 	}
 }
 

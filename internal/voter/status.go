@@ -77,7 +77,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	default:
 		status.State = service.StateReplica
 	}
-	obstacle, missing := c.replica.FindObstacle()
+	waitReason, missing := c.replica.FindWaitReason()
 	var absentNames []string
 	for _, id := range missing {
 		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.links.peers[id][laneControl].mismatch == nil {
@@ -85,7 +85,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		}
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
-	if remedy, exists := remedies[obstacle]; exists && (len(absentNames) > 0 || len(missing) == 0) {
+	if remedy, exists := remedies[waitReason]; exists && (len(absentNames) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
 		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
 	}

@@ -1,0 +1,97 @@
+package raft
+
+// WaitReason is what keeps a voter from taking part in a working cluster.
+type WaitReason uint8
+
+// The wait reasons.
+const (
+	WaitReasonNone WaitReason = iota
+	// WaitReasonFounders means that a new cluster waits for all of its voters.
+	WaitReasonFounders
+	// WaitReasonNoEstablishedPeer means that this voter lost its state and no peer knows the cluster.
+	WaitReasonNoEstablishedPeer
+	// WaitReasonUnprovenDisk can be removed by the missing voters or by AttestIntact.
+	WaitReasonUnprovenDisk
+	// WaitReasonLostDisk can be removed only by the missing voters.
+	WaitReasonLostDisk
+	// WaitReasonTakeover can be removed by a verified majority or by AttestTakeover.
+	WaitReasonTakeover
+	// WaitReasonLostMajority means that committed batches may be gone for good.
+	WaitReasonLostMajority
+	// WaitReasonNoMajority means that too few verified voters are reachable to elect a leader.
+	WaitReasonNoMajority
+	// WaitReasonRetired can be removed by a restart or by AttestTakeover.
+	WaitReasonRetired
+	// WaitReasonFounderLogs means that the voters of a new cluster were not all restored to the same batch.
+	WaitReasonFounderLogs
+	// WaitReasonNameInUse can be removed by stopping the owner of this voter's name, or by AttestTakeover.
+	WaitReasonNameInUse
+	// WaitReasonForeignDirectory means that this voter's directory was restored, and the running cluster did not start from it.
+	WaitReasonForeignDirectory
+	// WaitReasonUnconfirmedLog means that this voter's log is ahead of a trusted majority's.
+	WaitReasonUnconfirmedLog
+	// WaitReasonUnprovenOrigin means that this directory may come from a copy of the cluster. AttestTakeover removes it.
+	WaitReasonUnprovenOrigin
+)
+
+// FindWaitReason returns the current wait reason and the voters whose absence causes it.
+func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
+	isMissing := func(id VoterID) bool {
+		return !r.isInContact(id) || r.phase == PhaseAsking && r.recovery.asked[id].nonce == 0
+	}
+	isVoting := func(id VoterID) bool { return r.isInContact(id) && r.contacts[id].flags.Has(FlagTrusted) }
+	switch {
+	case r.phase == PhaseRetired:
+		return WaitReasonRetired, nil
+	case r.phase == PhaseBootstrapping:
+		waitReason, isMissing = r.findBootstrapWaitReason()
+	case r.isDisplaced() || r.countPeers(r.reportsNameInUse) > 0:
+		return WaitReasonNameInUse, nil
+	case r.phase == PhaseAsking && r.isAheadOfTrustedPeers(&r.recovery.asked) && r.getCatchUp() == CatchUpNone:
+		return WaitReasonUnconfirmedLog, nil
+	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
+		return WaitReasonNone, nil
+	case r.isUnattestedTakeover():
+		if waitReason = WaitReasonTakeover; r.lacksProvenance() && r.announced == r.state.Vector[r.config.Self] {
+			waitReason = WaitReasonUnprovenOrigin
+		}
+	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
+		if waitReason = WaitReasonLostMajority; r.countsAsLost() && !r.state.HasLostData {
+			waitReason = WaitReasonTakeover
+		}
+	case r.phase == PhaseAsking || r.lacksRestoreSource():
+		if waitReason = WaitReasonUnprovenDisk; r.state.HasLostData || r.state.IsSuperseded {
+			waitReason = WaitReasonLostDisk
+		}
+	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
+		waitReason, isMissing = WaitReasonNoMajority, func(id VoterID) bool { return !isVoting(id) }
+	default:
+		return WaitReasonNone, nil
+	}
+	for _, id := range r.peerIDs {
+		if isMissing(id) {
+			missing = append(missing, id)
+		}
+	}
+	return waitReason, missing
+}
+
+func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing func(VoterID) bool) {
+	b := &r.bootstrap
+	isEstablished := func(id VoterID) bool { return !b.establishedIDs[id].IsZero() && !r.isForeignTo(b.establishedIDs[id]) }
+	isMissing = func(id VoterID) bool { return b.founders[id].Nonce == 0 && !isEstablished(id) }
+	hasOtherLog := func(id VoterID) bool { return b.hasOtherLog[id] }
+	switch {
+	case r.countPeers(func(id VoterID) bool { return r.isForeignTo(b.establishedIDs[id]) }) >= r.majority:
+		return WaitReasonForeignDirectory, func(VoterID) bool { return false }
+	case r.countPeers(isEstablished) > 0:
+		return WaitReasonLostDisk, isMissing
+	case r.state.HasLostData:
+		return WaitReasonNoEstablishedPeer, isMissing
+	case r.countPeers(hasOtherLog) > 0:
+		return WaitReasonFounderLogs, hasOtherLog
+	case b.isHeld && r.countPeers(isMissing) == 0:
+		return WaitReasonNone, isMissing // The driver reports why it holds the bootstrap.
+	}
+	return WaitReasonFounders, isMissing
+}
