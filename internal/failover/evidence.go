@@ -19,7 +19,7 @@ const (
 	ReasonPauseExceeded Reason = "pause_exceeded"
 )
 
-// KernelState is what the witness connections show of the leader's host.
+// KernelState is what the probe connections show of the leader's host.
 type KernelState string
 
 // The kernel states.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ConnectionCount is how many witness connections the driver keeps to the leader.
+	// ConnectionCount is how many probe connections the driver keeps to the leader.
 	ConnectionCount = 3
 	// minSilentConnections exceeds 1, because packet loss silences a single connection for a
 	// retransmission timeout.
@@ -21,11 +21,11 @@ const (
 	minSilentProbes = 4
 )
 
-// RedialBackoff of a witness connection starts low, because a dying process closes its sockets one at a time: its
+// RedialBackoff of a probe connection starts low, because a dying process closes its sockets one at a time: its
 // listener can accept a redial and reset it, and only the next one is refused.
 var RedialBackoff = backoff.Policy{Min: time.Millisecond, Max: 250 * time.Millisecond}
 
-// kernelView is what the witness connections to one leader have shown.
+// kernelView is what the probe connections to one leader have shown.
 type kernelView struct {
 	connectionCount int
 	// processID identifies the process that the first connection reached, or is 0 before that.
@@ -50,7 +50,7 @@ func (k *kernelView) getState() KernelState {
 	return KernelUnknown
 }
 
-// ObserveConnection reports a new witness connection to the process with the non-zero processID.
+// ObserveConnection reports a new probe connection to the process with the non-zero processID.
 func (m *Monitor) ObserveConnection(now clock.Instant, processID uint64) {
 	m.kernel.connectionCount++
 	if m.kernel.processID != 0 && m.kernel.processID != processID {
@@ -60,11 +60,11 @@ func (m *Monitor) ObserveConnection(now clock.Instant, processID uint64) {
 	m.kernel.processID, m.kernel.exitState = processID, ""
 }
 
-// ObserveDisconnection reports the end of a witness connection. That alone is no evidence,
+// ObserveDisconnection reports the end of a probe connection. That alone is no evidence,
 // because a firewall can reset the connections of a healthy leader.
 func (m *Monitor) ObserveDisconnection() { m.kernel.connectionCount-- }
 
-// ObserveRefusal reports that the leader's port refused a witness connection.
+// ObserveRefusal reports that the leader's port refused a probe connection.
 func (m *Monitor) ObserveRefusal(now clock.Instant) { m.recordExit(now, KernelRefusing) }
 
 // ObserveEndOfMessages reports the end of a Raft connection to the voter called name. Messages that
@@ -75,7 +75,7 @@ func (m *Monitor) ObserveEndOfMessages(now clock.Instant, name string) {
 	}
 }
 
-// ObserveAcknowledgement reports that a witness connection has received a TCP segment since the
+// ObserveAcknowledgement reports that a probe connection has received a TCP segment since the
 // previous probe. The driver checks for that before each Tick.
 func (m *Monitor) ObserveAcknowledgement(now clock.Instant) {
 	if m.kernel.probeCount > 0 {

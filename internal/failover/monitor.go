@@ -1,7 +1,7 @@
 // Package failover decides when a voter suspects the leader.
 //
 // A timeout alone cannot both tolerate a paused process and replace a dead host sooner, so the
-// leader's kernel is a second witness:
+// leader's kernel is a second source of evidence:
 //
 //	connection reset, and redial refused   the process is dead     suspect at once
 //	phi high, and the kernel is silent     host or link is down    suspect after three timeouts of phi
@@ -42,7 +42,7 @@ type Action uint8
 // The actions.
 const (
 	ActionNone Action = iota
-	// ActionProbe asks for a write on every witness connection.
+	// ActionProbe asks for a write on every probe connection.
 	ActionProbe
 	// ActionSuspect asks the driver to report GetEvidence to Raft. It occurs once for each silence.
 	ActionSuspect
@@ -97,7 +97,7 @@ func (m *Monitor) ObserveHeartbeat(now clock.Instant, term event.Term, leader st
 }
 
 // WatchLeader starts a new silence of the leader of term, the highest so far, and ends a suspicion of
-// it. If it returns true, that leader is new: the driver replaces its witness connections, and
+// it. If it returns true, that leader is new: the driver replaces its probe connections, and
 // reports nothing more of the old ones.
 func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string) (isNewLeader bool) {
 	if isNewLeader = term != m.term || leader != m.leader; isNewLeader {
@@ -112,7 +112,7 @@ func (m *Monitor) WatchLeader(now clock.Instant, term event.Term, leader string)
 	return isNewLeader
 }
 
-// ClearLeader stops watching until the next WatchLeader. The driver closes its witness connections.
+// ClearLeader stops watching until the next WatchLeader. The driver closes its probe connections.
 func (m *Monitor) ClearLeader() {
 	// The other voters can depose a silent leader just before this one would suspect it.
 	if m.IsWatching() && (m.kernel.unacknowledgedCount > 1 || m.ReplacesPausedLeader && m.kernel.probeCount > 0) {

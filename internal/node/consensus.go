@@ -29,9 +29,9 @@ type Consensus struct {
 	// names is indexed by raft.VoterID.
 	names []string
 	self  raft.VoterID
-	// witnessTarget is the leader whose kernel the driver probes, or raft.NoVoter.
-	witnessTarget       raft.VoterID
-	hasNewWitnessTarget bool
+	// leaderProbeTarget is the leader whose kernel the driver probes, or raft.NoVoter.
+	leaderProbeTarget       raft.VoterID
+	hasNewLeaderProbeTarget bool
 	// isTransferringAsSlow is true during the transfer that SlowTransfer caused.
 	isTransferringAsSlow bool
 	// inputAt is the time of the last input, and longPauseEndedAt that of the last one after PauseTimeout without any.
@@ -50,10 +50,10 @@ type Effects struct {
 	Controls []Control
 	// IsAnnouncementDue asks the driver to send GetLeadership to the connected members.
 	IsAnnouncementDue bool
-	// HasNewWitnessTarget asks the driver to replace its witness connections by ones to
-	// WitnessTarget, which may be raft.NoVoter, and to report nothing more of the old ones.
-	HasNewWitnessTarget bool
-	WitnessTarget       raft.VoterID
+	// HasNewLeaderProbeTarget asks the driver to replace its probe connections by ones to
+	// LeaderProbeTarget, which may be raft.NoVoter, and to report nothing more of the old ones.
+	HasNewLeaderProbeTarget bool
+	LeaderProbeTarget       raft.VoterID
 }
 
 // NewConsensus starts a voter from what its disk holds. names is indexed by raft.VoterID.
@@ -62,7 +62,7 @@ func NewConsensus(config raft.Config, names []string, now clock.Instant, image r
 		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(),
 		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseTimeout),
 		Summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
-		names:   names, self: config.Self, witnessTarget: raft.NoVoter,
+		names:   names, self: config.Self, leaderProbeTarget: raft.NoVoter,
 	}
 }
 
@@ -90,7 +90,7 @@ func (c *Consensus) Step(now clock.Instant, message *raft.Message) {
 	switch {
 	case message.Kind == raft.KindHeartbeat && c.IsFromLeader(message):
 		if c.Monitor.ObserveHeartbeat(now, message.Term, c.names[message.From], message.Flags.Has(raft.FlagUnanswered)) {
-			c.setWitnessTarget(message.From)
+			c.setLeaderProbeTarget(message.From)
 		}
 	case message.Kind == raft.KindPresence:
 		c.Monitor.ObserveVoter(now, c.names[message.From], uint64(message.Nonce))
@@ -109,7 +109,7 @@ func (c *Consensus) TakeEffects(now clock.Instant) *Effects {
 		current.IsServing && current.IsLinkCongested != previous.IsLinkCongested
 	c.updateMonitor(now, previous)
 	c.updatePolicy(effects)
-	effects.HasNewWitnessTarget, effects.WitnessTarget, c.hasNewWitnessTarget = c.hasNewWitnessTarget, c.witnessTarget, false
+	effects.HasNewLeaderProbeTarget, effects.LeaderProbeTarget, c.hasNewLeaderProbeTarget = c.hasNewLeaderProbeTarget, c.leaderProbeTarget, false
 	return effects
 }
 

@@ -32,14 +32,14 @@ func (c *Consensus) ReportDisconnect(now clock.Instant, id raft.VoterID, nonce r
 
 // updateMonitor keeps the invariant that the monitor watches every leader that the replica follows.
 // Watching only from a heartbeat on would allow this:
-//  1. The leader exits. Its port refuses the witness connections, and the replica suspects it.
+//  1. The leader exits. Its port refuses the probe connections, and the replica suspects it.
 //  2. A message that was still in a socket arrives, and the replica follows that leader again.
 //  3. No further heartbeat follows, so the voter refuses pre-votes for the whole pause timeout.
 func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 	current := &c.Summary
 	if current.Term != previous.Term || current.Phase != previous.Phase {
 		c.Monitor.ClearLeader()
-		c.setWitnessTarget(raft.NoVoter)
+		c.setLeaderProbeTarget(raft.NoVoter)
 	}
 	if current.IsServing && !previous.IsServing {
 		c.Monitor.ObserveOwnElection(current.Term)
@@ -53,10 +53,10 @@ func (c *Consensus) updateMonitor(now clock.Instant, previous *raft.Summary) {
 		c.Monitor.ObserveOwnDeposition(now)
 	}
 	if c.isFollowing() && !c.Monitor.IsWatching() && c.Monitor.WatchLeader(now, current.Term, c.names[current.Leader]) {
-		c.setWitnessTarget(current.Leader)
+		c.setLeaderProbeTarget(current.Leader)
 	}
 }
 
-func (c *Consensus) setWitnessTarget(leader raft.VoterID) {
-	c.witnessTarget, c.hasNewWitnessTarget = leader, true
+func (c *Consensus) setLeaderProbeTarget(leader raft.VoterID) {
+	c.leaderProbeTarget, c.hasNewLeaderProbeTarget = leader, true
 }

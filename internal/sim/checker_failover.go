@@ -9,7 +9,7 @@ const maxExitDetectionSteps = 25
 // checkExitDetection fails if v keeps following a leader that sends nothing and whose port refuses connections.
 func (v *voter) checkExitDetection() {
 	leader := v.summary.Leader
-	if leader == raft.NoVoter || leader == v.id || v.selectRoute(leader).isRunning || v.witness != nil && !v.witness.isRefused {
+	if leader == raft.NoVoter || leader == v.id || v.selectRoute(leader).isRunning || v.leaderProbe != nil && !v.leaderProbe.isRefused {
 		v.exitDetectionSteps = 0
 	} else if v.exitDetectionSteps++; v.exitDetectionSteps > maxExitDetectionSteps {
 		v.cluster.checker.failf("%s still follows %s, %s after its last message and its exit", v.name, v.selectRoute(leader).name, maxExitDetectionSteps*backgroundInterval)

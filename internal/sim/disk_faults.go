@@ -32,8 +32,8 @@ func (v *voter) killAfter(operationCount int) {
 	d.data.Kill()
 	d.runtime.Kill()
 	v.stop()
-	v.witness = nil
-	v.resetWitnessConns()
+	v.leaderProbe = nil
+	v.resetProbeConns()
 	for _, peer := range c.machines {
 		if nonce := v.nonce; peer != v && peer.id != v.id {
 			for _, lane := range []channel{channelControl, channelData} {

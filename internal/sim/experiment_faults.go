@@ -21,7 +21,7 @@ var (
 var namedFaults = map[string]func(load *producers, leader *voter){
 	"none":          func(*producers, *voter) {},
 	"leader-killed": func(_ *producers, leader *voter) { leader.kill() },
-	// The leader's last batches and heartbeats take up to 10 ms, and so may arrive after its port has refused the witness connections.
+	// The leader's last batches and heartbeats take up to 10 ms, and so may arrive after its port has refused the probe connections.
 	"leader-exits-with-queued-batches": func(load *producers, leader *voter) {
 		for _, v := range load.voters {
 			for _, lane := range []channel{channelControl, channelData} {

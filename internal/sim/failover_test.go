@@ -8,7 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-// The leader's port refuses the witness connections before its last message arrives.
+// The leader's port refuses the probe connections before its last message arrives.
 func TestLateMessageOfAnExitedLeaderDoesNotDelayTheElection(t *testing.T) {
 	for name, kind := range map[string]raft.MessageKind{"append": raft.KindAppend, "heartbeat": raft.KindHeartbeat} {
 		t.Run(name, func(t *testing.T) {
@@ -69,7 +69,7 @@ func TestDeposedLeaderDoesNotAcknowledgeTheCommitOfItsSuccessor(t *testing.T) {
 	})
 }
 
-// A firewall can reject the witness connections of a leader that is alive.
+// A firewall can reject the probe connections of a leader that is alive.
 func TestVoterThatIsRefusedByALiveLeaderKeepsReplicating(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.runFor(settleDelay)

@@ -17,9 +17,9 @@ const (
 	channelHistory
 	// channelDatagram has no retransmission and no order.
 	channelDatagram
-	// channelWitness is the first of failover.ConnectionCount channels.
-	channelWitness
-	channelCount = channelWitness + failover.ConnectionCount
+	// channelLeaderProbe is the first of failover.ConnectionCount channels.
+	channelLeaderProbe
+	channelCount = channelLeaderProbe + failover.ConnectionCount
 )
 
 const (

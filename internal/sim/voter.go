@@ -40,11 +40,11 @@ type voter struct {
 	// uplink is nil unless the voter has clients of its own.
 	uplink *uplink
 
-	// witness is nil unless the monitor watches a leader.
-	witness              *witnessTarget
-	monitorTimer         *timer
-	acceptedWitnessConns []*witnessConn
-	exitDetectionSteps   int
+	// leaderProbe is nil unless the monitor watches a leader.
+	leaderProbe        *leaderProbeTarget
+	monitorTimer       *timer
+	acceptedProbeConns []*probeConn
+	exitDetectionSteps int
 }
 
 func (c *cluster) addVoter(id raft.VoterID) *voter {
@@ -63,7 +63,7 @@ func (v *voter) startVoter() {
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 	}, c.listVoterNames(), v.getTime(), image)
 	v.replica, v.summary, v.reads = v.node.Replica, v.node.Summary, nil
-	v.witness, v.monitorTimer = nil, v.newTimer(v.tickMonitor)
+	v.leaderProbe, v.monitorTimer = nil, v.newTimer(v.tickMonitor)
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
 	v.logClock = logclock.New(int(v.id), c.voterCount, v.getTime())
 	v.openIndex()
@@ -110,8 +110,8 @@ func (v *voter) stepForPeer(sender *voter, input func(now clock.Instant)) {
 	if c.hasPromptIndex {
 		v.indexBatches(effects.Committed)
 	}
-	if effects.HasNewWitnessTarget {
-		v.setWitnessTarget(effects.WitnessTarget)
+	if effects.HasNewLeaderProbeTarget {
+		v.setLeaderProbeTarget(effects.LeaderProbeTarget)
 	}
 	v.monitorTimer.requestCall(v.node.Monitor.NextDeadline())
 

@@ -9,8 +9,8 @@ const (
 	ChannelClient Channel = iota + 1
 	// ChannelRaft carries Raft messages between voters.
 	ChannelRaft
-	// ChannelWitness lets a voter probe the leader's kernel.
-	ChannelWitness
+	// ChannelLeaderProbe lets a voter probe the leader's kernel.
+	ChannelLeaderProbe
 	// ChannelUplink carries appends, commit confirmations and leader announcements.
 	ChannelUplink
 	// ChannelFeed streams newly committed batches.

@@ -25,7 +25,7 @@ var (
 )
 
 // channelPolicies applies to connections with TLS, and both ends enforce it. Every other
-// channel, such as Raft's and the witness's, connects only voters.
+// channel, such as Raft's and the leader probe's, connects only voters.
 var channelPolicies = map[Channel]channelPolicy{
 	ChannelClient:     {dialers: allRoles, servers: memberRoles},
 	ChannelTokens:     {dialers: allRoles, servers: voterRoles},

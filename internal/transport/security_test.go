@@ -86,7 +86,7 @@ func TestCertificateRolesLimitChannels(t *testing.T) {
 	}
 	// The initials of the permitted dialers and servers.
 	permitted := map[Channel][2]string{
-		ChannelRaft: {"v", "v"}, ChannelWitness: {"v", "v"}, unlistedChannel: {"v", "v"}, ChannelUplink: {"vfg", "v"}, ChannelTokens: {"vfgc", "v"},
+		ChannelRaft: {"v", "v"}, ChannelLeaderProbe: {"v", "v"}, unlistedChannel: {"v", "v"}, ChannelUplink: {"vfg", "v"}, ChannelTokens: {"vfgc", "v"},
 		ChannelRelay: {"g", "g"}, ChannelFeed: {"vfg", "vf"}, ChannelHistory: {"vfg", "vf"}, ChannelMembership: {"vfg", "vfg"}, ChannelClient: {"vfgc", "vfg"},
 	}
 	for _, server := range "vfg" {

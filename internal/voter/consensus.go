@@ -39,14 +39,14 @@ type consensus struct {
 	identity *transport.Identity
 	logger   *slog.Logger
 
-	log       *feed.Log
-	pipeline  *intake.Pipeline
-	state     *logstate.Replica
-	features  *featureLevel
-	links     *links
-	history   *tieredLog
-	watcher   *witness.Watcher
-	announcer *uplink.Server
+	log          *feed.Log
+	pipeline     *intake.Pipeline
+	state        *logstate.Replica
+	features     *featureLevel
+	links        *links
+	history      *tieredLog
+	watcher      *witness.Watcher
+	uplinkServer *uplink.Server
 
 	wallClocks *wallClocks
 
@@ -108,13 +108,13 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 		c.recordNotice(notice)
 	}
 	c.applySummary(effects)
-	if effects.HasNewWitnessTarget {
-		c.watcher.SetTarget(c.getAddressLocked(effects.WitnessTarget))
+	if effects.HasNewLeaderProbeTarget {
+		c.watcher.SetTarget(c.getAddressLocked(effects.LeaderProbeTarget))
 	}
 	c.watcher.UpdateTimer(now)
 	if len(effects.Committed) > 0 {
 		duration := c.commitTimer.RecordCommit(now, c.node.Summary.Commit)
-		c.announcer.ObserveCommitDuration(duration)
+		c.uplinkServer.ObserveCommitDuration(duration)
 		c.scheduler.ObserveLeaderCommit(now, duration)
 		c.elections.RecordCommit(now, c.node.Summary.Commit.Term, c.node.Summary.Term)
 	}
@@ -150,7 +150,7 @@ func (c *consensus) applySummary(effects *node.Effects) {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
 	}
 	if effects.IsAnnouncementDue {
-		c.announcer.Announce()
+		c.uplinkServer.Announce()
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
 		isSatisfied := w.isSatisfied(current)

@@ -77,7 +77,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.announcer.Run, c.watcher.Run, c.links.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.links.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
@@ -89,12 +89,12 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log),
 		Handlers: transport.Handlers{
-			transport.ChannelRaft:    c.links.serveConn,
-			transport.ChannelWitness: witness.ServeConn,
-			transport.ChannelUplink:  c.announcer.ServeConn,
-			transport.ChannelTokens:  serveTokens,
-			transport.ChannelFeed:    c.requireFence(c.log.ServeFeed),
-			transport.ChannelHistory: c.requireFence(c.log.ServeHistory),
+			transport.ChannelRaft:        c.links.serveConn,
+			transport.ChannelLeaderProbe: witness.ServeConn,
+			transport.ChannelUplink:      c.uplinkServer.ServeConn,
+			transport.ChannelTokens:      serveTokens,
+			transport.ChannelFeed:        c.requireFence(c.log.ServeFeed),
+			transport.ChannelHistory:     c.requireFence(c.log.ServeHistory),
 
 			transport.ChannelCheckpoint: c.requireFence(c.history.serveCheckpoints),
 			transport.ChannelKeyIndex:   keyindex.NewArchiveServer(c.history.getKeyIndexArchive()).ServeConn,
@@ -146,14 +146,14 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
-		GroupReplies: func(deliver func()) { c.announcer.GroupReplies(deliver) },
+		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) },
 	})
 	c.state = openState(host, c.log)
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.links = newLinks(host, c, image.State.Vector)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = election.NewRecorder(config.Name, c.getEvidenceLocked)
-	c.announcer = uplink.NewServer(uplink.ServerConfig{
+	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
 		HasFewThreads: hasFewThreads,

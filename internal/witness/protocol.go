@@ -12,7 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// The frames of transport.ChannelWitness, whose handshake has the version:
+// The frames of transport.ChannelLeaderProbe, whose handshake has the version:
 //
 //	from the leader, once  greeting  process ID u64, not 0
 //	to the leader          probe     (empty; only TCP acknowledges it)
@@ -32,7 +32,7 @@ const (
 // ownProcessID distinguishes this process from others that listen on the same address.
 var ownProcessID = rand.Uint64() | 1
 
-// ServeConn is the transport.Handler of transport.ChannelWitness.
+// ServeConn is the transport.Handler of transport.ChannelLeaderProbe.
 func ServeConn(conn *transport.Conn) {
 	var encoder wire.Encoder
 	encoder.PutUint64(ownProcessID)
@@ -58,7 +58,7 @@ func decodeGreeting(frame transport.Frame) (processID uint64, err error) {
 	return processID, decoder.Finish()
 }
 
-// probeConn is a witness connection to the leader.
+// probeConn is a probe connection to the leader.
 type probeConn struct {
 	*transport.Conn
 	processID uint64
@@ -69,7 +69,7 @@ type probeConn struct {
 func dialLeader(ctx context.Context, dialer transport.Dialer, address string) (*probeConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := dialer.Dial(ctx, address, transport.ChannelWitness)
+	conn, err := dialer.Dial(ctx, address, transport.ChannelLeaderProbe)
 	if err != nil {
 		return nil, err
 	}

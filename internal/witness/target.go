@@ -16,7 +16,7 @@ import (
 // target is one period of watching one leader.
 type target struct {
 	address string
-	// conns are the open witness connections. The mutex of Config.ApplyInput guards them.
+	// conns are the open probe connections. The mutex of Config.ApplyInput guards them.
 	conns []*probeConn
 }
 

@@ -24,7 +24,7 @@ type Config struct {
 	TickMonitor func(now clock.Instant) failover.Action
 }
 
-// Watcher keeps the witness connections and the timer of a failover.Monitor. The mutex of
+// Watcher keeps the probe connections and the timer of a failover.Monitor. The mutex of
 // Config.ApplyInput guards it, and the callers of SetTarget and UpdateTimer hold that mutex.
 type Watcher struct {
 	config Config
@@ -44,7 +44,7 @@ func New(config Config) *Watcher {
 	return &Watcher{config: config, timer: time.NewTimer(0), timerDeadline: clock.Never}
 }
 
-// SetTarget replaces the witness connections by ones to address, or by none if it is empty.
+// SetTarget replaces the probe connections by ones to address, or by none if it is empty.
 func (w *Watcher) SetTarget(address string) {
 	if w.target = nil; address != "" {
 		w.target = &target{address: address}

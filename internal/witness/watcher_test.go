@@ -16,7 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// fixture is a Watcher with open witness connections to a leader on loopback.
+// fixture is a Watcher with open probe connections to a leader on loopback.
 type fixture struct {
 	mutex          sync.Mutex
 	monitor        *failover.Monitor
@@ -45,7 +45,7 @@ func newFixture(t *testing.T) *fixture {
 	heartbeatContext, cancelHeartbeats := context.WithCancel(t.Context())
 	f.stopLeader, f.stopHeartbeats = cancelLeader, func() { cancelHeartbeats(); heartbeats.Wait() }
 	goroutines.Go(func() {
-		transport.Serve(leaderContext, listener, &transport.Identity{Name: "a"}, transport.Handlers{transport.ChannelWitness: f.serveConn})
+		transport.Serve(leaderContext, listener, &transport.Identity{Name: "a"}, transport.Handlers{transport.ChannelLeaderProbe: f.serveConn})
 	})
 	goroutines.Go(func() { f.watcher.Run(t.Context()) })
 	heartbeats.Go(func() {

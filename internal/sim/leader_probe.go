@@ -10,25 +10,25 @@ import (
 
 // These equal the timeouts of package witness.
 const (
-	witnessDialTimeout    = 1500 * time.Millisecond
+	probeDialTimeout      = 1500 * time.Millisecond
 	unacknowledgedTimeout = failover.PauseTimeout + 100*time.Millisecond
 )
 
-// witnessTarget is one period of watching one leader. It models that leader's kernel, which refuses
+// leaderProbeTarget is one period of watching one leader. It models that leader's kernel, which refuses
 // connections without a process, acknowledges probes while the process is paused, and is silent
 // without power or behind a cut.
-type witnessTarget struct {
+type leaderProbeTarget struct {
 	observer, leader *voter
-	conns            [failover.ConnectionCount]*witnessConn
+	conns            [failover.ConnectionCount]*probeConn
 	// hasSegment is true if a TCP segment has arrived since the monitor's last tick.
 	hasSegment bool
 	// isRefused is true from a refusal until the next connection.
 	isRefused bool
 }
 
-// witnessConn is one dial, and the connection that results from it.
-type witnessConn struct {
-	target *witnessTarget
+// probeConn is one dial, and the connection that results from it.
+type probeConn struct {
+	target *leaderProbeTarget
 	index  int
 	// processID is that of the leader's process. It is 0 until the greeting.
 	processID   int
@@ -39,18 +39,18 @@ type witnessConn struct {
 	isAwaitingSegment bool
 }
 
-func (v *voter) setWitnessTarget(leader raft.VoterID) {
-	if v.witness = nil; leader == raft.NoVoter {
+func (v *voter) setLeaderProbeTarget(leader raft.VoterID) {
+	if v.leaderProbe = nil; leader == raft.NoVoter {
 		return
 	}
-	v.witness = &witnessTarget{observer: v, leader: v.selectRoute(leader)}
-	for index := range v.witness.conns {
-		v.witness.dialLeader(index, 0)
+	v.leaderProbe = &leaderProbeTarget{observer: v, leader: v.selectRoute(leader)}
+	for index := range v.leaderProbe.conns {
+		v.leaderProbe.dialLeader(index, 0)
 	}
 }
 
 func (v *voter) tickMonitor() {
-	target := v.witness
+	target := v.leaderProbe
 	v.applyReplicaInput(func(now clock.Instant) {
 		if target == nil {
 			return
@@ -67,10 +67,10 @@ func (v *voter) tickMonitor() {
 	})
 }
 
-func (t *witnessTarget) dialLeader(index int, redialDelay time.Duration) {
-	conn := &witnessConn{target: t, index: index, dialedAt: t.observer.getTime(), redialDelay: redialDelay}
+func (t *leaderProbeTarget) dialLeader(index int, redialDelay time.Duration) {
+	conn := &probeConn{target: t, index: index, dialedAt: t.observer.getTime(), redialDelay: redialDelay}
 	t.conns[index] = conn
-	t.observer.schedule(witnessDialTimeout, func() {
+	t.observer.schedule(probeDialTimeout, func() {
 		if conn.processID == 0 {
 			conn.applyObservation(conn.closeAndRedial)
 		}
@@ -85,12 +85,12 @@ func (t *witnessTarget) dialLeader(index int, redialDelay time.Duration) {
 			})
 			return
 		}
-		leader.acceptedWitnessConns = append(leader.acceptedWitnessConns, conn)
+		leader.acceptedProbeConns = append(leader.acceptedProbeConns, conn)
 		leader.executeAction(conn.sendGreeting)
 	})
 }
 
-func (w *witnessConn) sendGreeting() {
+func (w *probeConn) sendGreeting() {
 	processID := w.target.leader.processID
 	w.sendObservation(func(now clock.Instant) {
 		w.processID, w.target.isRefused = processID, false
@@ -98,7 +98,7 @@ func (w *witnessConn) sendGreeting() {
 	})
 }
 
-func (w *witnessConn) sendProbe() {
+func (w *probeConn) sendProbe() {
 	if w == nil || w.processID == 0 {
 		return
 	}
@@ -122,36 +122,36 @@ func (w *witnessConn) sendProbe() {
 	})
 }
 
-// resetWitnessConns is what the kernel does when the process has exited.
-func (v *voter) resetWitnessConns() {
-	for _, conn := range v.acceptedWitnessConns {
+// resetProbeConns is what the kernel does when the process has exited.
+func (v *voter) resetProbeConns() {
+	for _, conn := range v.acceptedProbeConns {
 		if !v.isPoweredOff && conn.isCurrent() {
 			conn.sendObservation(conn.closeAndRedial)
 		}
 	}
-	v.acceptedWitnessConns = nil
+	v.acceptedProbeConns = nil
 }
 
-func (w *witnessConn) getRoute() route {
-	return route{w.target.observer.host, w.target.leader.host, channelWitness + channel(w.index)}
+func (w *probeConn) getRoute() route {
+	return route{w.target.observer.host, w.target.leader.host, channelLeaderProbe + channel(w.index)}
 }
 
-func (w *witnessConn) isCurrent() bool {
-	return w.target.observer.witness == w.target && w.target.conns[w.index] == w
+func (w *probeConn) isCurrent() bool {
+	return w.target.observer.leaderProbe == w.target && w.target.conns[w.index] == w
 }
 
 // sendObservation transmits a segment from the leader that makes the observer's process run observe.
-func (w *witnessConn) sendObservation(observe func(now clock.Instant)) {
+func (w *probeConn) sendObservation(observe func(now clock.Instant)) {
 	w.target.observer.cluster.network.sendOnce(w.getRoute().reverse(), 0, func() { w.applyObservation(observe) })
 }
 
-func (w *witnessConn) applyObservation(observe func(now clock.Instant)) {
+func (w *probeConn) applyObservation(observe func(now clock.Instant)) {
 	if w.isCurrent() {
 		w.target.observer.applyReplicaInput(observe)
 	}
 }
 
-func (w *witnessConn) closeAndRedial(now clock.Instant) {
+func (w *probeConn) closeAndRedial(now clock.Instant) {
 	t, delay := w.target, w.redialDelay
 	if t.conns[w.index] = nil; w.processID != 0 {
 		t.observer.node.Monitor.ObserveDisconnection()
@@ -160,7 +160,7 @@ func (w *witnessConn) closeAndRedial(now clock.Instant) {
 		delay = 0
 	}
 	t.observer.schedule(delay, func() {
-		if t.observer.witness == t {
+		if t.observer.leaderProbe == t {
 			t.dialLeader(w.index, failover.RedialBackoff.GetDelay(delay))
 		}
 	})
