@@ -95,7 +95,7 @@ func (r *Replica) rewindProgress(reply *Message) {
 	}
 }
 
-func (r *Replica) handleFollowerReply(reply *Message) {
+func (r *Replica) handleReplicationReply(reply *Message) {
 	p := &r.leading.progress[reply.From]
 	if reply.AcceptedIndex > r.log.getLastIndex() || reply.DurableIndex > reply.AcceptedIndex {
 		return

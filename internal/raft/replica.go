@@ -138,13 +138,13 @@ func (r *Replica) Tick(now clock.Instant) {
 	case PhaseAsking, PhaseFencing:
 		r.tickRecovery()
 	case PhaseRestoring:
-		r.tickFollower()
+		r.tickFollowing()
 		r.tickRestore()
 	case PhaseVerified:
 		if r.leading != nil {
 			r.tickLeader()
 		} else {
-			r.tickFollower()
+			r.tickFollowing()
 			r.tickElection()
 		}
 	}
@@ -249,7 +249,7 @@ func (r *Replica) stepFenced(message *Message) {
 		r.handleResign(message)
 	case KindAppendReply, KindAppendRejection, KindHeartbeatReply:
 		if r.leading != nil {
-			r.handleFollowerReply(message)
+			r.handleReplicationReply(message)
 		}
 	}
 }

@@ -9,7 +9,7 @@ type plantedBug struct {
 }
 
 var plantedBugs = []plantedBug{
-	{"follower-acknowledges-before-fsync", "raft/follower.go",
+	{"voter-acknowledges-before-fsync", "raft/following.go",
 		"min(r.following.acceptedIndex, r.log.durableIndex)", "r.following.acceptedIndex"},
 	{"leader-counts-itself-before-fsync", "raft/leader.go",
 		"getQuorumValue(r, r.log.durableIndex,", "getQuorumValue(r, r.log.getLastIndex(),"},
@@ -17,7 +17,7 @@ var plantedBugs = []plantedBug{
 		"min(r.writes.pending[i].lastIndex, keptIndex)", "max(r.writes.pending[i].lastIndex, 0)"},
 	{"earlier-term-commits-by-count", "raft/leader.go",
 		" || index < r.leading.firstIndex", ""},
-	{"follower-commits-unmatched-batches", "raft/follower.go",
+	{"voter-commits-unmatched-batches", "raft/following.go",
 		"min(message.Commit.Index, f.acceptedIndex)", "min(message.Commit.Index, r.log.getLastIndex())"},
 	{"forwarder-compares-only-indexes", "raft/forwarding.go",
 		"r.log.contains(request.End)", "request.End.Index <= r.log.getLastIndex()"},

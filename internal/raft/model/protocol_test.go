@@ -195,7 +195,9 @@ func (m *model) finishRestore(s *state, p *process) {
 	}
 }
 
-func (p *process) leaveRoles() { p.role, p.votes, p.matchIndexes = roleFollower, 0, [maxVoters]uint8{} }
+func (p *process) leaveRoles() {
+	p.role, p.votes, p.matchIndexes = roleFollowing, 0, [maxVoters]uint8{}
+}
 
 func (p *process) observeTerm(term uint8) {
 	if term > p.term {

@@ -81,7 +81,7 @@ const (
 type role uint8
 
 const (
-	roleFollower role = iota
+	roleFollowing role = iota
 	roleCandidate
 	roleLeader
 )

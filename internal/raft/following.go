@@ -31,7 +31,7 @@ func (r *Replica) SuspectLeader(now clock.Instant, term event.Term) {
 	}
 }
 
-func (r *Replica) tickFollower() {
+func (r *Replica) tickFollowing() {
 	if r.following.leader != NoVoter && r.now.Sub(r.following.contactAt) >= PauseTimeout {
 		r.clearLeader(NoticeLeaderSilent)
 	}
