@@ -82,6 +82,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 
 - [api-throughput](api-throughput.md): Throughput of the native and HTTP APIs
 - [http-appends](http-appends.md): The cost of an append over HTTP
+- [text-forms](text-forms.md): Text and JSON beside base64, and inputs that `append` refuses
 - [http-uploads](http-uploads.md): Order, memory and parsing of JSON Lines uploads
 - [client-failover](client-failover.md): When the Go client changes server
 - [client-hedging](client-hedging.md): How the Go client leaves a slow or silent server, and shares its retries

@@ -219,7 +219,7 @@ func (o *appendOptions) reportResult(output io.Writer, summary *appendSummary, f
 		return fmt.Errorf("%w\n%s.\nA request ID is unique in the whole log; correct that line, or separate the IDs of different sources with --request-id-prefix.\n%s",
 			failure, summary, resume)
 	case errors.Is(failure, client.ErrRequestIDConflict):
-		return fmt.Errorf("%w\n%s.\nAn earlier run used this --request-id with other data, key or headers; "+
+		return fmt.Errorf("%w\n%s.\nAn earlier run used this --request-id with other data, topic, key or headers; "+
 			"repeat that input, which resumes it. Only an input that is not a retry may have its own --request-id", failure, summary)
 	case errors.Is(failure, client.ErrOutcomeUnknown):
 		return fmt.Errorf("%w\n%s; the events in flight may be stored too.\n%s", failure, summary, resume)
