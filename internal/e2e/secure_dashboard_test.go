@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/credentials"
@@ -77,4 +78,27 @@ func TestDashboardRemovesItsDataOnSignOutAndOnRevocation(t *testing.T) {
 	page.waitUntilSignedOut()
 	page.waitForText("#sign-in-error", "revoked")
 	page.checkLayout("revoked")
+}
+
+func TestDashboardFindsEventsWithATokenThatIsLimitedToATopic(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	writerTokenPath, limitedTokenPath := cluster.createToken("append"), filepath.Join(t.TempDir(), "token")
+	for _, topic := range []string{"payments", "scans"} {
+		if code := cluster.sendHTTPS("gateway-1", "POST /v1/events?key=DE1&topic="+topic, writerTokenPath, "Idempotency-Key", topic).StatusCode; code != http.StatusCreated {
+			t.Fatalf("the append to %s returned %d, expected 201", topic, code)
+		}
+	}
+	cluster.runCommand("token", "create", "--name", "support", "--scope", "read", "--topics", "scans", "--output", limitedTokenPath)
+	token, err := credentials.ReadTokenFile(limitedTokenPath)
+	requireNoError(t, err)
+	page := openPage(t, cluster.GetMember("follower-1").HTTPURL+"/?key=DE1")
+	page.submitToken(token)
+	page.waitForText("#lookup-error", "scans")
+
+	page.enterText("#lookup-topic", "scans")
+	page.clickElement("#lookup-submit")
+	page.waitForText("#lookup", "1 event with the key", "Topic\nscans")
+	page.findEvents("Request ID", "scans")
+	page.waitForText("#lookup", "has 1 event, from offset 1", "Topic\nscans")
 }

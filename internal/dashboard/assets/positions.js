@@ -34,11 +34,14 @@ export class PositionPanels {
     { heading: "Lag, events", getText: (cursor) => formatNumber(cursor.lag) },
   ]);
 
-  renderSnapshot({ replicas, voters, endOffset }) {
+  renderSnapshot({ replicas, voters, leadership }) {
+    // A replica that answered later than the leader can have a higher end offset, but the leader does not lag.
+    const leader = voters.find((status) => status.name === leadership?.leader);
+    const endOffset = leader?.end_offset ?? Math.max(0, ...replicas.map((reply) => reply.status?.end_offset ?? 0));
     const getRank = (replica) => (replica.role === "voter" ? -2 : (replica.end_offset ?? -1));
     this.#replicas.setRows(
       replicas
-        .map(({ name, role, status }) => ({ ...status, name, role, lag: status && endOffset - status.end_offset }))
+        .map(({ name, role, status }) => ({ ...status, name, role, lag: status && Math.max(0, endOffset - status.end_offset) }))
         .sort((a, b) => getRank(a) - getRank(b) || compareNames(a, b)),
       replicas.length ? "" : "Unknown: no voter answers.",
     );

@@ -22,9 +22,5 @@ export async function fetchSnapshot() {
   const statuses = replies.flatMap((reply) => reply.status ?? []);
   if (!statuses.some((status) => status.name === source.name)) statuses.push(source);
   const voters = replicas.flatMap((reply) => (reply.role === "voter" && reply.status) || []);
-  return {
-    time: Date.now(), source, isReduced, members, replicas, replies, statuses, voters,
-    leadership: findLeadership(statuses),
-    endOffset: Math.max(0, ...replicas.map((reply) => reply.status?.end_offset ?? 0)),
-  };
+  return { time: Date.now(), source, isReduced, members, replicas, replies, statuses, voters, leadership: findLeadership(statuses) };
 }
