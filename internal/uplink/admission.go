@@ -62,8 +62,10 @@ func (c *Client) admitAnnouncementLocked(link *voterLink, received announcement)
 			return announcement{}, err
 		}
 	}
-	if link.conn.Version() < wire.Version2 && received.Leader == "" {
-		received.Commit = event.Tip{} // Nothing vouches for this voter's log.
+	// A voter on a fork's directory may hold the anchor too. If its commit became the next anchor,
+	// this member would reject every voter of its own cluster.
+	if received.Leader == "" {
+		received.Commit = event.Tip{}
 	}
 	c.config.Dialer.Identity.RaiseFeatureLevel(received.featureLevel)
 	return received, nil

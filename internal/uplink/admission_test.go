@@ -171,3 +171,25 @@ func TestProcessThatDeniesItsLeadershipIsRedialed(t *testing.T) {
 	b.server.Announce()
 	requireOffset(t, startAppend(gateway, "second"), 1)
 }
+
+func TestCommitOfVoterWithoutLeaderDoesNotBecomeTheAnchor(t *testing.T) {
+	cluster := newTestCluster(t)
+	gateway := cluster.startGateway(t.Context())
+	forkCommit := event.Tip{Index: 100, EndOffset: 100, Checksum: 7}
+	cluster.mutex.Lock()
+	cluster.leadership = service.Leadership{Term: cluster.leadership.Term + 1, Commit: forkCommit}
+	cluster.mutex.Unlock()
+	for _, voter := range cluster.voters {
+		voter.server.Announce()
+	}
+	var anchor event.Tip
+	waitUntil(t, "the gateway has received the fork's commit", func() bool {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		anchor = gateway.getAnchorLocked()
+		return gateway.links["a"].admission.latest.Commit == forkCommit
+	})
+	if anchor == forkCommit {
+		t.Errorf("the anchor is %+v, expected the last commit that had a leader", anchor)
+	}
+}
