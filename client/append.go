@@ -81,13 +81,16 @@ func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCal
 	call.mutex.Unlock()
 	call.request.AttemptNumber++
 	deadline, _ := ctx.Deadline()
-	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline), Append: call.request, SendTime: clock.Now()}
-	handleResult := func(reply native.Reply, err error, isSent bool) {
+	// A literal would put a second Request in this frame, and a goroutine that only appends would outgrow a stack of 4 KiB.
+	var request native.Request
+	request.Kind, request.Timeout, request.SendTime = native.KindAppend, getAttemptTimeout(deadline), clock.Now()
+	request.Append = call.request
+	handleResult := func(receipt Receipt, err error, isSent bool) {
 		c.sessions.reportError(current, err)
-		call.recordResult(number, reply.Receipt, err, isSent)
+		call.recordResult(number, receipt, err, isSent)
 	}
-	if err := current.startCall(&request, func(reply native.Reply, err error) { handleResult(reply, err, true) }); err != nil {
-		handleResult(native.Reply{}, err, false)
+	if err := current.startCall(&request, func(reply native.Reply, err error) { handleResult(reply.Receipt, err, true) }); err != nil {
+		handleResult(Receipt{}, err, false)
 	}
 }
 

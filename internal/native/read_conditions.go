@@ -25,8 +25,8 @@ func GetMinReadVersion(request service.ReadRequest) wire.Version {
 //
 // Trailing parts without a condition are omitted. A member of version 1 refuses a request that has
 // bytes after the first part, so it cannot ignore a condition.
-func encodeReadConditions(encoder *wire.Encoder, request service.ReadRequest) {
-	filter, needsVersion2 := request.Filter, GetMinReadVersion(request) >= wire.Version2
+func encodeReadConditions(encoder *wire.Encoder, request *service.ReadRequest) {
+	filter, needsVersion2 := request.Filter, GetMinReadVersion(*request) >= wire.Version2
 	if filter.IsZero() && !needsVersion2 {
 		return
 	}

@@ -66,10 +66,10 @@ func (r *Request) Encode(buffer []byte) []byte {
 		r.Append.Encode(&encoder)
 		r.Link.Encode(&encoder)
 	case KindRead:
-		encodeRead(&encoder, r.Read)
+		encodeRead(&encoder, &r.Read)
 	case KindTail:
 		encoder.PutUvarint(uint64(r.Read.From))
-		encodeReadConditions(&encoder, r.Read)
+		encodeReadConditions(&encoder, &r.Read)
 	case KindGetCursor, KindListCursors:
 		encoder.PutString(r.Cursor.Name)
 	case KindWriteCursor:
@@ -175,7 +175,8 @@ func decodeSendTime(decoder *wire.Decoder) clock.Instant {
 	return clock.Instant(time.Duration(min(decoder.ReadUvarint(), maxMilliseconds)) * time.Millisecond)
 }
 
-func encodeRead(encoder *wire.Encoder, request service.ReadRequest) {
+// encodeRead takes a pointer, because a copy would enlarge the stack of every goroutine that encodes an append.
+func encodeRead(encoder *wire.Encoder, request *service.ReadRequest) {
 	encoder.PutUvarint(uint64(request.From))
 	encodeOptionalTime(encoder, request.Since)
 	encoder.PutUvarint(uint64(request.Limit))
