@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
@@ -14,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/objectstore"
 	"github.com/quorlog/quorlog/internal/service"
-)
-
-const (
-	// readTimeout leaves time to answer a request with the default deadline.
-	readTimeout  = 3 * time.Second
-	logReadBytes = 1 << 20
 )
 
 // Voter is what an Archiver needs of the voter that runs it.

@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/feedplan"
 )
 
-// confirmationWarningDuration outlasts the pause between two calls of ConfirmPrefix.
-const confirmationWarningDuration = 10 * time.Second
-
 // confirmation is the result of ConfirmPrefix. It expires, because a caller stops asking once it no longer needs the space.
 type confirmation struct {
 	err  error

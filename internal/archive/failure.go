@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// failureGracePeriod hides a failure that the next attempt corrects, as while voters register.
-const failureGracePeriod = 2 * time.Second
-
 // failureTracker holds the latest result of a repeated operation.
 type failureTracker struct {
 	mutex     sync.Mutex

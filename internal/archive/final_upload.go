@@ -4,15 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
-)
-
-const (
-	finalAttemptCount = 3
-	finalRetryDelay   = 300 * time.Millisecond
 )
 
 // UploadRemainder uploads the unarchived batches through commit, for a voter that stops. It needs no

@@ -12,16 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/segment"
 )
 
-const (
-	defaultWindowBytes = 64 << 30
-	defaultInterval    = time.Minute
-	minInterval        = 100 * time.Millisecond
-	// maxObjectBytes is half of a voter's default tail, so that an upload normally reads no disk.
-	maxObjectBytes = 32 << 20
-	// minWindowSegmentCount sizes the segments and objects of a small window.
-	minWindowSegmentCount = 4
-)
-
 // Options holds a voter's archive flags. The zero value turns archiving off.
 type Options struct {
 	objectstore.Config

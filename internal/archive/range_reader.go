@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/objectstore"
 )
 
-// maxRangeReads bounds the memory of concurrent reads, and the threads that a hung mount blocks.
-const maxRangeReads = 64
-
 // rangeReader bounds the time of small reads. During an outage it lets one read at a time try
 // the store, and fails the others at once.
 type rangeReader struct {

@@ -17,13 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// Each cache takes at most about 8 MiB.
-const (
-	cachedIndexCount    = 128
-	cachedBlockCount    = 64
-	maxCachedBlockBytes = 2 * blockBytes
-)
-
 // Reader reads verified batches from an archive. It is safe for concurrent use.
 type Reader struct {
 	*rangeReader

@@ -12,13 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const (
-	// maxRetentionDelay bounds a random delay, which keeps the voters from unlinking files at the same moment.
-	maxRetentionDelay = time.Second
-	// probeInterval is how often a voter with nothing to remove checks the archive, to warn early.
-	probeInterval = 5 * time.Second
-)
-
 func (a *Archiver) runRetention(ctx context.Context) error {
 	var probeTime time.Time
 	// The first probe registers this voter, and so has no random delay.

@@ -4,22 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/background"
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
-)
-
-const (
-	// scanAheadCount is the number of objects that ScanObjects downloads at once.
-	scanAheadCount = 8
-	// A scan takes hours, so it outlasts an outage of about two minutes.
-	scanAttemptCount = 8
 )
 
 // scanObject reads and verifies a whole object from the store.
@@ -131,8 +122,6 @@ func (r *Reader) downloadObject(ctx context.Context, object Reference, result ch
 	result <- ScannedObject{Reference: object, Batches: batches, Damage: err}
 	return nil
 }
-
-var scanBackoff = backoff.Policy{Min: time.Second, Max: 64 * time.Second}
 
 // retryRead also repeats a read that found damage, once, because damage in transit looks the same.
 func retryRead[T any](ctx context.Context, read func() (T, error)) (T, error) {

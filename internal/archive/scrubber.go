@@ -12,15 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// Stores charge for requests and for bytes, so both rates are bounded at any size of the archive.
-const (
-	scrubInterval              = time.Second
-	minScrubPassDuration       = 10 * time.Minute
-	defaultScrubBytesPerSecond = 128 << 10
-	// maxSuspectCount bounds the failed objects that are remembered. The next pass finds the others again.
-	maxSuspectCount = 1000
-)
-
 // scrubber finds lost and damaged objects before a reader needs them, and while a backup may still
 // have them. It probes the objects in turn, and verifies every byte of as many as its rate allows.
 type scrubber struct {

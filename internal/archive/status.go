@@ -13,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	measurementInterval = 500 * time.Millisecond
-	// maxExtraLag is how long after Options.Interval an unarchived event causes a warning.
-	maxExtraLag = 5 * time.Minute
-)
-
 // repeatDamagedRead maintains a warning about damage that a read found, until it is repaired.
 func (a *Archiver) repeatDamagedRead(ctx context.Context) {
 	if query := a.damagedRead.Load(); query != nil {

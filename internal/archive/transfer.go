@@ -9,15 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/background"
 )
 
-const (
-	// However slow commits are, an object is transferred rateFactor times as fast as the log grew while it
-	// was written. It is uploaded and then read back, so archiving is twice as fast as the log, and a backlog shrinks.
-	rateFactor = 4
-	// transferStepBytes is the largest burst: half a millisecond at 1 Gbit/s.
-	transferStepBytes = 64 << 10
-	stallTimeout      = 15 * time.Second
-)
-
 var errStalled = fmt.Errorf("the transfer made no progress for %s", stallTimeout)
 
 func (x *objectIndex) computeRequiredRate() float64 {

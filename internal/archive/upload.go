@@ -13,15 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	pollInterval     = 50 * time.Millisecond
-	uploadRetryDelay = time.Second
-	// A voter leaves a due object to each one that ranks before it for minTakeoverDelay, plus the
-	// time that the object takes at takeoverBytesPerSecond.
-	minTakeoverDelay       = 2 * time.Second
-	takeoverBytesPerSecond = 8 << 20
-)
-
 // runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and
 // the condition on the record's version admits one of them.
 func (a *Archiver) runUploads(ctx context.Context) {

@@ -9,14 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/backoff"
 )
 
-const (
-	// maxDamagedUploadDelay is the longest delay between uploads to a store that keeps losing or changing them.
-	maxDamagedUploadDelay = 10 * time.Minute
-	// unreadableUploadDelay matters only if an object stays unreadable although a new one would not,
-	// as after the loss of its encryption key.
-	unreadableUploadDelay = time.Hour
-)
-
 // uploadThrottle delays uploads after one that the store accepted and that then failed its verification.
 // A versioned bucket keeps and charges for every copy. It is safe for concurrent use.
 type uploadThrottle struct {

@@ -24,8 +24,6 @@ const (
 	stateFileName = "authority.json"
 	stateVersion  = 1
 	secretBytes   = 32
-	// DefaultValidity is the lifetime of a member's certificate.
-	DefaultValidity = 365 * 24 * time.Hour
 )
 
 // state is the content of authority.json. Each list of generations has the active one first, and

@@ -13,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 )
 
-const (
-	caValidity = 10 * DefaultValidity
-	// clockSkewTolerance lets a member whose clock is behind accept a new certificate.
-	clockSkewTolerance = 24 * time.Hour
-)
-
 // CA is a certificate authority, in DER.
 type CA struct {
 	// Certificates has the issuing certificate first, and then any of its issuers. Members trust all.

@@ -12,14 +12,6 @@ import (
 	"time"
 )
 
-const (
-	// ballastBytes are never written. They allow as much more garbage between collections.
-	ballastBytes = 32 << 20
-	// A replay receives at least minPeriodBytes in each period.
-	period         = time.Second
-	minPeriodBytes = 16 << 20
-)
-
 var (
 	periodBytes atomic.Int64
 	// isHeld is true while a timer references the ballast.

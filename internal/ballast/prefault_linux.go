@@ -7,14 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// prefaultLeadBytes is about what a new leader allocates for its backlog at peak load.
-	prefaultLeadBytes = 96 << 20
-	prefaultInterval  = 100 * time.Millisecond
-	// prefaultStepBytes is one huge page. A longer call would delay mmap on other threads.
-	prefaultStepBytes = 2 << 20
-)
-
 // prefaultHeap keeps leadBytes above the heap's used part resident, until the range of
 // advisedBytes at startAddress is. On a virtual machine the first touch of a huge page can take
 // tens of milliseconds, which a new leader would otherwise spend on the commit path.

@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// maxCachedChains exceeds the members of a large cluster, and takes under 1 MB.
-const maxCachedChains = 4096
-
 // chainCache is a client's verifier. It remembers the valid certificate chains of servers, which
 // saves a signature check on each further connection to one. Every handshake still proves that the
 // server has the certificate's key. It is safe for concurrent use.

@@ -12,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/auth"
 )
 
-// clientCacheLifetime keeps a burst of connections from reading the files once each.
-const clientCacheLifetime = 100 * time.Millisecond
-
 // ClientSource names a client's CA certificates and token. The zero value selects no TLS.
 // Files are read again for each new connection, so they can be replaced while the client runs.
 type ClientSource struct {

@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// ExpiryWarningPeriod is how long before a certificate expires the status warns.
-const ExpiryWarningPeriod = 30 * 24 * time.Hour
-
 // GetStatus names the loaded certificates and keys. It holds no secret.
 func (m *Member) GetStatus() *service.CredentialsStatus {
 	files := m.current.Load()

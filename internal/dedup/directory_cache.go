@@ -10,12 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
-const directoryCacheShare = 8
-
-// admissionInterval is explained at OfferBatch.
-const admissionInterval = 8
-
 // directoryCache holds the directories of the batches that confirmed recent hits. Retries after
 // an outage are neighbours in the log. If each read and scanned its whole batch, they would be
 // answered more slowly than they arrive, time out, and be retried again.

@@ -7,9 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// maxIdleFileCount has several files for each shard's largest run, which gets most of its reads.
-const maxIdleFileCount = 8 * shardCount
-
 // filePool keeps run files open between lookups, which saves 7 µs a read. See journal/soak.md.
 type filePool struct {
 	// mutex is never held during I/O.

@@ -23,15 +23,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const (
-	// DefaultMemoryBytes holds the whole filters of about 440 million request IDs.
-	DefaultMemoryBytes = 1 << 30
-	// maxTableBudgetBytes holds 2.8 million entries, or 40 s of peak load, while a flush is stalled.
-	// Filters get the rest: at a billion IDs, each 64 MiB of them saves a fifth of the disk reads.
-	maxTableBudgetBytes = 64 << 20
-	maxTableBytes       = 16 << 20
-)
-
 var (
 	// ErrDamaged is wrapped by the error with which Maintain reports that it emptied the index.
 	ErrDamaged = errors.New("request ID index is damaged")

@@ -6,15 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-const (
-	// minTableEntries sizes the first table. Each later one has capacity for tableGrowthFactor
-	// times its predecessor's entries, so a quiet voter stays small and nothing is rehashed.
-	minTableEntries   = 16 << 10
-	tableGrowthFactor = 4
-	// maxTableLogBytes bounds the log that one table covers, which a restart reads again.
-	maxTableLogBytes = 256 << 20
-)
-
 // GetNextIndex returns the index of the committed batch that Insert expects. After Open it is
 // the manifest's own last batch, whose checksum Insert compares. A rebuild sets it back to 1.
 func (x *Index) GetNextIndex() event.Index {

@@ -8,12 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// stepEntries is the work of one call to Maintain: about one sequential write.
-const stepEntries = transferPages * meanPageEntries
-
-// StepBytes is about what one call to Maintain writes.
-const StepBytes = transferPages * pageBytes
-
 // job writes one run in steps, from a sealed table (a flush) or from other runs (a merge).
 // A job that splits its sources writes one run after another.
 type job struct {

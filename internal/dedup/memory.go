@@ -8,14 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	wordBytes      = 8
-	minMappedBytes = 256 << 10
-	// minHugePageBytes keeps tables and small filters, which all voters allocate at once every few
-	// seconds, on small pages. On a virtual machine the first touch of a huge page can occupy a CPU
-	// for 30 ms. See journal/huge-page-faults.md.
-	minHugePageBytes = 2 * maxTableBytes
-)
+const wordBytes = 8
 
 // wordArray is zeroed memory. A large one is outside the Go heap, where it would double the
 // garbage collector's target. The largest are on huge pages, which the kernel frees quickly when

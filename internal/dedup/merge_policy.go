@@ -2,16 +2,6 @@ package dedup
 
 import "math/bits"
 
-const (
-	// tierRunCount runs of one tier are merged. A tier spans a factor of four in entry count.
-	tierRunCount = 4
-	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
-	// only when they add at least 1/maxRewriteRatio to it.
-	maxRewriteRatio = 16
-	// minUsefulLayerCount filter layers avoid 94% of a run's reads.
-	minUsefulLayerCount = 2
-)
-
 func getTier(source *run) int { return bits.Len(uint(source.entryCount)) / 2 }
 
 // selectMerge returns the inputs of the next merge: among the unsplit runs, or else the smallest

@@ -2,9 +2,6 @@ package dedup
 
 import "sync/atomic"
 
-// sufficientLayerCount filter layers pass about 0.3% of the absent hashes.
-const sufficientLayerCount = 4
-
 // ReadCost describes what the size of the filters costs in disk reads.
 type ReadCost struct {
 	// ReadsPerID is the reads that found nothing, for each ID inserted between the last two flushes.

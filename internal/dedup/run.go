@@ -13,12 +13,8 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const (
-	// meanPageEntries leaves two standard deviations of free space in an entry page.
-	meanPageEntries = 224
-	// transferPages is the size of a sequential read or write: 256 KiB.
-	transferPages = 64
-)
+// meanPageEntries leaves two standard deviations of free space in an entry page.
+const meanPageEntries = 224
 
 // runDescriptor is what the manifest records about a run.
 type runDescriptor struct {

@@ -6,8 +6,6 @@ package dedup
 const (
 	shardBits  = 4
 	shardCount = 1 << shardBits
-	// minSplitTableCount is the size, in full tables, from which the output of a merge is split.
-	minSplitTableCount = 256
 )
 
 // shard is allHashes, or one more than the first shardBits of its hashes.

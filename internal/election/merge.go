@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// maxEventSpread is how far apart voters record one occurrence, clock skew included.
-const maxEventSpread = minRecordedPause
-
 func hasKind(e service.ElectionEvent, kinds ...raft.NoticeKind) bool {
 	return slices.Contains(kinds, raft.NoticeKind(e.Kind))
 }

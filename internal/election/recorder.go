@@ -20,14 +20,6 @@ const (
 	kindFirstCommit      raft.NoticeKind = "first_commit"
 )
 
-const (
-	// Pauses have their own bound, so that a leader that pauses often displaces no election.
-	maxEventCount = 512
-	maxPauseCount = 64
-	// minRecordedPause keeps ordinary scheduling delays out of the history.
-	minRecordedPause = 200 * time.Millisecond
-)
-
 // Recorder is the bounded history of one voter. It is not safe for concurrent use.
 type Recorder struct {
 	voter          string

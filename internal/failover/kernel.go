@@ -1,29 +1,6 @@
 package failover
 
-import (
-	"time"
-
-	"github.com/quorlog/quorlog/internal/backoff"
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/raft"
-)
-
-const (
-	// ConnectionCount is how many probe connections the driver keeps to the leader.
-	ConnectionCount = 3
-	// minSilentConnections exceeds 1, because packet loss silences a single connection for a
-	// retransmission timeout.
-	minSilentConnections = 2
-	// ProbeInterval is the time between probes while phi is high.
-	ProbeInterval = raft.HeartbeatInterval
-	// minSilentProbes is how many consecutive probes must be unacknowledged. It is a count and not
-	// a duration, so that time in which the observer did not run is no evidence.
-	minSilentProbes = 4
-)
-
-// RedialBackoff of a probe connection starts low, because a dying process closes its sockets one at a time: its
-// listener can accept a redial and reset it, and only the next one is refused.
-var RedialBackoff = backoff.Policy{Min: time.Millisecond, Max: 250 * time.Millisecond}
+import "github.com/quorlog/quorlog/internal/clock"
 
 // kernelView is what the probe connections to one leader have shown.
 type kernelView struct {

@@ -21,21 +21,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const (
-	// PauseTimeout is how long the leader's process may be silent.
-	PauseTimeout = raft.PauseTimeout
-	// kernelTimeoutCount is how many timeouts of phi, plus a round trip, the leader's kernel has to
-	// acknowledge a probe. On a LAN, Linux delays an acknowledgement by up to 40 ms.
-	kernelTimeoutCount = 2
-	// unmeasuredRoundTrip applies to a leader that answers no delay probes, as in v0.1.0.
-	unmeasuredRoundTrip = 150 * time.Millisecond
-	// pausedTimeoutCount is how many timeouts of phi a leader may pause if ReplacesPausedLeader is set.
-	pausedTimeoutCount = 2
-)
-
-// heartbeatBounds start the probes 50 ms after the last of a regular series of heartbeats.
-var heartbeatBounds = phi.Bounds{MinTimeout: 2 * raft.HeartbeatInterval, MaxTimeout: 300 * time.Millisecond, Threshold: 8}
-
 // Action is what a Tick asks of the driver.
 type Action uint8
 

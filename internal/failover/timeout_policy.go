@@ -1,19 +1,8 @@
 package failover
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-)
-
-const (
-	// RaisedTimeoutDuration is how long every silence gets PauseTimeout after an election that
-	// PauseTimeout would have prevented.
-	RaisedTimeoutDuration = 5 * time.Minute
-	// maxTransientOutage is PauseTimeout plus the time to reconnect. A longer outage causes an
-	// election with any timeout, so a raised one would only delay the next failover.
-	maxTransientOutage = 2 * time.Second
 )
 
 // timeoutPolicy detects elections that a transient outage of the leader's host caused.

@@ -3,26 +3,9 @@ package feedplan
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
-)
-
-const (
-	// lateReportLag is the lag behind this member from which an alternative is no use to it.
-	lateReportLag = ReportInterval + maxParentLag
-	// watchTimeout closes a watch that owes a report. Its peer may be a process that no longer exists.
-	watchTimeout = 2 * time.Second
-	// probationRetention is how long a source must have had no fault for its next one to count as the first.
-	probationRetention = time.Minute
-)
-
-var (
-	// redialBackoff separates the connections to a source that keeps failing.
-	redialBackoff = backoff.Policy{Min: 50 * time.Millisecond, Max: time.Second}
-	// probationBackoff is how long a former parent must be punctual before the member returns to it.
-	probationBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
 )
 
 // alternative is what a member knows of one source in its ranking.

@@ -9,14 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// exclusionDuration is short, because an operator may correct the source at any time. Another
-	// attempt is safe, since every reply is verified.
-	exclusionDuration = 10 * time.Second
-	// reportDuration is how long a mismatch is reported unless the source is verified or restarts first.
-	reportDuration = 10 * time.Minute
-)
-
 // ForeignSources records the members whose logs were shown to be outside this member's checksum
 // chain. The zero value is ready to use.
 type ForeignSources struct {

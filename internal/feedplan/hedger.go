@@ -6,19 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/phi"
 )
 
-const (
-	// PendingInterval separates a source's frames while a request waits there, which keeps the
-	// receiver from asking other sources too.
-	PendingInterval = 50 * time.Millisecond
-	// failedHedgeDelay replaces the timeout for a source that failed recently.
-	failedHedgeDelay = 20 * time.Millisecond
-)
-
-var (
-	answerBounds = phi.Bounds{MinTimeout: 50 * time.Millisecond, MaxTimeout: 150 * time.Millisecond, Threshold: 8}
-	gapBounds    = phi.Bounds{MinTimeout: 3 * PendingInterval, MaxTimeout: 400 * time.Millisecond, Threshold: 8}
-)
-
 // HistoryWait is the silence of the sources that one history request has gone to.
 type HistoryWait struct {
 	Priority Priority

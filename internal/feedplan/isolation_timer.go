@@ -6,13 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// maxIsolationWait bounds one wait, and so how much of a process pause counts as waiting.
-	maxIsolationWait = time.Second
-	// minIsolationWaitTotal is less than what a reader in a running process waits before the deadline.
-	minIsolationWaitTotal = IsolationTimeout - maxIsolationWait
-)
-
 // IsolationTimer decides when one waiting reader is told that the member is partitioned. The
 // deadline alone does not suffice: it also passes while the process is paused and tries no contact.
 // The zero value is ready to use.

@@ -6,31 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// ChunkBytes bounds one history reply, unless it is a single batch.
-	ChunkBytes = 384 << 10
-	// MinWindowBytes is the smallest window. Transfers of this size are too small to need pacing.
-	MinWindowBytes = 32 << 10
-
-	// targetQueueingDelay is the delay that history may add to other traffic on a link.
-	targetQueueingDelay = 1500 * time.Microsecond
-	// maxJitterSample keeps one retransmission from passing for jitter.
-	maxJitterSample = 10 * time.Millisecond
-	// negligibleWindowBytes is the largest window whose transfers are assumed to delay no commit.
-	negligibleWindowBytes = 2 * MinWindowBytes
-	restartWindowBytes    = 3 * MinWindowBytes
-	// The window changes once in a round, which has a minimum duration and sample count.
-	roundDuration   = 20 * time.Millisecond
-	minRoundSamples = 4
-	maxPause        = 50 * time.Millisecond
-	// yieldInterval separates decreases for slow commits. A verdict outlasts its cause, so a
-	// decrease in every round would close the window after each unrelated latency spike.
-	yieldInterval = 100 * time.Millisecond
-	// inactivityDelay is the time after a transfer from which it no longer affects commits.
-	inactivityDelay = time.Second
-	maxPeerCount    = 4096
-)
-
 // Transfer is the measurement of one history reply.
 type Transfer struct {
 	Peer      string

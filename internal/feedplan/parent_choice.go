@@ -9,12 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// The numbers of current alternatives that a member watches. There can be twenty times as many gateways as followers.
-const (
-	followerWatchCount = 2
-	gatewayWatchCount  = 1
-)
-
 func (s *ParentSelector) chooseCandidate(now clock.Instant, topology Topology) {
 	var source *alternative
 	next := candidate{requiredIndex: s.tipIndex, startTime: now}

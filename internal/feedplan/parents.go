@@ -4,38 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/service"
-)
-
-const (
-	// IdleNoticeDelay is the time after its last batch at which a parent reports its position.
-	// Longer silence after a batch is thus a failure, and an idle feed needs no heartbeats.
-	IdleNoticeDelay = 50 * time.Millisecond
-	// ReportInterval separates the reports of a watched source. It sends none while its log is idle.
-	ReportInterval = 25 * time.Millisecond
-
-	maxParentLag = 90 * time.Millisecond
-	// followerLagTolerance is added to the timeout for a parent that is a follower, so that it replaces
-	// its own bad parent before its children leave. It lapses if the parent's idle notice is late.
-	followerLagTolerance = 50 * time.Millisecond
-	// commitLagTolerance is added for an index from the leader, which the other voters learn later.
-	commitLagTolerance = 150 * time.Millisecond
-	// budgetInterval is the duration of a feed that counts as one request of the hedge budget.
-	budgetInterval = 50 * time.Millisecond
-	// failedSilence is the silence from which a parent's replacement is no hedge, and needs no budget.
-	failedSilence = time.Second
-)
-
-var (
-	parentLagBounds = phi.Bounds{MinTimeout: 40 * time.Millisecond, MaxTimeout: maxParentLag, Threshold: 8}
-	connectBounds   = phi.Bounds{MinTimeout: 100 * time.Millisecond, MaxTimeout: 500 * time.Millisecond, Threshold: 8}
-	// trialBackoff extends a candidate's time while nothing delivers, or a link that is too slow for
-	// one large batch would never deliver it.
-	trialBackoff = backoff.Policy{Min: 100 * time.Millisecond, Max: 3200 * time.Millisecond}
 )
 
 // Subscription is one connection to a source. Its ID is never reused, and 0 means none.

@@ -1,15 +1,5 @@
 package feedplan
 
-const (
-	// creditFactor is the credit for each committed byte. A request reserves up to 1.5 times what
-	// its reply holds, so readers get at least twice the log's growth.
-	creditFactor = 3
-	// maxCreditInFlightBytes bounds what credit admits beyond the pacer's window.
-	maxCreditInFlightBytes = 4 * ChunkBytes
-	// One in oldestRequestPeriod grants goes to the oldest request, so that none starves.
-	oldestRequestPeriod = 4
-)
-
 // ReaderCredit is a source's minimum rate for readers: a token bucket that the log's growth fills.
 // A Pacer alone can stay below that growth indefinitely, and no reader would then reach the tail.
 //

@@ -6,17 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// targetRangeBytes is below ChunkBytes, so that one reply usually covers a whole range.
-const targetRangeBytes = ChunkBytes * 2 / 3
-
-// maxJoinedBytes bounds the results that one call of TakeBatches joins.
-const maxJoinedBytes = 1 << 20
-
-// While the consumer waits, the first 1/priorityRangeDivisor of the queries that fit the memory bound
-// may evict later results. With batches of very uneven sizes, those results would otherwise fill the
-// bound and leave one query in flight. See journal/lagging-voters.md.
-const priorityRangeDivisor = 4
-
 // indexRange is unrequested while chargedBytes is 0, and then in flight until it has batches.
 type indexRange struct {
 	first, last  event.Index

@@ -6,24 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-const (
-	// unmeasuredServiceTime is assumed for a source that has not replied yet.
-	unmeasuredServiceTime = 200 * time.Millisecond
-	// maxFollowerSources bounds the followers that one request tries.
-	maxFollowerSources = 4
-
-	// backoffRetention is how long after its end a backoff is kept. A departed source never succeeds.
-	backoffRetention = time.Minute
-	// loadRetention is how long the sourceLoad of an idle source is kept.
-	loadRetention = 10 * time.Second
-)
-
-var failedSourceBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
 
 // Source is a member to request history from.
 type Source struct {

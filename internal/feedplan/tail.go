@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// maxTailBatches bounds the copy that growing the tail's slice makes on the commit path.
-const maxTailBatches = 1 << 16
-
 // tail holds the newest committed batches in memory.
 //
 // Invariant: batches[0] follows base, and every other batch follows its predecessor.

@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// maxFollowerParents bounds the followers that a member tries, and so the time to reach a voter.
-const maxFollowerParents = 3
-
 // Topology is one member's view of the cluster.
 type Topology struct {
 	Name string

@@ -6,17 +6,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// localFanOut is the number of followers that a head feeds on its own host, which uses no link.
-	localFanOut = 5
-	// remoteFanOut is the number of heads that a voter or a head feeds. Each is one more copy of the
-	// log on the sender's link. Five voters reach 24 hosts in two hops.
-	remoteFanOut = 2
-	// congestedRootCount heads subscribe to voters while those also forward the leader's batches.
-	congestedRootCount = 2
-	// noParent is the parentIndex of a head that subscribes to a voter.
-	noParent = -1
-)
+// noParent is the parentIndex of a head that subscribes to a voter.
+const noParent = -1
 
 // tree is one follower's position in the feed. The first followers of each host by name are its
 // heads, and feed the host's other followers. The heads of all hosts form a tree below the voters.

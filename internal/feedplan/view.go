@@ -2,19 +2,9 @@ package feedplan
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-)
-
-const (
-	// ConfirmInterval is the period at which a member that follows the log confirms its end.
-	ConfirmInterval = time.Second
-	// IsolationTimeout is how long a waiting reader tolerates a member that is partitioned.
-	IsolationTimeout = 5 * time.Second
-	// StallTimeout is how long a member may be behind without receiving a batch. It allows for trying every parent.
-	StallTimeout = 3 * time.Second
 )
 
 // View is a member's knowledge of the committed log: the chain-checked batches in memory, and

@@ -18,20 +18,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const (
-	// writeInterval lets small batches share a write of up to maxWriteBytes.
-	writeInterval = 10 * time.Millisecond
-	maxWriteBytes = 1 << 20
-	// A write that takes slowWriteDuration shows a saturated disk, which voters may share.
-	slowWriteDuration = 100 * time.Millisecond
-	// minFreeBytes is left to a voter on the same disk.
-	minFreeBytes = 1 << 30
-	// skipDuration is how long caching stops after disk pressure or an error.
-	skipDuration = 2 * time.Second
-	// warningInterval bounds the rate of warnings about skipped batches.
-	warningInterval = time.Minute
-)
-
 // cacheStore is a follower's feed.Store. It copies from the feed's memory on its own goroutine,
 // so the tail never waits for the disk.
 type cacheStore struct {

@@ -2,10 +2,6 @@ package follower
 
 import "time"
 
-// unstaggeredBurstSeconds is small because all followers see a rise in load at the same instant.
-// With a whole second each, thirty of them would saturate the voters' disk for 100 ms.
-const unstaggeredBurstSeconds = 1.0 / 32
-
 // writeBudget is a token bucket. It holds one second of bytesPerSecond after a skip, whose random
 // length staggers the followers, and otherwise unstaggeredBurstSeconds. The zero value is unlimited.
 type writeBudget struct {

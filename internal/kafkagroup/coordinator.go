@@ -24,9 +24,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// maxMemoryBytes bounds the subscriptions and assignments of all groups.
-const maxMemoryBytes = 32 << 20
-
 // Config holds a Coordinator's parameters.
 type Config struct {
 	// Name is this member's.

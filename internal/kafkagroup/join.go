@@ -8,13 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-const (
-	minSessionTimeout = time.Second
-	maxSessionTimeout = 30 * time.Minute
-	maxConsumerCount  = 256
-	maxProtocolCount  = 16
-)
-
 // JoinGroup starts a rebalance, and waits until all consumers have joined it.
 func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kmsg.JoinGroupRequest) (*kmsg.JoinGroupResponse, error) {
 	if timeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond; timeout < minSessionTimeout || timeout > maxSessionTimeout {

@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// claimCheckTimeout keeps heartbeats within any session timeout while the cluster has no leader.
-const claimCheckTimeout = minSessionTimeout / 4
-
 // Sender is how a request identifies its consumer.
 type Sender struct {
 	GroupName  string

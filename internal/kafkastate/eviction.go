@@ -5,12 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-// retainedProducerCount is the number of producer entries up to which only groups are evicted.
-const retainedProducerCount = logstate.MaxNamespaceKeys / 2
 
 // evictEntry frees one key of the namespace, because nothing deletes the entry of a producer, or of a
 // group that ended together with its coordinator. A live group without its entry only rebalances.

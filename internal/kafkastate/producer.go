@@ -11,12 +11,7 @@ import (
 // Sequence numbers the records of one producer epoch from 0. Kafka's sequences are these modulo 2^31.
 type Sequence int64
 
-const (
-	sequenceModulus = 1 << 31
-	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
-	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
-	floorStep = sequenceModulus / 4
-)
+const sequenceModulus = 1 << 31
 
 // Wrap returns the sequence as Kafka sends it.
 func (s Sequence) Wrap() int32 { return int32(s % sequenceModulus) }

@@ -35,22 +35,8 @@ const (
 	ProtocolClient Protocol = "client"
 )
 
-const (
-	// PeakRate is the appends a second of peak load.
-	PeakRate = 70_000
-	// PeakProducers is the connection count of peak load.
-	PeakProducers = 9_000
-	// NoReaders is the value of Config.Readers that starts no tailing reader.
-	NoReaders = -1
-
-	minDefaultProducers = 16
-	minEventBytes       = 200
-	maxRate             = 10_000_000
-	maxKeyCount         = 1_000_000_000
-	defaultTimeout      = 30 * time.Second
-	// maxAppendCount keeps history.AppendNumber from overflowing.
-	maxAppendCount = 4_000_000_000
-)
+// NoReaders is the value of Config.Readers that starts no tailing reader.
+const NoReaders = -1
 
 // Config describes one run. Servers and Rate are required.
 type Config struct {

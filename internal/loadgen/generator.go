@@ -24,9 +24,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// maxConcurrentDials keeps a reconnection of all producers within the servers' listen queues.
-const maxConcurrentDials = 512
-
 // ErrNoLeaderRead reports that the end of the log could not be established.
 var ErrNoLeaderRead = errors.New("no voter answered a leader read")
 

@@ -20,12 +20,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	minHTTPReadBytes     = 256
-	minSendBufferBytes   = 8 << 10
-	maxHTTPResponseBytes = 64 << 10
-)
-
 // httpProtocol does not pipeline, because an HTTP/1.1 server handles one request at a time.
 var httpProtocol = appendProtocol{dial: dialHTTP, maxInFlight: 1, serverTimeout: service.DefaultTimeout}
 

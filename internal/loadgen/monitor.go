@@ -14,8 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const statusInterval = 50 * time.Millisecond
-
 // watchVoter records the leaders that one voter reports.
 func (g *Generator) watchVoter(address string) {
 	source := &session{credentials: g.credentials, addresses: []string{address}, timeout: readTimeout}

@@ -12,16 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-var retryBackoff = backoff.Policy{Min: 10 * time.Millisecond, Max: time.Second}
-
-const (
-	// In a mixed workload, conflictShare of the acknowledged appends are repeated with different
-	// content, and abandonShare of the appends whose first attempt is refused are not retried.
-	// A retry would hide that the refused attempt was stored.
-	conflictShare = 0.002
-	abandonShare  = 0.25
-)
-
 type operationKind uint8
 
 const (

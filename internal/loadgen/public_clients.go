@@ -12,15 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// configuredServerCount is the length of a public client's list of servers.
-	configuredServerCount = 3
-	// minCallLimit exceeds the calls that a shard has in flight without a fault.
-	minCallLimit = 512
-	// maxInFlightLoad bounds a shard's calls in flight, as a duration of its load. It exceeds the longest tolerated pause of a leader.
-	maxInFlightLoad = 1500 * time.Millisecond
-)
-
 // callerPool runs the blocking calls of a shard's public clients. It reuses goroutines, because a
 // new one grows its stack several times on the way through TLS to the socket. The shard's mutex guards it.
 type callerPool struct {

@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// readBackRangeCount is the number of ranges of the log that are read and verified in parallel.
-const readBackRangeCount = 10
-
 func (g *Generator) newVoterSession(firstIndex int) *session {
 	return &session{credentials: g.credentials, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
 }

@@ -17,17 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// readTimeout exceeds the second between an idle tail's empty pages.
-	readTimeout  = 2 * time.Second
-	pollInterval = 20 * time.Millisecond
-	// A polling reader changes member after one read in memberChangePeriod.
-	memberChangePeriod = 4
-	leaderReadLimit    = 16
-	bulkReadLimit      = 10_000
-	readBufferBytes    = 1 << 20
-)
-
 type readerKind string
 
 const (

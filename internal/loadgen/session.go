@@ -12,14 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	dialTimeout = 2 * time.Second
-	// replyGrace is how late a reply may be before its connection counts as hung.
-	replyGrace = 500 * time.Millisecond
-	// redialDelay follows a failed connection or request.
-	redialDelay = 50 * time.Millisecond
-)
-
 func dialNative(ctx context.Context, client *credentials.Client, address string) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

@@ -16,30 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/native"
 )
 
-const (
-	zipfExponent   = 0.6
-	duplicateShare = 0.01
-	// minRampShare is the share of the rate at which Config.RampDuration starts.
-	minRampShare = 0.25
-	// A duplicate follows its original by a log-uniform delay of up to a second, so that some
-	// arrive before the original commits and some long after.
-	minDuplicateDelay   = 100 * time.Microsecond
-	duplicateDelayRatio = 10_000
-
-	ratePerShard         = 12_000
-	minProducersPerShard = 8
-	// maxStepOperations bounds how long sending delays receiving, and the reverse.
-	maxStepOperations = 512
-	// catchUpStepOperations is several times the default number of a shard's producers.
-	catchUpStepOperations = 8192
-	minStepInterval       = 100 * time.Microsecond
-	maxStepInterval       = 500 * time.Microsecond
-	// maxSleep bounds the delay of a retry that is scheduled while the shard sleeps.
-	maxSleep          = 5 * time.Millisecond
-	sendDelayPeriod   = 16
-	hangCheckInterval = 100 * time.Millisecond
-)
-
 // shard generates the Poisson arrivals of some producers, and serves their connections from one goroutine.
 type shard struct {
 	generator *Generator

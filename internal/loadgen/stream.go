@@ -11,13 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/history"
 )
 
-const (
-	streamCount = 4
-	// A stream sends burstLength pipelined appends every burstInterval.
-	burstLength   = 4
-	burstInterval = 50 * time.Millisecond
-)
-
 // stream appends in order through the Go client's Producer. The client retries by itself, so
 // the record has one attempt for each call.
 type stream struct {

@@ -9,12 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// SlowAppendLatency is the latency above which Waits counts an append as slow.
-const SlowAppendLatency = 100 * time.Millisecond
-
-// bucketsPerDoubling makes each bucket of a histogram 9% wider than the one before.
-const bucketsPerDoubling = 8
-
 // Waits summarizes the latencies of some appends.
 type Waits struct {
 	// Worst is infinite if an append failed, and 0 if there was none.

@@ -13,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/history"
 )
 
-const (
-	// In a mixed workload, one append in multiEventPeriod has 2 to maxEventCount events.
-	multiEventPeriod = 100
-	maxEventCount    = 5
-)
-
 // splitMix is the SplitMix64 generator. Unlike rand.Rand, it is seeded for free and its calls
 // are inlined, which matters for a million payloads a second.
 type splitMix uint64
@@ -142,9 +136,6 @@ func (w *workload) generateKey(number history.AppendNumber, buffer *eventBuffer)
 	buffer.key = strconv.AppendInt(append(buffer.key[:0], "parcel-"...), int64(rank), 10)
 	return buffer.key
 }
-
-// MeanEventBytes is the mean of the standard size mix.
-const MeanEventBytes = 522
 
 func (w *workload) drawSize(random *splitMix) int {
 	if w.eventBytes > 0 {

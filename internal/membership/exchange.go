@@ -19,8 +19,6 @@ const (
 	kindExchangeReply
 )
 
-const exchangeTimeout = 3 * time.Second
-
 // ServeConn is the handler of transport.ChannelMembership.
 func (s *Service) ServeConn(conn *transport.Conn) {
 	request, err := conn.Receive()

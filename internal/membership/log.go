@@ -5,14 +5,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/swim"
 )
-
-const warningInterval = 30 * time.Second
 
 // throttledWarning logs at most once per warningInterval, so that a peer cannot flood the log.
 type throttledWarning struct {

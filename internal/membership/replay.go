@@ -6,13 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// reorderTolerance is how many later packets of one sender make a delayed one count as a replay.
-	reorderTolerance = 8
-	// sessionsPerGeneration is how many other processes must send a packet before a silent one is evicted.
-	sessionsPerGeneration = 1 << 14
-)
-
 // senderSession includes the verified role, so that a gateway cannot use up a voter's counters.
 type senderSession struct {
 	role service.Role

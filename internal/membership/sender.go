@@ -13,9 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// maxPendingPackets bounds the packets that wait for the first lookup of their host.
-const maxPendingPackets = 256
-
 // sender sends packets to addresses that may have host names, and never waits for a lookup.
 type sender struct {
 	socket       *packetSocket

@@ -11,14 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/swim"
 )
 
-const (
-	// receiveBufferBytes holds a ping from each of a thousand members. The kernel may grant less.
-	receiveBufferBytes = 1 << 20
-	// maxPacketsPerRead keeps a backlog from delaying heartbeats and acks. A starved member would
-	// otherwise spend each of its time slices on reading, and send nothing.
-	maxPacketsPerRead = 8
-)
-
 // packetSocket does non-blocking UDP I/O.
 type packetSocket struct {
 	raw          syscall.RawConn

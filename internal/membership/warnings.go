@@ -7,10 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	udpRemedy       = "allow UDP in both directions on the port of --listen, or failures are detected late"
-	maxWarningNames = 3
-)
+const udpRemedy = "allow UDP in both directions on the port of --listen, or failures are detected late"
 
 // ListWarnings returns the status warnings about blocked UDP: this member's own, and that of the
 // others if includesPeers.

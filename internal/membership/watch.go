@@ -6,16 +6,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
-
-const watchDialTimeout = 5 * time.Second
-
-var redialBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 2 * time.Second}
 
 // watchMember holds an idle connection to an observed member until ctx ends. When that process
 // dies, its kernel closes the connection and refuses the redial.

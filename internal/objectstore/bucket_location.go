@@ -15,8 +15,6 @@ import (
 const (
 	locationSyntax = "a directory, or 's3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION'"
 	defaultRegion  = "us-east-1"
-	// maxAttempts covers one throttled reply to a read. Callers retry uploads, and after longer outages.
-	maxAttempts = 2
 )
 
 // openBucket never quotes the location in an error, because it may hold a misplaced secret.

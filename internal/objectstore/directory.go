@@ -15,8 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-const writeStepBytes = 256 << 10
-
 // directoryStore keeps each object in a file. It never creates its root, which may be on a
 // file system that is not mounted.
 type directoryStore struct{ root string }

@@ -2,13 +2,6 @@ package phi
 
 import "time"
 
-const (
-	// hedgeRatio is the share of requests that may be hedged in the long run.
-	hedgeRatio = 0.02
-	// maxHedgeBurst is how many hedges a caller may send at once after a healthy period.
-	maxHedgeBurst = 10
-)
-
 // HedgeBudget decides whether a request gets a second copy through another peer. The zero value is a
 // full budget. It is not safe for concurrent use.
 type HedgeBudget struct {

@@ -5,13 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// sampleWeight makes the estimates follow about the last 64 samples.
-	sampleWeight = 1.0 / 64
-	// asymptoticScore is the standard score above which the tail probability would underflow.
-	asymptoticScore = 30
-)
-
 // Bounds holds the constants of a Model. They limit what it learns, and decide nothing within those limits.
 type Bounds struct {
 	// MinTimeout and MaxTimeout bound GetTimeout. MaxTimeout also applies before the first sample.

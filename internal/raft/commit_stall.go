@@ -1,17 +1,6 @@
 package raft
 
-import (
-	"time"
-
-	"github.com/quorlog/quorlog/internal/event"
-)
-
-// CommitStallTimeout is how long the leader waits for a majority to store the next batch before it sets
-// Summary.IsCommitStalled.
-//
-// Voters can answer heartbeats although they cannot store batches. The leader then keeps its term:
-// no successor could commit either, and its heartbeats keep their catch-up urgent and reads confirmed.
-const CommitStallTimeout = 3 * time.Second
+import "github.com/quorlog/quorlog/internal/event"
 
 // BlockerCause is why a voter has not stored the batch that commits wait for.
 type BlockerCause string

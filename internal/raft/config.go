@@ -1,24 +1,6 @@
 package raft
 
-import (
-	"math/rand/v2"
-	"time"
-)
-
-// Timing affects only availability. No safety rule depends on it.
-const (
-	// TickInterval is how often the driver calls Replica.Tick.
-	TickInterval = 5 * time.Millisecond
-	// HeartbeatInterval is how often the leader contacts each voter.
-	HeartbeatInterval = 25 * time.Millisecond
-	// PauseTimeout is the silence that always counts as evidence of a failure.
-	PauseTimeout = 1100 * time.Millisecond
-
-	// presenceInterval is how often every voter contacts every other.
-	presenceInterval = 200 * time.Millisecond
-	// resendInterval is how often an unanswered request is repeated.
-	resendInterval = 50 * time.Millisecond
-)
+import "math/rand/v2"
 
 // Limits bound a voter's memory and the leader's traffic, in bytes.
 type Limits struct {
@@ -34,9 +16,6 @@ type Limits struct {
 	// CongestionBytes is the least that a leader has in flight, to all voters, when it starts to use forwarders.
 	CongestionBytes int64
 }
-
-// DefaultLimits suit a link of 1 Gbit/s or more.
-var DefaultLimits = Limits{MessageBytes: 1 << 20, WindowBytes: 16 << 20, ResendBytes: 16 << 20, BacklogBytes: 384 << 20, CongestionBytes: 1 << 20}
 
 // Config is fixed for the life of a Replica.
 type Config struct {

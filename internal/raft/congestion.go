@@ -2,22 +2,9 @@ package raft
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-)
-
-const (
-	// A congestion ends after a loadPeriod with less than lowLoadRatio of the rate that filled the link.
-	loadPeriod   = 5 * time.Second
-	lowLoadRatio = 0.6
-	// maxCongestionDuration ends a congestion whose cause was not the load. A true one is reported again.
-	maxCongestionDuration = 5 * time.Minute
-	// congestionRetention outlasts a failover, so that a new leader continues the congestion of the previous one.
-	congestionRetention = 2 * time.Second
-	// sampleCount samples span 100 ms.
-	sampleCount = 5
 )
 
 // replicationSample is the state of the leader's replication at one heartbeat.

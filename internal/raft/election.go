@@ -3,27 +3,8 @@ package raft
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
-
-const (
-	// rankDelay separates the candidacies of consecutive ranks, to avoid split votes.
-	rankDelay = 15 * time.Millisecond
-	// yieldDelay is how long a voter lets another candidate go first.
-	yieldDelay = 60 * time.Millisecond
-	// electionTimeout is the time that a first campaign gets.
-	electionTimeout = 200 * time.Millisecond
-	// startupDelay lets a restarted voter receive a working leader's heartbeat before it supports an election.
-	startupDelay = 200 * time.Millisecond
-	// preVoteLifetime bounds how old the evidence of a pre-vote majority can be.
-	preVoteLifetime = 250 * time.Millisecond
-	// maxCandidateDiskDelay keeps a voter with a stalled disk from starting a term that it cannot finish.
-	maxCandidateDiskDelay = 250 * time.Millisecond
-)
-
-// electionBackoff gives more time to a campaign after consecutive failures.
-var electionBackoff = backoff.Policy{Min: electionTimeout, Max: 16 * electionTimeout}
 
 // election is a voter's state while it knows no leader. It is reset for each term.
 type election struct {

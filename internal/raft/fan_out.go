@@ -2,24 +2,9 @@ package raft
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-)
-
-const (
-	// forwarderCount lets commits continue while one forwarder fails: the leader, the other forwarder
-	// and its receiver are a majority of five.
-	forwarderCount = 2
-	// A voter is behind if it lacks a batch that another had accepted behindSampleAge heartbeats ago.
-	behindSampleAge = 2
-	// replacementInterval separates the replacements of forwarders that are only behind. Each resends what is in flight.
-	replacementInterval = time.Second
-	// A route that has delivered nothing for maxStalledHeartbeatCount heartbeats is avoided for routeRetryDelay.
-	// The count outlasts one retransmission timeout of TCP.
-	maxStalledHeartbeatCount = 12
-	routeRetryDelay          = 5 * time.Second
 )
 
 // fanOut holds the routes of the leader's batches. journal/batch-forwarding.md compares the alternatives.

@@ -27,9 +27,6 @@ type progress struct {
 	rejoinDeadline clock.Instant
 }
 
-// recentReplyAge is the silence after which a voter is not relied on for scheduling decisions.
-const recentReplyAge = 4 * HeartbeatInterval
-
 func (r *Replica) resetProgress(id VoterID) {
 	p, lastIndex := &r.leading.progress[id], r.log.getLastIndex()
 	*p = progress{windowStart: lastIndex, sentIndex: lastIndex, probedIndex: lastIndex, epoch: p.epoch + 1, repliedAt: r.now, rejoinDeadline: clock.Never}

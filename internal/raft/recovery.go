@@ -56,12 +56,6 @@ func (r *Replica) newReport(message *Message) report {
 	}
 }
 
-const (
-	// fenceTimeout is multiplied by the attempt count, so that slow disks cannot starve recovery.
-	fenceTimeout          = 500 * time.Millisecond
-	maxFenceTimeoutFactor = 20
-)
-
 // AttestIntact records an operator's statement that this disk was not restored from an image.
 // A majority of intact voters then suffices.
 func (r *Replica) AttestIntact() { r.recovery.isIntact = true }

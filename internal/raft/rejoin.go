@@ -1,17 +1,8 @@
 package raft
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
-)
-
-const (
-	// A lagging voter rejoins replication within Limits.ResendBytes/rejoinDivisor of the commit index.
-	rejoinDivisor = 32
-	// maxRejoinDelay bounds the wait for that, because a slow pull may never come so close.
-	maxRejoinDelay = 2 * time.Second
 )
 
 // deferRejoin reports whether a lagging voter, which the leader could serve after index, should

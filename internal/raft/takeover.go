@@ -1,16 +1,9 @@
 package raft
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 )
-
-// displacementDelay is how long a name must stay in use before a process concludes that the owner
-// is not its own predecessor, whose last message can keep the name in use for PauseTimeout.
-// The name must then stay free for as long, so that a restart of the owner does not end its ownership.
-const displacementDelay = 3 * time.Second
 
 // takeover decides when a process may take its name from another data directory. The owner of a
 // name is the process that fenced its highest incarnation.

@@ -10,21 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-const (
-	// TransferTimeout bounds how long proposals pause for a transfer that does not complete.
-	TransferTimeout = 500 * time.Millisecond
-	// maxSlowDrainDuration is how long a slow leader waits for its batches to commit. Behind a
-	// saturated link they can need seconds.
-	maxSlowDrainDuration = 250 * time.Millisecond
-	// maxLeaderDiskDelay is how long a leader commits on the other disks before it transfers.
-	maxLeaderDiskDelay = 3 * time.Second
-	// maxLeaderUnfitDuration is how long a leader waits for its own repair before it transfers. It
-	// orders no append while it rebuilds its request ID index, which reads the whole log.
-	maxLeaderUnfitDuration = 3 * time.Second
-	// transferRetryDelay separates the transfers that a leader starts by itself.
-	transferRetryDelay = 5 * time.Second
-)
-
 // transfer hands leadership over once every proposed batch has committed, so that no append's
 // outcome is left unknown. The driver proposes nothing while Summary.IsTransferring is true.
 type transfer struct {

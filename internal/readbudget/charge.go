@@ -8,17 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// A stored batch of minSharedBytes is charged once for all its readers, and so is a decoding of
-	// minSharedDecodingBytes. Below that, the lookups would make a replay's page hold the budget's mutex for too long.
-	minSharedBytes, minSharedDecodingBytes = 32 << 10, 4 << 10
-	// minLiveDecodingBytes replaces the latter near the end of the log, where pages are short and readers many.
-	// It excludes uncompressed batches of a few events, which take less time to parse than to look up.
-	minLiveDecodingBytes = 256
-	// blockOverheadBytes is the bookkeeping of one shared decoding.
-	blockOverheadBytes = 384
-)
-
 // charge is the memory that one page occupies.
 type charge struct {
 	privateBytes int

@@ -3,28 +3,12 @@ package readbudget
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
-)
-
-const (
-	// A reader within maxLiveLagEvents of the end is live, and not paced.
-	maxLiveLagEvents = 16 << 10
-	// A read of at most maxUnpacedEvents is not paced.
-	maxUnpacedEvents = 16
-	// A read is charged an estimate until its size is known, so that waiting reads do not start together.
-	estimatedEventBytes = 512
-	// maxStepEvents bounds a paced read while events commit. A larger page would be decompressed on every thread at once, for milliseconds.
-	maxStepEvents = 1000
-	// fullPageEvents is about the most that a page holds.
-	fullPageEvents = 8 << 10
-	// maxHoldingDelay is the longest that a tail waits while it holds its read-ahead.
-	maxHoldingDelay = 100 * time.Millisecond
 )
 
 var (

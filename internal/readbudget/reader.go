@@ -18,20 +18,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// prioritySentBytes exceeds the socket buffers of both ends, so a client that has taken it does read.
-	prioritySentBytes = 16 << 20
-	// maxPriorityBytes gives priority to small pages, whatever the client has taken.
-	maxPriorityBytes = 256 << 10
-	// A tail decompresses maxPartBytes at once, or maxPriorityPartBytes after prioritySentBytes.
-	// Its last batch may exceed that.
-	maxPartBytes, maxPriorityPartBytes = 256 << 10, 2 << 20
-	// minYieldBytes is the write size from which a reader is assumed to be replaying.
-	minYieldBytes = 64 << 10
-	// keepAliveInterval is the period of the empty pages of a tail that waits for memory.
-	keepAliveInterval = time.Second
-)
-
 // Client is what the reads of one connection have in common. It is safe for concurrent use.
 type Client struct {
 	Budget *budget.Budget

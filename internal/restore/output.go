@@ -10,9 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/segment"
 )
 
-// writeBytes is the size of the writes to a restored log, each of which is synced.
-const writeBytes = 8 << 20
-
 // output divides the restored log between the archive and the data directories.
 type output struct {
 	targets []*target

@@ -17,8 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/objectstore"
 )
 
-const readTimeout = 30 * time.Second
-
 // Config holds the arguments of Run.
 type Config struct {
 	// Store is nil without an archive.

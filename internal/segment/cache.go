@@ -15,14 +15,6 @@ import (
 // CacheDirectoryName is the subdirectory of a follower's data directory that holds its Cache.
 const CacheDirectoryName = "cache"
 
-const (
-	// minCacheSegmentCount is the inverse of the largest share of a Cache that one eviction removes.
-	minCacheSegmentCount = 8
-	// writebackStepBytes is how much a Cache hands to the disk at a time. Left to itself, the
-	// kernel writes gigabytes at once, which stalls the fsyncs of voters on the same disk.
-	writebackStepBytes = 256 << 10
-)
-
 // ErrForeignCache is the error of OpenCache for a cache with another cluster ID.
 var ErrForeignCache = errors.New("the cache belongs to another cluster")
 

@@ -8,13 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-const (
-	// maxCachedIndexes bounds the sparse indexes in memory, of at most 96 KiB each by default.
-	maxCachedIndexes = 64
-	// recentSegmentCount is the number of newest segments that reads leave in the page cache.
-	recentSegmentCount = 4
-)
-
 // catalog is the state that readers share with the writer of a Log or Cache. The writer may read
 // segments and lastIndex without the mutex, because only it changes them.
 type catalog struct {

@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// maxReadBytes caps the maxBytes of one Read.
-const maxReadBytes = 16 << 20
-
 // query selects a first batch, and its successors up to an index and a total size.
 type query struct {
 	isReached target

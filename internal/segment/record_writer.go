@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// maxRetainedBufferBytes bounds the encoding buffer that is kept between writes.
-const maxRetainedBufferBytes = 8 << 20
-
 // recordWriter appends records to the last segment of a Log or Cache.
 //
 // A Log uses direct I/O, so each of its writes covers whole blocks:

@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// scanChunkBytes is the size of sequential reads.
-const scanChunkBytes = 1 << 20
-
 // scanner iterates over the intact records of a segment between position and limit.
 type scanner struct {
 	reader          *fileReader

@@ -19,9 +19,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// DefaultSegmentBytes is the size at which a segment is sealed, unless configured otherwise.
-const DefaultSegmentBytes = 64 << 20
-
 const maxIndex event.Index = math.MaxUint64
 
 var (

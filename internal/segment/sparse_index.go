@@ -11,10 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	indexVersion   = 1
-	maxStrideBytes = 32 << 10
-)
+const indexVersion = 1
 
 // getStrideBytes returns the least distance between entries of a sparse index.
 func getStrideBytes(segmentBytes int64) int64 { return min(segmentBytes/4, maxStrideBytes) }

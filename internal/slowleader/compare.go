@@ -10,17 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// minPauseDuration exceeds maxCountedPause, so one pause of any length is no evidence.
-	minPauseDuration = time.Second
-	minLossRatio     = 0.01
-	// A better voter has at most 1/pauseFactor of the pauses, or 1/lossFactor of the loss.
-	pauseFactor = 4
-	lossFactor  = 2
-	// lossConfidenceScore is a standard score. A sample without a loss can hide its square in losses.
-	lossConfidenceScore = 1.75
-)
-
 // standing describes one voter. Each field is the worst value that a majority of all voters have
 // measured on their paths to it. That is also the best value with which it can reach a majority.
 type standing struct {

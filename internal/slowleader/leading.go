@@ -3,33 +3,13 @@ package slowleader
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// minSlowDuration precedes a transfer. It outlasts the effect of one pause: delayWindow, and the backlog.
-	minSlowDuration = 1500 * time.Millisecond
-	// A trial starts after trialStartDelay, so that its result has arrived by then.
-	trialStartDelay = 750 * time.Millisecond
-	// maxEvidenceGap outlasts a retransmission timeout, during which a congested leader gets no reports.
-	maxEvidenceGap = 300 * time.Millisecond
-	// A pause of minIsolatedPause restarts minSlowDuration. Such pauses count by their total instead.
-	minIsolatedPause = 400 * time.Millisecond
-	// pauseEvidenceLifetime is how long after its own pause a leader acts on the total.
-	pauseEvidenceLifetime = 10 * time.Second
-	// minReportedDuration exceeds the time that a transfer takes if nothing prevents it.
-	minReportedDuration = 3 * time.Second
-	// trialTimeout includes the waits of the request and the result in saturated queues.
-	trialTimeout = trialDuration + time.Second
-	// noTrialResult is the trialDelay before the result.
-	noTrialResult = 2 * maxDuration
-)
-
-// retryBackoff separates the attempts of one leader. A trial costs bandwidth, and a transfer that fails pauses appends.
-var retryBackoff = backoff.Policy{Min: time.Second, Max: time.Minute}
+// noTrialResult is the trialDelay before the result.
+const noTrialResult = 2 * maxDuration
 
 // leading is the state of one term's leader.
 type leading struct {

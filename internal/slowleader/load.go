@@ -7,15 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const (
-	// loadTimeConstant is how far back the averages of load reach.
-	loadTimeConstant = time.Second
-	// maxUtilization exceeds that of a process which runs half the time.
-	maxUtilization = 0.7
-	// maxBusyLateness is the share of the time for which a process's own work may delay its timer.
-	maxBusyLateness = 0.2
-)
-
 // rate is an exponential moving average of an amount for each second.
 type rate struct{ perSecond float64 }
 

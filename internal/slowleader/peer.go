@@ -8,31 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/phi"
 )
 
-const (
-	// delayWindow holds a whole cycle of a process that runs for 250 ms in every 500 ms.
-	delayWindow = 500 * time.Millisecond
-	// maxReportAge exceeds the pauses of such a process.
-	maxReportAge = 500 * time.Millisecond
-	// minRoundTripWindow outlasts any tolerated pause.
-	minRoundTripWindow = 10 * time.Second
-
-	// A pause counts from minPause, for at most maxCountedPause, and during pauseWindow.
-	minPause        = 200 * time.Millisecond
-	maxCountedPause = 600 * time.Millisecond
-	pauseWindow     = 2 * time.Minute
-
-	// PacketCountInterval is how often the driver calls Policy.ObservePackets.
-	PacketCountInterval = 250 * time.Millisecond
-	// lossIntervalCount intervals have a median that one burst of loss does not change.
-	lossIntervalCount = 5
-
-	// maxDuration stands for an infinite delay.
-	maxDuration = time.Hour
-)
-
-// roundTripBounds ignore differences below 20 ms, which do not justify a change of leader.
-var roundTripBounds = phi.Bounds{MinTimeout: 20 * time.Millisecond, MaxTimeout: time.Second, Threshold: 2}
-
 // peer is what a voter knows of another.
 type peer struct {
 	// report is its latest probe that was not urgent. reportExpiresAt is 0 before the first.

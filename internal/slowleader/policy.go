@@ -17,13 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const (
-	// ProbeInterval is how often each voter probes each other.
-	ProbeInterval = 50 * time.Millisecond
-	// HoldDownDuration separates the transfers of slow leaders, in case the fault follows the leadership.
-	HoldDownDuration = 5 * time.Minute
-)
-
 // Policy is one voter's part of the protocol. It is not safe for concurrent use.
 type Policy struct {
 	self       raft.VoterID

@@ -1,15 +1,6 @@
 package slowleader
 
-import (
-	"slices"
-	"time"
-)
-
-// A path has a standing queue if its last queueingSampleCount round trips exceed its shortest by minQueueingDelay.
-const (
-	queueingSampleCount = 2
-	minQueueingDelay    = 15 * time.Millisecond
-)
+import "slices"
 
 func (p *peer) isQueueing() bool {
 	firstIndex := len(p.roundTrips) - queueingSampleCount

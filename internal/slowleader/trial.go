@@ -8,15 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const (
-	trialDuration = 500 * time.Millisecond
-	// trialResultWindow is the end of a trial, when a queue is longest.
-	trialResultWindow = 200 * time.Millisecond
-	// trialLoadFactor multiplies the bytes that the leader commits. It also covers the replies to
-	// gateways, so a link as large as a saturated leader's fails the trial.
-	trialLoadFactor = 1.5
-)
-
 // trial is a period in which a candidate sends each voter as much as a leader would. An idle voter
 // always looks better than an overloaded leader, and only this shows whether it would stay so.
 type trial struct {

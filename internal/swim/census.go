@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/wire"
@@ -17,40 +16,9 @@ import (
 //
 // A census costs several packets for each silent member, so it starts only if a random sample shows a mass
 // failure, or if the samples of two other members have. See journal/gossip-mass-failure.md.
-const (
-	// With 64 members in a sample, a silent 5% pass for a mass failure once in 100,000 samples.
-	sampleSize       = 64
-	samplePingRounds = 2
-	// A mass failure has at least minSilentCount members. The census accepts a smaller share than
-	// the sample, whose error would otherwise decide.
-	minSilentCount                                 = 4
-	minSampleSilentPercent, minCensusSilentPercent = 20, 15
-
-	// A member that joins a census waits up to resultWaitRounds for the result of another; see census_result.go.
-	resultWaitRounds = 10
-	// The first pings are spread over firstPingRounds, so that they do not overflow sockets, and later ones over censusPingRounds.
-	firstPingRounds   = 4
-	censusStartRounds = resultWaitRounds + firstPingRounds
-	censusPingRounds  = 13
-	// At censusSuspectRounds, each silent member has missed two pings, of this node or of a requester.
-	censusSuspectRounds = censusStartRounds + censusPingRounds + 3
-	censusVerdictRounds = censusStartRounds + minSilenceRounds
-	// Up to reachabilityCheckCount silent members are also tried through relays and over TCP. If
-	// decisiveIndirectAnswers answer only that way, a path has failed rather than the members.
-	reachabilityCheckCount, decisiveIndirectAnswers = 4, 2
-	// Failed members never answer. If one member answered after lateAnswerDelay for each maxSilentPerLateAnswer
-	// that are still silent, those are only the slowest of a starved host.
-	lateAnswerDelay        = 500 * time.Millisecond
-	maxSilentPerLateAnswer = 4
-
-	// censusRequest is the target of a ping whose sender's sample has shown a mass failure.
-	// Version 1 ignores that field.
-	censusRequest         = "census"
-	censusRequestLifetime = 2 * time.Second
-)
-
-// censusBackoff spaces the censuses that find nothing, so that an overloaded host is not loaded further.
-var censusBackoff = backoff.Policy{Min: 5 * time.Second, Max: time.Minute}
+// censusRequest is the target of a ping whose sender's sample has shown a mass failure.
+// Version 1 ignores that field.
+const censusRequest = "census"
 
 type censusStage uint8
 

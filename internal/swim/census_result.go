@@ -11,13 +11,6 @@ import (
 // If all survivors pinged one another, a lost zone would cost them 190,000 packets within 400 ms, just when they take over
 // its clients. So only the few members that request a census ping everybody. After each pass they tell the others who has
 // answered. While those results arrive, the others ping the rest twice instead of six times. See journal/gossip-mass-failure.md.
-const (
-	// resultRound leaves the last of the first pings 100 ms for its answer.
-	resultRound    = censusStartRounds + 1
-	resultLifetime = (censusPingRounds + firstPingRounds) * roundInterval
-	// From lastPingsRound on, every node pings each silent member once more, which finds one whose pause has just ended.
-	lastPingsRound = censusVerdictRounds - censusPingRounds - 1
-)
 
 // roster numbers the members for the bitmap of a result. It includes departed ones, on which views differ during a census.
 type roster struct {

@@ -3,14 +3,8 @@ package swim
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
-
-// conflictRounds is how many pings the holder must miss to lose the name.
-const conflictRounds = 8
-
-var conflictBackoff = backoff.Policy{Min: time.Second, Max: 5 * time.Minute}
 
 // nameConflict decides what to do about a live record that has this node's name and another
 // address. If that process answers pings, it is a duplicate and keeps the name. Otherwise it is

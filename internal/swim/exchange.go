@@ -7,21 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// The time between exchanges grows with the view, so that their bytes per second are bounded.
-	minExchangeInterval       = 50 * time.Millisecond
-	exchangeIntervalPerMember = time.Millisecond
-	// Digests differ for churnDuration after each suspicion or refutation, so those of a few starved
-	// members would cause exchanges without end. Meanwhile the interval is churnExchangeDelay longer.
-	churnDuration      = 500 * time.Millisecond
-	churnExchangeDelay = 4 * time.Second
-	// maxReplyBytes is the length at which a reply ends. It holds maxMembers typical records.
-	maxReplyBytes = 6 << 20
-	// maxForwardedRecords is the most changes from one exchange that are gossiped. More mean
-	// that this node was behind, rather than its peers.
-	maxForwardedRecords = 16
-)
-
 // A state exchange pulls the records of the buckets whose digests differ. The transport
 // provides the version, the checksum and the cluster ID.
 //

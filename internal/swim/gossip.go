@@ -3,26 +3,9 @@ package swim
 import (
 	"container/list"
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/wire"
-)
-
-// Each member forwards a new record to 5 random peers, which misses a fraction of e^-5 at any cluster
-// size, and to its successor, which reaches the rest. Its next heartbeat carries the record too,
-// which repairs packet loss with no further packet.
-const (
-	gossipFanout = 3
-	gossipRounds = 2
-	// gossipRepeatDelay lets the first round's packets end before the second round's begin.
-	// Together they would saturate a host that runs hundreds of members.
-	gossipRepeatDelay = 150 * time.Millisecond
-	// leaveFanout is larger than gossipFanout, because a member that leaves sends only once.
-	leaveFanout         = 12
-	maxHeartbeatRecords = 8
-	// minBacklogLength is the queue length above which records may be dropped.
-	minBacklogLength = 48
 )
 
 // gossipQueue holds the members whose records await gossip, each at most once. The newest is

@@ -14,22 +14,6 @@ import (
 // which receive no heartbeats. No suspicion ends in a verdict during a grace period.
 //
 // An ordinary heartbeat grants none, so a member that can send but not receive is still declared dead.
-const (
-	// backlogGracePeriod is below the 4.2 s in which the observers declare a silent member dead.
-	backlogGracePeriod = 4 * time.Second
-	// pauseGracePeriod covers two lost time slices of a member that runs once in 3 s.
-	pauseGracePeriod = 10 * time.Second
-	// recoveryRounds is how long a member must run after a pause before it ends its grace period.
-	// Until then, its silence cannot be told from the wait for its next time slice.
-	recoveryRounds = 5
-	// probeLead is how long before the end of a grace period the observers start to probe, so that their
-	// verdict is due at its end. Earlier accusations would only cost every member two more records of gossip.
-	probeLead = 3 * time.Second
-	// A node is starved while minPausedTickCount of its last 8 ticks were later than maxHarmlessPause.
-	minPausedTickCount = 2
-	// minLaggingSubjectCount lagging subjects suggest that a whole host is starved.
-	minLaggingSubjectCount = 2
-)
 
 var gracePeriods = [packetKindCount]time.Duration{kindBacklogHeartbeat: backlogGracePeriod, kindPauseHeartbeat: pauseGracePeriod}
 

@@ -1,7 +1,5 @@
 package swim
 
-const maxHealthPenalty = 7
-
 // localHealth is Lifeguard's estimate of whether this node, rather than its peers, is at fault.
 // A probe that no relay answers and a refuted accusation raise the penalty; a successful probe
 // lowers it.

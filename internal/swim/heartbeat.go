@@ -10,23 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// maxHeartbeatDelay is how much slower than the fastest one a heartbeat may travel. Without
-	// the bound, a queue that releases a dead member's heartbeats slowly would keep it alive.
-	maxHeartbeatDelay                = time.Second
-	unknownClockOffset time.Duration = math.MaxInt64
-)
-
-const (
-	// initialLateness is each model's first sample, so that it starts near the short timeout.
-	initialLateness = 100 * time.Millisecond
-	// provenSilence is the silence from which a missed heartbeat counts fully towards a verdict.
-	provenSilence = tickInterval + missedHeartbeatRounds*roundInterval - 40*time.Millisecond
-)
-
-// latenessBounds apply to the time by which a heartbeat is overdue. Phi starts a probe after 1.25 s
-// of silence on a quiet network, and after up to 2.5 s on a jittery one.
-var latenessBounds = phi.Bounds{MinTimeout: 250 * time.Millisecond, MaxTimeout: 1500 * time.Millisecond, Threshold: 8}
+const unknownClockOffset time.Duration = math.MaxInt64
 
 // subject is a process that this node observes.
 type subject struct {

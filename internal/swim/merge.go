@@ -1,8 +1,5 @@
 package swim
 
-// decisiveRefusals is the number of observers whose refused connections prove a death.
-const decisiveRefusals = 2
-
 // source is where a record came from, which decides how far a death verdict is trusted.
 type source uint8
 

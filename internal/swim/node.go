@@ -29,18 +29,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// tickInterval is the heartbeat period, and the only timer of an idle node.
-	tickInterval = time.Second
-	// roundInterval is the period of the timer that runs while there is new gossip or a pending
-	// timeout. Timeouts count rounds, so a pause of the node itself cannot expire them.
-	roundInterval = 50 * time.Millisecond
-	// maxHarmlessPause is the longest pause after which the node keeps its evidence. Discarding it
-	// after every pause would keep a node on a busy machine from ever reaching a verdict.
-	maxHarmlessPause = 250 * time.Millisecond
-	randomProbeTicks = 3
-)
-
 // Config holds a node's parameters.
 type Config struct {
 	// Profile must be valid.

@@ -2,26 +2,9 @@ package swim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/phi"
 )
-
-const (
-	// A probe makes one direct attempt, and two that are both direct and indirect.
-	// It lasts at least 1 s, so that a pause of 900 ms causes no suspicion.
-	probeAttempts      = 3
-	probeAttemptRounds = 7
-	relaysPerAttempt   = 3
-	// relayRounds is below probeAttemptRounds, so that a nack arrives within the attempt.
-	relayRounds = 5
-	maxRelays   = 256
-)
-
-// roundTripBounds apply to the direct pings of random probes. Phi decides how long a sample of the
-// members is awaited before it shows a mass failure.
-var roundTripBounds = phi.Bounds{MinTimeout: 200 * time.Millisecond, MaxTimeout: time.Second, Threshold: 8}
 
 // probe is SWIM's test of one member. Only its failure starts a suspicion.
 type probe struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/service"
@@ -13,13 +12,9 @@ import (
 )
 
 const (
-	// A reporter repeats its report, which repairs packet loss and informs new members. Without
-	// that, the report expires.
-	reportRenewalInterval = 20 * time.Second
-	reportLifetime        = 50 * time.Second
-	maxReports            = 2048
-	maxEvidenceBytes      = 240
-	maxCauseBytes         = 32
+	maxReports       = 2048
+	maxEvidenceBytes = 240
+	maxCauseBytes    = 32
 )
 
 // report is an impairment of one process. Reports travel apart from records, so that they never

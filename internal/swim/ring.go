@@ -5,14 +5,6 @@ import (
 	"slices"
 )
 
-const (
-	// ringCount is the number of hash rings. Each gives a member one observer.
-	ringCount = 5
-	// ringWindow is how many successors are searched for one on another host. Without the
-	// bound, the only member of a second host would observe the whole cluster.
-	ringWindow = 4
-)
-
 // nearestMembers retains the ringWindow members with the least distance, nearest first.
 type nearestMembers struct {
 	members   [ringWindow]*member

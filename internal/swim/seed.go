@@ -8,12 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// joinBackoff applies while the node knows no live peer, and seedBackoff otherwise.
-var (
-	joinBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
-	seedBackoff = backoff.Policy{Min: joinBackoff.Min, Max: 10 * time.Second}
-)
-
 // seed is an address to join through. It is contacted whenever its member is not live, which
 // merges views even after a partition so long that both sides purged each other.
 type seed struct {

@@ -14,22 +14,6 @@ import (
 // median of its subjects, whose heartbeats carry theirs. Its probes go to random peers, so neither
 // one bad link nor another member's fault makes it report itself, and a fault that all share is no
 // impairment. See journal/gossip-impairments.md.
-const (
-	// A member is impaired if a value exceeds peerFactor times that of its peers, plus the margin.
-	peerFactor      = 3
-	roundTripMargin = 20 * time.Millisecond
-	lossMargin      = 0.07
-	lateTickMargin  = 2
-	// The windows are counts of the latest samples.
-	roundTripWindow, lossWindow, tickWindow = 8, 64, 8
-	// confirmationTicks gives the peers time to measure a fault that they share.
-	confirmationTicks = 5
-	// extraProbesPerTick are sent while the latest samples are worse than the peers'.
-	extraProbesPerTick = 4
-	// A lost ping is followed by lossFollowUpCount extra probes, unless the peers lose more than maxQuietLoss.
-	lossFollowUpCount = 32
-	maxQuietLoss      = 0.03
-)
 
 // measurements is what a heartbeat tells about its sender, in its target, which version 1 ignores:
 //

@@ -8,19 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// A suspicion lasts 1.2 s with maxAccusations accusers, and 8 s with one.
-	minSuspicionRounds  = 24
-	maxSuspicionRounds  = 160
-	suspicionPingRounds = 4
-	// missedHeartbeatRounds is the least silence that a missed heartbeat proves.
-	missedHeartbeatRounds = 20
-	// lostPingRounds keeps a pause of 3 s harmless if it starts after a probe's first ping was lost.
-	lostPingRounds = 3
-	// minSilenceRounds is the least time from a member's last ack to its death verdict, 3.25 s.
-	minSilenceRounds = probeAttempts*probeAttemptRounds + missedHeartbeatRounds + minSuspicionRounds
-)
-
 // suspicion is the timer of this node's own accusation. Members that only received a suspicion
 // run none: among hundreds, one would miss the refutation and declare a false death.
 type suspicion struct {

@@ -2,7 +2,6 @@ package swim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -10,13 +9,6 @@ import (
 // The last attempt of a probe also starts a state exchange, so a member that only TCP reaches stays
 // alive. The relays' nacks show on which side UDP is blocked: if they arrive, this node's UDP works.
 const (
-	// decisiveTCPOnlyProbes is how many consecutive probes must succeed only over TCP.
-	decisiveTCPOnlyProbes = 2
-	// tcpProbeDelay is added to the next heartbeat timeout. It bounds the dials if all UDP is blocked.
-	tcpProbeDelay = 3 * time.Second
-	// tcpCheckRounds is the period at which an accuser tries a suspect over TCP.
-	tcpCheckRounds = 20
-
 	evidenceOwnUDPBlocked  = "its peers answer over TCP, but neither they nor any relay answer its UDP pings"
 	evidencePeerUDPBlocked = "it answers over TCP, but neither direct nor relayed UDP pings"
 )

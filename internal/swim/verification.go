@@ -1,18 +1,6 @@
 package swim
 
-import (
-	"slices"
-	"time"
-)
-
-const (
-	// unrefutedSuspicionAge is the age from which a suspicion makes a death verdict expected.
-	unrefutedSuspicionAge = 500 * time.Millisecond
-	// An expected verdict gets 4 pings in 200 ms.
-	expectedVerdictRounds, expectedVerdictPingRounds = 5, 1
-	// Any other gets 6 pings in 3.5 s, so a slow member has as long as its observers would give it.
-	unexpectedVerdictRounds, unexpectedVerdictPingRounds = 70, 10
-)
+import "slices"
 
 // verification delays listing another member's death verdict until this node's own pings fail.
 //

@@ -5,22 +5,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// maxMembers bounds a view's memory. Records of further names are ignored.
-	maxMembers  = 1 << 15
-	bucketCount = 128
-	// retentionAge is the age up to which the record of a departed member is accepted.
-	retentionAge = time.Hour
-	// purgeAge exceeds retentionAge, so that a purged record is not learned again.
-	purgeAge = retentionAge + 10*time.Minute
-)
+const bucketCount = 128
 
 // member is a record and the local state that belongs to it.
 type member struct {

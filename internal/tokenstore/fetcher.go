@@ -7,24 +7,8 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/notify"
 )
-
-const (
-	// dialTimeout lets a new member pass two silent voters within auth.StartupTimeout.
-	dialTimeout = 1200 * time.Millisecond
-	// The wait for one voter's confirmation starts short, because that voter may be catching up.
-	minReplyTimeout = 3 * confirmationDelay
-	maxReplyTimeout = 2 * time.Second
-	// minFetchInterval bounds the load that a false count in gossip can cause.
-	minFetchInterval = time.Second
-	// maxFetchInterval is how often a member without a quorum asks a voter, which may know more revocations.
-	maxFetchInterval = 30 * time.Second
-	warningInterval  = time.Minute
-)
-
-var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 250 * time.Millisecond}
 
 var errNoVoter = errors.New("gossip knows no voter; check --join, and that --credentials has the current gossip key")
 

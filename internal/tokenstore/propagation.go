@@ -2,18 +2,10 @@ package tokenstore
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/transport"
-)
-
-const (
-	// propagationTimeout is the time within which a member that reaches the leader renews its lease unprompted.
-	propagationTimeout = renewalInterval + 500*time.Millisecond
-	// maxPropagationDials bounds the concurrent connections of WaitUntilPropagated.
-	maxPropagationDials = 64
 )
 
 // WaitUntilPropagated returns once the members at addresses know the committed token in dialer's

@@ -12,11 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	keyPrefix = "token/"
-	// expiredRetention keeps the revocation of an expired token for members whose clocks are behind.
-	expiredRetention = 24 * time.Hour
-)
+const keyPrefix = "token/"
 
 func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 	record, err := decodeRecord(encoded)

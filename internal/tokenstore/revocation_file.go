@@ -21,9 +21,6 @@ import (
 const (
 	revocationFileName    = "revoked-tokens"
 	revocationFileVersion = 1
-	replicaPollInterval   = 500 * time.Millisecond
-	// peerListTimeout is how long a voter with an intact log but without that file prefers another voter's list.
-	peerListTimeout = auth.StartupTimeout - replicaPollInterval
 )
 
 // LoadRevocations must precede Run and ServeConn, which would otherwise send an empty list.

@@ -14,10 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// confirmationDelay is how long a fetch waits for a quorum before it gets the unconfirmed list,
-// and the delay between attempts to reach one.
-const confirmationDelay = 100 * time.Millisecond
-
 // Server is a voter's side of the store. All exported fields are required.
 type Server struct {
 	Authenticator   *auth.Authenticator

@@ -17,17 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// renewalInterval leaves 3 s of the lease for a failover, which therefore holds no request.
-	renewalInterval = 2 * time.Second
-	// renewalTimeout leaves 1 s of the lease for a fetch from a voter.
-	renewalTimeout = 2 * time.Second
-	// minRenewalInterval bounds the load that clients with unlisted tokens can cause.
-	minRenewalInterval = 20 * time.Millisecond
-	// endOffsetMargin is how long before the end of a late lease the end of the log is recorded.
-	endOffsetMargin = 500 * time.Millisecond
-)
-
 // Subscriber keeps a member's list of tokens and its lease current. It fetches the whole list from
 // any voter, and then asks the leader for the changes over the open uplink. All exported fields are required.
 type Subscriber struct {

@@ -6,8 +6,6 @@ import (
 	"time"
 )
 
-const acceptRetryDelay = 20 * time.Millisecond
-
 // AcceptConn is listener.Accept that fails only once listener is closed. Every other error is
 // transient: a lack of descriptors or memory, or a network error of one pending connection.
 func AcceptConn(listener net.Listener) (net.Conn, error) {

@@ -13,9 +13,6 @@ import (
 	"time"
 )
 
-// fallbackDelay is how long a connect to one address of a host runs before the next starts beside it.
-const fallbackDelay = 300 * time.Millisecond
-
 func (d Dialer) connectAddress(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

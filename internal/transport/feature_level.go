@@ -13,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// mismatchRetention exceeds the longest redial delay of a member.
-	mismatchRetention = 10 * time.Second
-	maxMismatchCount  = 1024
-)
-
 // PeerVersions names the members whose release differs from this one's. Each list is sorted.
 type PeerVersions struct {
 	// Older members are connected with an earlier wire version.

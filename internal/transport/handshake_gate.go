@@ -12,10 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 )
 
-// gateTimeout is below the dial timeouts. A longer queue would spend all its time on handshakes
-// whose dialers have left.
-const gateTimeout = time.Second
-
 var errGateTimeout = errors.New("too many TLS handshakes are waiting")
 
 // handshakeGate limits the threads that compute handshakes for unauthenticated peers. Thousands of

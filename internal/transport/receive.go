@@ -11,16 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/budget"
 )
 
-const (
-	// frameTimeout bounds the time between the first and last byte of a frame.
-	frameTimeout = 30 * time.Second
-	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
-	// length field alone reserves no memory.
-	growthFactor = 16
-	// copiedFrameBytes spans many reads, so that recurring refusals keep the copying on.
-	copiedFrameBytes = 16 * maxScratchBytes
-)
-
 type receiver struct {
 	// pending holds received bytes that Receive has not returned. Its spare capacity is unshared.
 	pending      []byte

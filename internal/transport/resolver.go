@@ -9,17 +9,6 @@ import (
 	"time"
 )
 
-const (
-	// lookupTimeout lets the system's resolver wait 5 s for a dead name server, for each of several search domains.
-	lookupTimeout = time.Minute
-	// minLookupInterval separates the lookups of one host, which may be redialed every 25 ms.
-	minLookupInterval = 250 * time.Millisecond
-	// Datagrams cause a lookup once the last one is older than refreshInterval, or retryInterval if it failed.
-	refreshInterval = 10 * time.Second
-	retryInterval   = time.Second
-	maxHostCount    = 1 << 14
-)
-
 // Resolver keeps the last good addresses of host names, and looks them up in the background. A
 // caller waits for DNS only if the host has never been resolved, and a lookup outlives that caller's
 // timeout, so a slow name server serves its next attempt. A failure, even "no such host", removes no

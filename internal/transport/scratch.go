@@ -2,8 +2,6 @@ package transport
 
 import "sync"
 
-const maxScratchBytes = 256 << 10
-
 // scratchSizes are the size classes of the buffers that one read or write borrows. A garbage
 // collection can suspend the goroutines of all connections while each holds or allocates one.
 // With only the largest class, a leader of 600 gateways then allocates hundreds of megabytes at once.

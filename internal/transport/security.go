@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// UntrustedClosePeriod spreads the redials that follow the removal of a CA, which ends every older connection.
-const UntrustedClosePeriod = 3 * time.Second
-
 // Security holds the credentials of an Identity. With the zero value, connections have no TLS.
 // The exported fields are immutable.
 type Security struct {

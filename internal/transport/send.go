@@ -8,17 +8,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/capacity"
-)
-
-const (
-	defaultQueueLimitBytes = 32 << 20
-	// copyThresholdBytes is the part length from which a reference is cheaper than a copy.
-	copyThresholdBytes = 8 << 10
-	// writeTimeout closes a connection whose peer accepts no byte for this long.
-	writeTimeout = 30 * time.Second
 )
 
 // ErrQueueFull reports that a frame was not queued, because the peer reads too slowly.

@@ -7,11 +7,6 @@ import (
 
 // A send queue copies headers and small parts into pooled blocks of fixed sizes. It therefore holds
 // little more than its queued bytes, which is what memory budgets charge, and nothing when it is empty.
-const (
-	// firstBlockBytes is small, because most queues never hold more.
-	firstBlockBytes = 2 << 10
-	nextBlockBytes  = 32 << 10
-)
 
 var (
 	firstBlockPool = sync.Pool{New: func() any { return new([firstBlockBytes]byte) }}

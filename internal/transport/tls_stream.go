@@ -9,15 +9,6 @@ import (
 	"syscall"
 )
 
-const (
-	// encryptionChunkBytes bounds the plaintext of one write, and so the ciphertext that a stalled
-	// connection holds.
-	encryptionChunkBytes = 128 << 10
-	// inlineEncryptionBytes is what Flush encrypts on the calling goroutine, in about 10 µs. A leader
-	// would otherwise encrypt each large batch for one voter after another.
-	inlineEncryptionBytes = 32 << 10
-)
-
 // errNoCiphertext is a temporary net.Error, after which a tls.Conn can read again.
 var errNoCiphertext error = syscall.EAGAIN
 

@@ -7,15 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A step occupies the disk for about half a millisecond.
-	deallocationStepBytes = 1 << 20
-	// Below minGradualFreeBytes of free space, a file's remaining blocks are freed at once.
-	minGradualFreeBytes = 4 << 30
-	// maxGradualFileCount bounds the removed files that hold space. Further ones are freed at once.
-	maxGradualFileCount = 16
-)
-
 // pacedOS is OS with gradual deallocation.
 type pacedOS struct {
 	osFS

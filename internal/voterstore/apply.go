@@ -12,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// comparisonReadBytes is the size of the reads that compare a write with the stored log.
-const comparisonReadBytes = 1 << 20
-
 // Apply makes writes durable, in order, and then updates the freshness marker if the last is
 // verified. Consecutive batches share one write and one fdatasync.
 //

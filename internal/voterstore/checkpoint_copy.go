@@ -19,9 +19,6 @@ const (
 	stagingDirectoryName = "checkpoint"
 	incompleteName       = "incomplete"
 	completeName         = "complete"
-
-	// stagingSyncBytes is the interval between syncs of a staged file, and so what a crash can cost.
-	stagingSyncBytes = 2 << 20
 )
 
 // CheckpointPosition locates a byte of a Checkpoint.

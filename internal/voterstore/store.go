@@ -32,13 +32,6 @@ import (
 // LogDirectoryName is the subdirectory of the data directory that holds the segments.
 const LogDirectoryName = "log"
 
-// reservedSegmentCount sizes the space that HasFreeSpace keeps for batches already in flight,
-// for a new term's first batch, for repairs and for the request ID index.
-const reservedSegmentCount = 4
-
-// DefaultReservedBytes is that space with segments of the default size.
-const DefaultReservedBytes = reservedSegmentCount * segment.DefaultSegmentBytes
-
 // Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
 // must not overlap. Reads of Log, ListDamage and HasFreeSpace never wait for a write.
 type Store struct {

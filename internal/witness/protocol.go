@@ -3,11 +3,9 @@ package witness
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quorlog/quorlog/internal/failover"
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/wire"
 )
@@ -19,14 +17,6 @@ import (
 const (
 	kindGreeting transport.Kind = iota + 1
 	kindProbe
-)
-
-const (
-	// dialTimeout outlasts a tolerated pause of the leader, and ends before TCP's backoff grows.
-	dialTimeout = 1500 * time.Millisecond
-	// unacknowledgedTimeout makes the kernel end a connection whose probes are lost. TCP's backoff
-	// would keep it silent long after the outage, and the next pause would look like a dead host.
-	unacknowledgedTimeout = failover.PauseTimeout + 100*time.Millisecond
 )
 
 // ownProcessID distinguishes this process from others that listen on the same address.

@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/backoff"
+)
+
+// Options.
+const (
+	// defaultWindowBytes is the default of Options.WindowBytes.
+	defaultWindowBytes = 64 << 30
+	// defaultInterval and minInterval are the default and the minimum of Options.Interval. Each upload costs requests.
+	defaultInterval = time.Minute
+	minInterval     = 100 * time.Millisecond
+	// maxObjectBytes is half of a voter's default tail, so that an upload normally reads no disk.
+	maxObjectBytes = 32 << 20
+	// minWindowSegmentCount sizes the segments and objects of a small window.
+	minWindowSegmentCount = 4
+)
+
+// Uploads.
+const (
+	// readTimeout leaves time to answer a request with the default deadline.
+	readTimeout = 3 * time.Second
+	// logReadBytes bounds the memory of one read from the local log.
+	logReadBytes = 1 << 20
+	// pollInterval is how often the archiver checks whether an upload is due.
+	pollInterval = 50 * time.Millisecond
+	// uploadRetryDelay limits the requests to a failing store.
+	uploadRetryDelay = time.Second
+	// A voter leaves a due object to each one that ranks before it for minTakeoverDelay, plus the
+	// time that the object takes at takeoverBytesPerSecond.
+	minTakeoverDelay       = 2 * time.Second
+	takeoverBytesPerSecond = 8 << 20
+	// finalAttemptCount and finalRetryDelay are small, because the last upload delays a shutdown.
+	finalAttemptCount = 3
+	finalRetryDelay   = 300 * time.Millisecond
+	// maxDamagedUploadDelay is the longest delay between uploads to a store that keeps losing or changing them.
+	maxDamagedUploadDelay = 10 * time.Minute
+	// unreadableUploadDelay matters only if an object stays unreadable although a new one would not,
+	// as after the loss of its encryption key.
+	unreadableUploadDelay = time.Hour
+)
+
+// Transfers.
+const (
+	// However slow commits are, an object is transferred rateFactor times as fast as the log grew while it
+	// was written. It is uploaded and then read back, so archiving is twice as fast as the log, and a backlog shrinks.
+	rateFactor = 4
+	// transferStepBytes is the largest burst: half a millisecond at 1 Gbit/s.
+	transferStepBytes = 64 << 10
+	// stallTimeout ends a request that the store does not answer.
+	stallTimeout = 15 * time.Second
+)
+
+// Reads.
+const (
+	// maxRangeReads bounds the memory of concurrent reads, and the threads that a hung mount blocks.
+	maxRangeReads = 64
+
+	// Each cache takes at most about 8 MiB.
+	cachedIndexCount    = 128
+	cachedBlockCount    = 64
+	maxCachedBlockBytes = 2 * blockBytes
+
+	// scanAheadCount is the number of objects that ScanObjects downloads at once.
+	scanAheadCount = 8
+	// A scan takes hours, so it outlasts an outage of about two minutes.
+	scanAttemptCount = 8
+)
+
+// scanBackoff lets a long scan outlast an outage of the store.
+var scanBackoff = backoff.Policy{Min: time.Second, Max: 64 * time.Second}
+
+// Retention.
+const (
+	// maxRetentionDelay bounds a random delay, which keeps the voters from unlinking files at the same moment.
+	maxRetentionDelay = time.Second
+	// probeInterval is how often a voter with nothing to remove checks the archive, to warn early.
+	probeInterval = 5 * time.Second
+)
+
+// Scrubbing.
+const (
+	// Stores charge for requests and for bytes, so both rates are bounded at any size of the archive.
+	scrubInterval              = time.Second
+	minScrubPassDuration       = 10 * time.Minute
+	defaultScrubBytesPerSecond = 128 << 10
+	// maxSuspectCount bounds the failed objects that are remembered. The next pass finds the others again.
+	maxSuspectCount = 1000
+)
+
+// Status and warnings.
+const (
+	// measurementInterval bounds the age of the figures in the status.
+	measurementInterval = 500 * time.Millisecond
+	// maxExtraLag is how long after Options.Interval an unarchived event causes a warning.
+	maxExtraLag = 5 * time.Minute
+	// confirmationWarningDuration outlasts the pause between two calls of ConfirmPrefix.
+	confirmationWarningDuration = 10 * time.Second
+	// failureGracePeriod hides a failure that the next attempt corrects, as while voters register.
+	failureGracePeriod = 2 * time.Second
+)

@@ -1,0 +1,17 @@
+package credentials
+
+import "time"
+
+// Caches.
+const (
+	// maxCachedChains exceeds the members of a large cluster, and takes under 1 MB.
+	maxCachedChains = 4096
+	// clientCacheLifetime keeps a burst of connections from reading the files once each.
+	clientCacheLifetime = 100 * time.Millisecond
+)
+
+// Warnings.
+const (
+	// ExpiryWarningPeriod is how long before a certificate expires the status warns.
+	ExpiryWarningPeriod = 30 * 24 * time.Hour
+)

@@ -1,0 +1,59 @@
+package dedup
+
+// Memory.
+const (
+	// DefaultMemoryBytes holds the whole filters of about 440 million request IDs.
+	DefaultMemoryBytes = 1 << 30
+	// maxTableBudgetBytes holds 2.8 million entries, or 40 s of peak load, while a flush is stalled.
+	// Filters get the rest: at a billion IDs, each 64 MiB of them saves a fifth of the disk reads.
+	maxTableBudgetBytes = 64 << 20
+	// maxTableBytes bounds the work of one flush.
+	maxTableBytes = 16 << 20
+	// minMappedBytes keeps small arrays on the heap, where they need no system call.
+	minMappedBytes = 256 << 10
+	// minHugePageBytes keeps tables and small filters, which all voters allocate at once every few
+	// seconds, on small pages. On a virtual machine the first touch of a huge page can occupy a CPU
+	// for 30 ms. See journal/huge-page-faults.md.
+	minHugePageBytes = 2 * maxTableBytes
+	// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
+	directoryCacheShare = 8
+	// admissionInterval is explained at OfferBatch.
+	admissionInterval = 8
+)
+
+// Tables.
+const (
+	// minTableEntries sizes the first table. Each later one has capacity for tableGrowthFactor
+	// times its predecessor's entries, so a quiet voter stays small and nothing is rehashed.
+	minTableEntries   = 16 << 10
+	tableGrowthFactor = 4
+	// maxTableLogBytes bounds the log that one table covers, which a restart reads again.
+	maxTableLogBytes = 256 << 20
+)
+
+// Run files.
+const (
+	// maxIdleFileCount has several files for each shard's largest run, which gets most of its reads.
+	maxIdleFileCount = 8 * shardCount
+	// transferPages is the size of a sequential read or write: 256 KiB.
+	transferPages = 64
+)
+
+// Merges.
+const (
+	// stepEntries is the work of one call to Maintain: about one sequential write.
+	stepEntries = transferPages * meanPageEntries
+	// StepBytes is about what one call to Maintain writes.
+	StepBytes = transferPages * pageBytes
+	// tierRunCount runs of one tier are merged. A tier spans a factor of four in entry count.
+	tierRunCount = 4
+	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
+	// only when they add at least 1/maxRewriteRatio to it.
+	maxRewriteRatio = 16
+	// minUsefulLayerCount filter layers avoid 94% of a run's reads.
+	minUsefulLayerCount = 2
+	// sufficientLayerCount filter layers pass about 0.3% of the absent hashes.
+	sufficientLayerCount = 4
+	// minSplitTableCount is the size, in full tables, from which the output of a merge is split.
+	minSplitTableCount = 256
+)

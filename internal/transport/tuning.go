@@ -1,0 +1,65 @@
+package transport
+
+import "time"
+
+// Connecting and accepting.
+const (
+	// acceptRetryDelay keeps a lack of descriptors from becoming a busy loop.
+	acceptRetryDelay = 20 * time.Millisecond
+	// fallbackDelay is how long a connect to one address of a host runs before the next starts beside it.
+	fallbackDelay = 300 * time.Millisecond
+	// gateTimeout is below the dial timeouts. A longer queue would spend all its time on handshakes
+	// whose dialers have left.
+	gateTimeout = time.Second
+	// UntrustedClosePeriod spreads the redials that follow the removal of a CA, which ends every older connection.
+	UntrustedClosePeriod = 3 * time.Second
+	// mismatchRetention exceeds the longest redial delay of a member.
+	mismatchRetention = 10 * time.Second
+	// maxMismatchCount bounds the memory for rejected peers.
+	maxMismatchCount = 1024
+)
+
+// Host names.
+const (
+	// lookupTimeout lets the system's resolver wait 5 s for a dead name server, for each of several search domains.
+	lookupTimeout = time.Minute
+	// minLookupInterval separates the lookups of one host, which may be redialed every 25 ms.
+	minLookupInterval = 250 * time.Millisecond
+	// Datagrams cause a lookup once the last one is older than refreshInterval, or retryInterval if it failed.
+	refreshInterval = 10 * time.Second
+	retryInterval   = time.Second
+	// maxHostCount bounds the memory of a Resolver.
+	maxHostCount = 1 << 14
+)
+
+// Receiving.
+const (
+	// frameTimeout bounds the time between the first and last byte of a frame.
+	frameTimeout = 30 * time.Second
+	// growthFactor bounds a partial frame's buffer relative to the bytes received, so that a
+	// length field alone reserves no memory.
+	growthFactor = 16
+	// copiedFrameBytes spans many reads, so that recurring refusals keep the copying on.
+	copiedFrameBytes = 16 * maxScratchBytes
+	// maxScratchBytes is the size of the largest pooled buffer.
+	maxScratchBytes = 256 << 10
+)
+
+// Sending.
+const (
+	// defaultQueueLimitBytes bounds the memory for a peer that does not read.
+	defaultQueueLimitBytes = 32 << 20
+	// copyThresholdBytes is the part length from which a reference is cheaper than a copy.
+	copyThresholdBytes = 8 << 10
+	// writeTimeout closes a connection whose peer accepts no byte for this long.
+	writeTimeout = 30 * time.Second
+	// firstBlockBytes is small, because most queues never hold more.
+	firstBlockBytes = 2 << 10
+	nextBlockBytes  = 32 << 10
+	// encryptionChunkBytes bounds the plaintext of one write, and so the ciphertext that a stalled
+	// connection holds.
+	encryptionChunkBytes = 128 << 10
+	// inlineEncryptionBytes is what Flush encrypts on the calling goroutine, in about 10 µs. A leader
+	// would otherwise encrypt each large batch for one voter after another.
+	inlineEncryptionBytes = 32 << 10
+)
