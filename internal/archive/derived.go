@@ -18,7 +18,7 @@ func (a *Archiver) ReadDerivedRange(ctx context.Context, key string, offset, len
 
 // WriteDerivedObject creates or replaces a derived object, at a rate that yields to commits.
 func (a *Archiver) WriteDerivedObject(ctx context.Context, key string, contents []byte) error {
-	upload := startTransfer(ctx, 0, pacing{a.config.Scheduler, background.ClassKeyIndexWrite})
+	upload := startTransfer(ctx, 0, pacing{a.config.Scheduler, background.ClassKeyIndexCopy})
 	defer upload.finish()
 	if err := a.config.Store.PutObject(upload.ctx, key, objectstore.Contents{Parts: [][]byte{contents}, LimitRate: upload.wrapReader}); err != nil {
 		return newOutageError(a.config.Store, err)

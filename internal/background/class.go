@@ -30,8 +30,10 @@ const (
 	ClassResendRead
 	// ClassResendReply answers a resent backlog. It counts as ClassResendSearch does.
 	ClassResendReply
-	// ClassKeyIndexWrite writes the key index: to a follower's disk, or through a voter to the archive.
-	ClassKeyIndexWrite
+	// ClassKeyIndexMerge flushes and merges a follower's key index. It counts written bytes.
+	ClassKeyIndexMerge
+	// ClassKeyIndexCopy copies the key index to a follower's disk, or through a voter to the archive.
+	ClassKeyIndexCopy
 	// ClassKeyIndexScan reads old events for the key index. It counts uncompressed bytes.
 	ClassKeyIndexScan
 	classCount
@@ -64,7 +66,8 @@ var rateRanges = [classCount]rateRange{
 	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
 	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
 	ClassResendReply:   {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
-	ClassKeyIndexWrite: {minRate: 8 * humanize.MiByte, isUnlimitedWhenIdle: true},
+	ClassKeyIndexMerge: {minRate: 512 * humanize.KiByte, isUnlimitedWhenIdle: true},
+	ClassKeyIndexCopy:  {minRate: 8 * humanize.MiByte, isUnlimitedWhenIdle: true},
 	ClassKeyIndexScan:  {minRate: 32 * humanize.MiByte, isUnlimitedWhenIdle: true},
 }
 

@@ -51,6 +51,8 @@ type Index struct {
 	logger    *slog.Logger
 
 	localSearchSlots, archiveSearchSlots *semaphore.Weighted
+	// requiredMergeRate, in bytes a second, lets all levels keep up with the log.
+	requiredMergeRate atomic.Int64
 	// scannedEventCount counts the old events that were read because no member had their run.
 	scannedEventCount atomic.Uint64
 	// damagedArchiveRuns has a runID as its key until this follower has uploaded that run again.

@@ -11,11 +11,10 @@ import (
 
 // runWriter holds the temporary files of a new run.
 type runWriter struct {
-	id        runID
-	store     *store
-	scheduler *background.Scheduler
-	files     map[fileKind]vfs.File
-	paths     map[fileKind]string
+	*Index
+	id    runID
+	files map[fileKind]vfs.File
+	paths map[fileKind]string
 }
 
 // createRun reserves space, and installs the files that write has produced.
@@ -24,7 +23,7 @@ func (x *Index) createRun(id runID, space spaceRequest, write func(*runWriter) e
 		return err
 	}
 	defer x.store.releaseSpace(space.byteCount)
-	writer := &runWriter{id: id, store: x.store, scheduler: x.scheduler, files: map[fileKind]vfs.File{}, paths: map[fileKind]string{}}
+	writer := &runWriter{Index: x, id: id, files: map[fileKind]vfs.File{}, paths: map[fileKind]string{}}
 	defer writer.removeTemporaryFiles()
 	if err := write(writer); err != nil {
 		return err
@@ -46,9 +45,10 @@ func (w *runWriter) removeTemporaryFiles() {
 	}
 }
 
-// writePages waits for its turn at the scheduler, which so paces the merge or the copy that produces the pages.
-func (w *runWriter) writePages(ctx context.Context, kind fileKind, firstPage int, pages []byte) error {
-	if err := w.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassKeyIndexWrite, ByteCount: len(pages)}); err != nil {
+// writePages waits for the turn of step, and so paces the merge or the copy that produces the pages.
+func (w *runWriter) writePages(ctx context.Context, step background.Step, kind fileKind, firstPage int, pages []byte) error {
+	step.ByteCount = len(pages)
+	if err := w.scheduler.WaitForTurn(ctx, step); err != nil {
 		return err
 	}
 	if w.files[kind] == nil {
@@ -75,7 +75,10 @@ func (w *runWriter) writePages(ctx context.Context, kind fileKind, firstPage int
 // writeMerged writes both files from the entries of sources.
 func (w *runWriter) writeMerged(ctx context.Context, sources []entrySource) error {
 	newEncoder := func(kind fileKind) *pageEncoder {
-		return w.store.newPageEncoder(fileID{w.id, kind}, func(number int, page []byte) error { return w.writePages(ctx, kind, number, page) })
+		return w.store.newPageEncoder(fileID{w.id, kind}, func(number int, page []byte) error {
+			step := background.Step{Class: background.ClassKeyIndexMerge, RequiredRate: float64(w.requiredMergeRate.Load())}
+			return w.writePages(ctx, step, kind, number, page)
+		})
 	}
 	entries, fences := newEncoder(fileEntries), newEncoder(fileFences)
 	if err := mergeSources(sources, func(next entry) error {
@@ -95,7 +98,7 @@ func (w *runWriter) copyFile(ctx context.Context, kind fileKind, pageCount int, 
 	for first := 0; first < pageCount; first += transferPages {
 		pages, err := readPages(pageSpan{fileID{w.id, kind}, first, min(transferPages, pageCount-first)})
 		if err == nil {
-			err = w.writePages(ctx, kind, first, pages)
+			err = w.writePages(ctx, background.Step{Class: background.ClassKeyIndexCopy}, kind, first, pages)
 		}
 		if err != nil {
 			return err

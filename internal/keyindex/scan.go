@@ -3,8 +3,10 @@ package keyindex
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -20,12 +22,15 @@ var errTableComplete = errors.New("the table is complete")
 func (x *Index) followLog(ctx context.Context, live *table) {
 	var flush sync.WaitGroup
 	defer flush.Wait()
-	for ctx.Err() == nil {
+	for startTime := time.Now(); ctx.Err() == nil; {
 		// A range that cannot be read becomes a gap once the log has passed it.
 		if x.fillTable(ctx, live) != nil && (ctx.Err() != nil || x.log.Tip().EndOffset < live.getEnd()) {
 			notify.Sleep(ctx, pollInterval)
 			continue
 		}
+		fillDuration := time.Since(startTime)
+		startTime = time.Now()
+		x.requiredMergeRate.Store(int64(mergeRateFactor * float64(len(x.levelBits)*len(live.entries)*estimatedEntryBytes) / fillDuration.Seconds()))
 		flush.Wait()
 		previous, next := live, x.findRange(0, live.getEnd())
 		// After a partition, the other followers have the missed ranges, and fillGaps copies them.
@@ -36,7 +41,7 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 		x.addTable(live)
 		flush.Go(func() {
 			defer x.removeTable(previous)
-			if previous.isComplete() {
+			if notify.Sleep(ctx, rand.N(min(fillDuration/flushDelayDivisor, maxFlushDelay)+1)); previous.isComplete() {
 				_ = x.flushTable(ctx, previous) // A failure leaves a gap too, which fillGaps repairs or reports.
 			}
 		})

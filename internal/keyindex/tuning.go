@@ -29,8 +29,13 @@ const (
 const (
 	// liveInterval lets small batches share one wake-up. A lookup scans the events of that time.
 	liveInterval = 10 * time.Millisecond
-	// sortedPieceEntries take about a millisecond to sort, which is how long a lookup can wait for a table.
-	sortedPieceEntries = 16 << 10
+	// sortedPieceEntries take 0.2 ms to sort. All followers do that at the same instant, and may share CPUs.
+	sortedPieceEntries = 4 << 10
+	// For the same reason a flush waits for a random time, of at most maxFlushDelay and at most
+	// 1/flushDelayDivisor of the time that its table took to fill. The merges inherit that delay.
+	maxFlushDelay, flushDelayDivisor = 2 * time.Second, 2
+	// However slow commits are, flushes and merges write mergeRateFactor times what keeps up with the log.
+	mergeRateFactor = 1.25
 	// mergeReadPages is the buffer of each input of a merge. All levels together hold 5 MiB.
 	mergeReadPages = 4
 	// pollInterval separates the passes of a maintenance loop that has nothing to do, or that has failed.
