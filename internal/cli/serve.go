@@ -79,6 +79,9 @@ func newServeCommand() *cobra.Command {
 	// followers share a disk with voters, whose fsyncs it then protects; see journal/peak-load.md.
 	flags.Var((*byteSize)(&config.CacheBytesPerSecond), "cache-write-rate", "bytes a second above which a follower skips caching (default no limit)")
 	flags.Var((*byteSize)(&config.KeyIndexBytes), "key-index-size", "disk space for a follower's index of keys")
+	// It saves a twentieth of a core at peak load, and the index's disk space. It is off so that any follower suffices for
+	// fast lookups; turn it on for most of the followers that share a machine. See journal/key-index.md.
+	flags.BoolVar(&config.OmitsKeyIndex, "no-key-index", false, "on a follower: build no index of keys, and use that of another follower")
 	flags.Var((*byteSize)(&options.memory.IndexBytes), "index-memory", "memory for a voter's request ID index (default a quarter of --memory-limit, up to 1GiB)")
 	// A pause of 900 ms then delays appends for about 100 ms instead of all of it. It is off because an isolated
 	// pause then causes an election; turn it on, on all voters, where latency matters more. See journal/adaptive-failover.md.

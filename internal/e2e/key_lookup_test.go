@@ -19,7 +19,7 @@ const smallestRunEvents, archivedRunEvents = 1 << 18, 1 << 22
 
 func TestKeyLookupUsesTheIndexOnEveryMember(t *testing.T) {
 	t.Parallel()
-	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 1, FollowerCount: 2, GatewayCount: 1, DeferredNames: []string{"follower-2"}}))
+	cluster := startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 1, FollowerCount: 3, GatewayCount: 1, DeferredNames: []string{"follower-2"}}))
 	workload := keyWorkload{eventCount: 700_000}
 	workload.fillLog(t, cluster.GetMember("voter-1"), 0)
 	requireLookups := func(lookup keyLookup) {
@@ -34,7 +34,8 @@ func TestKeyLookupUsesTheIndexOnEveryMember(t *testing.T) {
 		}
 	}
 	cluster.waitForKeyIndex("follower-1", workload.eventCount)
-	for _, name := range []string{"follower-1", "gateway-1", "voter-1"} {
+	cluster.waitForStatus(func(s service.Status) bool { return s.KeyIndex == nil }, "follower-3")
+	for _, name := range []string{"follower-1", "follower-3", "gateway-1", "voter-1"} {
 		requireLookups(newHTTPKeyLookup(cluster.GetMember(name)))
 		requireLookups(newClientKeyLookup(t, cluster.GetMember(name)))
 	}

@@ -3,8 +3,6 @@ package feed
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -55,12 +53,14 @@ func (c *Caller) HasFailed(member service.Endpoint) bool {
 	return c.selector.HasFailed(clock.Now(), member.Name)
 }
 
-// CountEarlierFollowers returns the count of the followers whose names precede this member's.
-func (c *Caller) CountEarlierFollowers() int {
+// CountEarlierFollowers counts the followers whose names precede this member's, without those that have failed recently.
+func (c *Caller) CountEarlierFollowers() (count int) {
 	topology := c.log.getTopology()
-	count, _ := slices.BinarySearchFunc(topology.Followers, topology.Name, func(follower service.Endpoint, name string) int {
-		return strings.Compare(follower.Name, name)
-	})
+	for _, follower := range topology.Followers {
+		if follower.Name < topology.Name && !c.HasFailed(follower) {
+			count++
+		}
+	}
 	return count
 }
 

@@ -42,25 +42,36 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 	log := host.NewFeed(store, event.Tip{})
 	defer member.StartComponent(log.Run)()
-	index := keyindex.New(keyindex.Config{
-		Log: log, FS: host.NewFileSystem(), Directory: filepath.Join(config.DataDirectory, keyindex.DirectoryName),
-		MaxBytes: config.KeyIndexBytes, Scheduler: host.Scheduler, Logger: config.Logger,
-	})
-	defer member.StartComponent(index.Run)()
+	role := member.Role{
+		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host, log) },
+		Handlers: transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory},
+	}
+	if !config.OmitsKeyIndex {
+		defer member.StartComponent(addKeyIndex(&role, host, log).Run)()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return store.maintainCache(ctx, log, host.Identity) })
-	group.Go(func() error {
-		return host.Serve(ctx, member.Role{
-			Reader:    log,
-			KeyIndex:  index,
-			GetStatus: func() service.Status { return getStatus(host, log, index) },
-			Handlers:  transport.Handlers{transport.ChannelFeed: log.ServeFeed, transport.ChannelHistory: log.ServeHistory, transport.ChannelKeyIndex: index.ServeConn},
-		})
-	})
+	group.Go(func() error { return host.Serve(ctx, role) })
 	return group.Wait()
 }
 
-func getStatus(host *member.Host, log *feed.Log, index *keyindex.Index) service.Status {
+// addKeyIndex gives role an index of its own, which the caller must run.
+func addKeyIndex(role *member.Role, host *member.Host, log *feed.Log) *keyindex.Index {
+	index := keyindex.New(keyindex.Config{
+		Log: log, FS: host.NewFileSystem(), Directory: filepath.Join(host.Config.DataDirectory, keyindex.DirectoryName),
+		MaxBytes: host.Config.KeyIndexBytes, Scheduler: host.Scheduler, Logger: host.Config.Logger,
+	})
+	role.KeyIndex, role.Handlers[transport.ChannelKeyIndex] = index, index.ServeConn
+	role.GetStatus = func() service.Status {
+		status := getStatus(host, log)
+		indexStatus, warnings := index.GetStatus()
+		status.KeyIndex, status.Warnings = indexStatus, append(status.Warnings, warnings...)
+		return status
+	}
+	return index
+}
+
+func getStatus(host *member.Host, log *feed.Log) service.Status {
 	status := host.GetBaseStatus()
 	status.EndOffset = log.Tip().EndOffset
 	if !log.IsReady() {
@@ -72,7 +83,5 @@ func getStatus(host *member.Host, log *feed.Log, index *keyindex.Index) service.
 	if err := log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, err.Error())
 	}
-	indexStatus, warnings := index.GetStatus()
-	status.KeyIndex, status.Warnings = indexStatus, append(status.Warnings, warnings...)
 	return status
 }

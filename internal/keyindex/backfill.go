@@ -121,7 +121,7 @@ func (x *Index) fillGap(ctx context.Context, gap offsetRange) error {
 	if err := x.store.checkBackfillSpace(gap, x.estimateRunBytes(1<<gap.bits), true); err != nil {
 		return err
 	}
-	if rank := min(x.peers.getRank(), maxScanRank); rank > 0 {
+	if rank := min(x.peers.caller.CountEarlierFollowers(), maxScanRank); rank > 0 {
 		if notify.Sleep(ctx, time.Duration(rank)*scanTakeoverDelay); x.obtainRun(ctx, gap.first) {
 			return nil
 		}

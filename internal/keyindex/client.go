@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feed"
@@ -18,6 +19,8 @@ type Client struct {
 	layout
 	log    *feed.Log
 	caller *feed.Caller
+	// lastSource, unless nil, is the follower that last answered a lookup. Others may have no index.
+	lastSource atomic.Pointer[service.Endpoint]
 }
 
 // NewClient returns a Client that uses the members which log knows.
@@ -50,26 +53,29 @@ func findCandidates(tip event.Tip, key []byte, from event.Offset, limit int, sea
 func (c *Client) askFollowers(ctx context.Context, request lookupRequest) result {
 	// A scan asks before each page, and must not wait for a paused follower each time.
 	followers := slices.DeleteFunc(c.caller.RankMembers(service.RoleFollower), c.caller.HasFailed)
-	found := result{end: request.start.offset}
-	_ = c.caller.CallInTurn(ctx, feed.Call{ // After any failure the caller scans.
-		Members: followers[:min(len(followers), maxLookupSources)], HedgeDelay: followerHedgeDelay, Timeout: lookupTimeout,
-		Kind: kindLookup, Parts: [][]byte{request.encode()},
-	}, func(_ service.Endpoint, reply transport.Frame) error {
-		payload, err := decodeReply(reply)
-		if err != nil {
-			return err
-		}
+	if lastSource := c.lastSource.Load(); lastSource != nil {
+		followers = rotateToFront(followers, *lastSource)
+	}
+	call := feed.Call{Members: followers, HedgeDelay: followerHedgeDelay, Timeout: lookupTimeout, Kind: kindLookup, Parts: [][]byte{request.encode()}}
+	found, replyCount := result{end: request.start.offset}, 0
+	_ = c.caller.CallInTurn(ctx, call, func(source service.Endpoint, reply transport.Frame) error { // After any failure the caller scans.
+		payload, replyError := decodeReply(reply)
 		decoded, err := decodeResult(request.query, payload)
-		if err == nil {
+		if err = cmp.Or(replyError, err); err == nil {
 			found = decoded
+			c.lastSource.Store(&source)
+		} else if replyCount++; replyCount == maxLookupSources {
+			return nil
 		}
 		return err
 	})
 	return found
 }
 
-// getRank returns the count of the followers whose names precede this one's.
-func (c *Client) getRank() int { return c.caller.CountEarlierFollowers() }
+func rotateToFront(members []service.Endpoint, first service.Endpoint) []service.Endpoint {
+	index := max(slices.Index(members, first), 0)
+	return slices.Concat(members[index:], members[:index])
+}
 
 // decodePages returns errMissing for damaged pages too.
 func (c *Client) decodePages(span pageSpan, reply transport.Frame) ([]byte, error) {
@@ -87,8 +93,7 @@ func (c *Client) newFollowerReader(ctx context.Context) pageReader {
 		call := feed.Call{Members: followers, HedgeDelay: followerHedgeDelay, Timeout: transferTimeout, Kind: kindRead, Parts: [][]byte{span.encode()}}
 		err = c.caller.CallInTurn(ctx, call, func(source service.Endpoint, reply transport.Frame) (err error) {
 			if pages, err = c.decodePages(span, reply); err == nil {
-				index := slices.Index(followers, source)
-				followers = slices.Concat(followers[index:], followers[:index])
+				followers = rotateToFront(followers, source)
 			}
 			return err
 		})

@@ -62,7 +62,9 @@ func TestGatewayUsesAFollowerThatAnswers(t *testing.T) {
 	c.startMember(service.RoleFollower, "paused", func(*testMember) transport.Handler {
 		return func(conn *transport.Conn) { <-conn.Context().Done() }
 	})
-	c.startMember(service.RoleFollower, "previous-release", func(*testMember) transport.Handler { return nil })
+	for number := range 2 * maxLookupSources {
+		c.startMember(service.RoleFollower, fmt.Sprint("without-index-", number), func(*testMember) transport.Handler { return nil })
+	}
 	gateway := c.startGateway()
 	waitUntil(t, func() error { return c.checkAllKeys(gateway) })
 	follower.stop()

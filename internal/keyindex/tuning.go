@@ -85,7 +85,7 @@ const (
 	uploadTimeout   = 30 * time.Second
 	// After these delays a request also goes to the next member. Each is several times a usual reply.
 	followerHedgeDelay, archiveHedgeDelay = 100 * time.Millisecond, 300 * time.Millisecond
-	// maxLookupSources bounds the followers that are asked before a range is scanned.
+	// maxLookupSources bounds the followers with an index that are asked before a range is scanned.
 	maxLookupSources = 3
 	// maxConcurrentUploads bounds the chunks that a voter is writing to the archive.
 	maxConcurrentUploads = 2

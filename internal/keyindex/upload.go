@@ -60,7 +60,7 @@ func (u *uploader) isOwnTurn(stored *run) bool {
 		u.missingTimes[stored.runID] = time.Now()
 	}
 	delay := uploadTakeoverDelay + time.Duration(stored.countBytes()/uploadTakeoverBytesPerSecond)*time.Second
-	return time.Since(u.missingTimes[stored.runID]) >= time.Duration(u.peers.getRank())*delay
+	return time.Since(u.missingTimes[stored.runID]) >= time.Duration(u.peers.caller.CountEarlierFollowers())*delay
 }
 
 // uploadFiles sends the first page of fileFences last, so its presence shows a complete run.

@@ -24,6 +24,8 @@ const (
 	totalFollowerTailMiB = 1024
 	// totalCacheMiBPerSecond leaves the shared disk to the voters.
 	totalCacheMiBPerSecond = 128
+	// keyIndexCount followers build a key index, for which each decompresses the whole log.
+	keyIndexCount = 2
 )
 
 // VoterLimits imitates voters on small machines. A field that is 0 sets no limit.
@@ -95,6 +97,9 @@ func listSizingFlags(config Config, role service.Role, roleIndex int, cpus []int
 			"--tail-size", formatMiB(clamp(totalFollowerTailMiB/config.FollowerCount, 16, 64)),
 			"--cache-size", formatMiB(clamp(totalCacheMiB/config.FollowerCount, 64, 1024)),
 			"--cache-write-rate", formatMiB(max(1, totalCacheMiBPerSecond/config.FollowerCount)),
+		}
+		if roleIndex >= keyIndexCount {
+			flags = append(flags, "--no-key-index")
 		}
 	case service.RoleGateway:
 		threadCount, roleCPUs = clamp(len(cpus)/2/config.GatewayCount, 1, 4), cpus[followerEnd:gatewayEnd]

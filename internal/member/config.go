@@ -50,6 +50,8 @@ type Config struct {
 	CacheBytesPerSecond int64
 	// KeyIndexBytes bounds a follower's key index on disk. 0 selects the default.
 	KeyIndexBytes int64
+	// OmitsKeyIndex makes a follower use the key index of other followers instead of building one.
+	OmitsKeyIndex bool
 	// Codec compresses the batches that a voter builds as the leader.
 	Codec event.Codec
 	// RelayMode is when a gateway sends its appends through another gateway.
