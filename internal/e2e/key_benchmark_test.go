@@ -19,6 +19,7 @@ import (
 var (
 	keyEventCount = flag.Uint64("key-events", 10_000_000, "events in the log of BenchmarkKeyLookup")
 	keyDirectory  = flag.String("key-directory", "", "absolute directory in which BenchmarkKeyLookup keeps its log for later runs with the same -key-events")
+	keyExecutable = flag.String("key-cli", "quorlog", "command that BenchmarkKeyLookup times as the CLI; the default is the test binary, which starts more slowly")
 )
 
 // BenchmarkKeyLookup looks up random keys while the cluster takes peak load, and verifies every answer.
@@ -53,7 +54,7 @@ func BenchmarkKeyLookup(b *testing.B) {
 		lookup keyLookup
 	}{
 		{"http-follower", newHTTPKeyLookup(follower)}, {"client", newClientKeyLookup(b, follower)}, {"http-gateway", newHTTPKeyLookup(gateway)},
-		{"http-voter", newHTTPKeyLookup(cluster.GetMember(replicas[0]))}, {"cli", workload.newCommandKeyLookup(cluster)},
+		{"http-voter", newHTTPKeyLookup(cluster.GetMember(replicas[0]))}, {"cli", workload.newCommandKeyLookup(cluster, *keyExecutable)},
 	} {
 		b.Run(route.name+"/parcel", func(b *testing.B) { workload.measureLookups(b, route.lookup, 0, parcelClassCount) })
 		b.Run(route.name+"/pallet", func(b *testing.B) { workload.measureLookups(b, route.lookup, palletClass, 1) })

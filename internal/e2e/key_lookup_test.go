@@ -44,7 +44,9 @@ func TestKeyLookupUsesTheIndexOnEveryMember(t *testing.T) {
 	if status := cluster.waitForKeyIndex("follower-2", workload.eventCount); status.ScannedEventCount != 0 {
 		t.Errorf("the new follower has the status %+v, expected it to copy every run", status)
 	}
-	requireLookups(workload.newCommandKeyLookup(cluster))
+	requireLookups(workload.newCommandKeyLookup(cluster, cluster.config.Executable))
+	lastOffset := workload.eventCount - keyClassCount
+	requireNoError(t, checkContains(cluster.runCommand("tail", "--key", workload.getKey(lastOffset), "--from", "0", "--limit", "1"), string(workload.buildEvent(lastOffset).Data)))
 
 	follower := cluster.GetMember("follower-2")
 	requireNoError(t, cluster.Kill("follower-1", "follower-2"))

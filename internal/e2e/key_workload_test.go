@@ -122,9 +122,9 @@ func newClientKeyLookup(t testing.TB, member localcluster.Member) keyLookup {
 }
 
 // newCommandKeyLookup runs `quorlog read`, whose exit shows that it has covered the workload or reached its limit.
-func (w keyWorkload) newCommandKeyLookup(cluster testCluster) keyLookup {
+func (w keyWorkload) newCommandKeyLookup(cluster testCluster, executable string) keyLookup {
 	return func(t testing.TB, key string, from client.Offset) (page keyPage) {
-		output, err := exec.Command(cluster.config.Executable, "read", "--cluster-file", cluster.ManifestPath(),
+		output, err := exec.Command(executable, "read", "--cluster-file", cluster.ManifestPath(),
 			"--key", key, "--from", fmt.Sprint(from), "--limit", fmt.Sprint(keyPageEvents), "--format", "jsonl").Output()
 		requireNoError(t, err)
 		for line := range bytes.Lines(output) {

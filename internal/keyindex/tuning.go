@@ -8,7 +8,7 @@ import (
 
 // journal/key-index.md has the measurements behind these values.
 
-// DefaultMaxBytes fits the merge of the largest run, whose inputs and output take about 20 GiB each.
+// DefaultMaxBytes fits the merge of the largest run, whose inputs and output take about 24 GiB each.
 const DefaultMaxBytes = 64 * humanize.GiByte
 
 // Disk space.
