@@ -46,6 +46,18 @@ has 200 ms to qualify, and the backlog can be the whole tail. Serving only confi
 A source with a mismatch is skipped for 10 s, and named in the status until it restarts or proves itself. The first version kept the
 warning for ten minutes after the directory had been corrected, because an idle gateway never asks again.
 
+### A parent that forks after its proof
+
+Checking only a feed's first position was wrong, and an independent audit showed it. One of eight followers had a copy's address in `--join`. While the voters were
+stopped it followed that copy, and its seven descendants served the copy's events over feeds that they had proven earlier.
+
+| Option | Result |
+|---|---|
+| Prove every frame | Two round trips for each frame and hop |
+| Prove the first batch of each term | A copy can first commit old-term batches that the original later truncates, and a frame can end among them. |
+| A parent closes its feeds when its leader changes | A parent that follows the copy but has not reached the fork passes the new proof. |
+| The parent names its leader, and frames need a proof only while that differs from the child's | Chosen. Relays already compare that hash. It costs one frame of 8 bytes for each leader. |
+
 ### Cost
 
 A replay and a catch-up of 720 MB each, from three voters' memory in one process, ran nine times with v0.1.0 and nine times with proofs, on a busy machine.

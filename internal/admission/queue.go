@@ -191,6 +191,9 @@ func (q *Queue[Value]) GetDeadline() clock.Instant {
 // IsStalled reports whether no append has been answered lately.
 func (q *Queue[Value]) IsStalled(now clock.Instant) bool { return q.shedder.isStalled(now) }
 
+// IsCongested reports whether the window limits the bytes in flight.
+func (q *Queue[Value]) IsCongested(now clock.Instant) bool { return q.window.isCongested(now) }
+
 // GetQueuedCount returns the number of appends that await a Decision.
 func (q *Queue[Value]) GetQueuedCount() int { return q.queuedCount }
 

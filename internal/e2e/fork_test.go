@@ -147,6 +147,45 @@ func TestRunningForkWithHigherTermCapturesNoMember(t *testing.T) {
 	pair.requireOwnHistory("gateway-1", "follower-1", "voter-3")
 }
 
+// Most addresses in --join of follower-1 lead to the copy, and it is the parent of the others.
+func TestFollowerOfACopySpreadsNoFork(t *testing.T) {
+	t.Parallel()
+	ownConfig, otherConfig := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 3, GatewayCount: 1}), planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
+	own := startPlannedCluster(t, ownConfig)
+	var otherSeeds []string
+	for index := range otherConfig.CountMembers() {
+		otherSeeds = append(otherSeeds, fmt.Sprint("--join=127.0.0.1:", otherConfig.BasePort+2*index))
+	}
+	requireNoError(t, own.RestartWithFlags(otherSeeds, "follower-1"))
+	// Restarted followers select their parent at once.
+	own.waitUntilReady()
+	requireNoError(t, own.Restart("follower-2", "follower-3"))
+	own.waitUntilReady()
+	ownData := own.appendNumbered("shared", sharedEventCount)
+	requireLogData(t, own.GetMember("follower-3"), ownData...)
+	voters := own.ListMembers().FilterByRole(service.RoleVoter).ListNames()
+	requireNoError(t, own.Terminate(voters...))
+	for _, name := range voters {
+		requireNoError(t, os.CopyFS(filepath.Join(otherConfig.Directory, "data", name), os.DirFS(own.GetMember(name).DataDirectory)))
+	}
+	other := startPlannedCluster(t, otherConfig)
+	other.appendNumbered("other", 2)
+	own.waitForStatus(func(status service.Status) bool { return status.EndOffset == sharedEventCount+2 }, "follower-1")
+	for _, name := range []string{"follower-2", "follower-3"} {
+		// The read fails or is empty, because its cluster has no leader.
+		page, _ := own.GetMember(name).SendRequest(t.Context(), "GET", fmt.Sprintf("/v1/events?from=%d&consistency=follower&wait=1s", sharedEventCount), nil)
+		if strings.Contains(string(page), "other-0") {
+			t.Fatalf("%s served an event of the copy: %s", name, page)
+		}
+	}
+	requireNoError(t, other.Stop())
+	requireNoError(t, own.Restart(voters...))
+	ownData = append(ownData, own.appendNumbered("own", 3)...)
+	for _, name := range []string{"follower-2", "follower-3"} {
+		requireLogData(t, own.GetMember(name), ownData...)
+	}
+}
+
 // Until its last voter has started, a copy's incarnations have the original's addresses.
 func TestCopyWithLateVoterForwardsNothingToOriginal(t *testing.T) {
 	t.Parallel()

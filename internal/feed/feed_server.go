@@ -93,6 +93,7 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 	if err == nil {
 		err = sendFeedFrame(conn, kindPosition, encodeTip(l.Tip()))
 	}
+	var statedLeader leaderHash
 	for err == nil {
 		var memory memoryResult
 		memory, err = l.readMemory(feedplan.NewQuery(feedplan.AtIndex(sentIndex+1), feedFrameBytes))
@@ -100,6 +101,9 @@ func (l *Log) streamFeed(conn *transport.Conn, sentIndex event.Index) error {
 		case err != nil:
 		case memory.batches != nil:
 			sentIndex += event.Index(len(memory.batches))
+			if statedLeader, err = l.sendChangedLeader(conn, statedLeader); err != nil {
+				return err
+			}
 			err = sendFeedFrame(conn, kindBatches, listParts(nil, memory.batches)...)
 			idleTimer.Reset(feedplan.IdleNoticeDelay)
 			if l.config.Role == service.RoleVoter && sentIndex == memory.tip.Index {

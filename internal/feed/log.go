@@ -43,8 +43,9 @@ type Config struct {
 	// Dialer's Identity names this member. Sources must have its cluster ID.
 	Dialer    transport.Dialer
 	Confirmer service.CommitConfirmer
-	// GetLeadership and ListEndpoints are called with no lock of the Log held.
+	// GetLeadership, GetLeaderHash and ListEndpoints are called with no lock of the Log held.
 	GetLeadership func() service.Leadership
+	GetLeaderHash func() uint64
 	ListEndpoints func(service.Role) []service.Endpoint
 	// Scheduler receives the latency of each commit, and tells when history must yield.
 	Scheduler *background.Scheduler
@@ -71,6 +72,8 @@ type Log struct {
 
 	// childCount counts the feeds that this member sends, without watches.
 	childCount atomic.Int32
+	// lastLeaderHash is the last nonzero result of GetLeaderHash.
+	lastLeaderHash atomic.Uint64
 
 	// confirmSignal wakes Run, and selectSignal wakes followParents.
 	confirmSignal, selectSignal notify.Signal

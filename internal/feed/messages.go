@@ -13,19 +13,22 @@ import (
 // kindPosition, streams kindBatches, and repeats kindPosition whenever the log becomes idle.
 // kindEvicted ends the stream. From wire.Version2 the child may send kindWatch instead, and then
 // gets only kindPosition: at once, and at most every feedplan.ReportInterval while the tip advances.
-// A later kindSubscribe converts that watch into a feed.
+// A later kindSubscribe converts that watch into a feed. From that version a feed also has kindLeader, before
+// the first batches and whenever the parent's leader has changed.
 //
 //	kindSubscribe  the child's tip
 //	kindWatch      no payload
 //	kindPosition   the parent's tip
 //	kindBatches    one or more consecutive batches
 //	kindEvicted    the tip before the oldest batch in the parent's memory
+//	kindLeader     the hash of the parent's last leader, u64
 const (
 	kindSubscribe transport.Kind = iota + 1
 	kindPosition
 	kindBatches
 	kindEvicted
 	kindWatch
+	kindLeader
 )
 
 // transport.ChannelHistory carries one exchange at a time:

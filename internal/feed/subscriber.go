@@ -182,8 +182,9 @@ func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscript
 // receiveFeed serves one connection. It returns nil after it has skipped to a tip from which
 // the same source can continue. Unless isVerified, the first frame needs a proof.
 func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subscription feedplan.Subscription, isVerified bool) error {
+	var parentLeader leaderHash
 	for l := s.log; ; isVerified = true {
-		frame, err := conn.Receive()
+		frame, err := receiveFeedFrame(conn, &parentLeader)
 		if err != nil {
 			return err
 		}
@@ -192,9 +193,12 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 			return err
 		}
 		if !isVerified {
-			if err := l.verifyParent(ctx, subscription.Source, tip); err != nil {
-				return err
-			}
+			err = l.verifyParent(ctx, subscription.Source, tip)
+		} else if batches != nil && conn.Version() >= wire.Version2 {
+			err = l.verifyParentLeader(ctx, subscription.Source, parentLeader, tip)
+		}
+		if err != nil {
+			return err
 		}
 		switch frame.Kind {
 		case kindBatches:

@@ -51,8 +51,9 @@ func startCache(t *testing.T, fileSystem vfs.FS, clusterID event.ClusterID, term
 	requireNoError(t, identity.AdoptClusterID(clusterID))
 	store := &cacheStore{fileSystem: fileSystem, directory: "/cache", maxBytes: 1 << 20, logger: discardLogger}
 	log = feed.New(feed.Config{
-		Scheduler: new(background.Scheduler),
-		Role:      service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
+		GetLeaderHash: func() uint64 { return 1 },
+		Scheduler:     new(background.Scheduler),
+		Role:          service.RoleFollower, Store: store, TailBytes: 2000, Dialer: transport.Dialer{Identity: identity}, Logger: discardLogger,
 		GetLeadership: func() service.Leadership { return service.Leadership{} },
 		ListEndpoints: func(service.Role) []service.Endpoint { return nil },
 	})

@@ -77,3 +77,8 @@ func (f *Forwarder[Token]) observeProgress(now clock.Instant, a *attempt[Token],
 		f.pending.queue.ObserveReply(now, &a.entry, admission.Reply{IsNewlyStored: reply.IsNewlyStored(), IsDuplicate: reply.Receipt.Duplicate, IsMarked: reply.IsMarked})
 	}
 }
+
+// IsLeaderCongested reports whether this member limits its bytes in flight.
+func (f *Forwarder[Token]) IsLeaderCongested(now clock.Instant) bool {
+	return f.pending.queue.IsCongested(now)
+}

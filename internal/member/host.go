@@ -138,7 +138,8 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
 		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, HistoryBytes: int(h.Config.Memory.HistoryBytes), Dialer: h.Dialer,
-		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
+		ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
 	})
 	h.Uplink.SetLog(h.log)
 	h.Membership.Subscribe(func(changed service.Member) {

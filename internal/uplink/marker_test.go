@@ -49,3 +49,25 @@ func TestKindOfAReplyCarriesItsMark(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMarkedReplyTellsTheGatewayOfCongestion(t *testing.T) {
+	t.Parallel()
+	for _, isMarked := range []bool{false, true} {
+		cluster := newTestCluster(t)
+		if marker := &cluster.voters["a"].server.marker; isMarked {
+			fillBacklog(marker)
+			// Late replies in the future mark all replies until then.
+			for _, delay := range []time.Duration{time.Hour, 2 * time.Hour} {
+				marker.ObserveArrival()
+				marker.ObserveReply(clock.Now().Add(delay), delay, true)
+			}
+		}
+		startTime := clock.Now()
+		client := cluster.startGateway(t.Context())
+		client.applyInput(func(clock.Instant) {
+			if isCongested := client.forwarder.IsLeaderCongested(startTime); isCongested != isMarked {
+				t.Errorf("isCongested is %t, expected %t", isCongested, isMarked)
+			}
+		})
+	}
+}

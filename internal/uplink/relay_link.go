@@ -160,7 +160,13 @@ func (c *Client) deliverPongLocked(now clock.Instant, pong relayPong) {
 	c.forwarder.ReceivePong(now, pong.Pong)
 }
 
-// getLeaderHashLocked identifies the leader by its term, name and address. It returns 0 without a leader.
+// GetLeaderHash identifies the leader by its term, name and address. It returns 0 without a leader.
+func (c *Client) GetLeaderHash() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getLeaderHashLocked()
+}
+
 func (c *Client) getLeaderHashLocked() uint64 {
 	leadership := c.forwarder.GetLeadership()
 	if !leadership.HasQuorum {
