@@ -76,7 +76,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 5 minutes behind the log."
       - alert: QuorlogCursorBehind
-        expr: max by (cursor) (quorlog_cursor_next_offset) < scalar(max(quorlog_end_offset offset 15m))
+        # A Kafka group counts by its highest cursor, because that of an idle partition does not move.
+        expr: >
+          label_replace(max by (group) (label_replace(quorlog_cursor_next_offset, "group", "$1", "cursor", "(.+?)(@[^@:]+:[0-9]+)?")), "cursor", "$1", "group", "(.+)")
+          < scalar(max(quorlog_end_offset offset 15m))
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -24,12 +24,12 @@ the failed batch returns under new sequences, and if the two have equal lengths,
 
 | Assumption | Source | Result |
 |---|---|---|
-| Each advertised version range overlaps Java's | `validVersions` of all 19 request schemas | True. The admin client falls back from DescribeCluster to Metadata. |
+| Each advertised version range overlaps Java's | `validVersions` of all 19 request schemas | True |
 | Clients retry `NOT_ENOUGH_REPLICAS`, `NOT_LEADER_OR_FOLLOWER` and `REQUEST_TIMED_OUT` in the same epoch | `TransactionManager.canRetry`, `rdkafka_request.c`, sarama's `retryBatch` | True |
 | Other clients keep a stored batch's boundaries | librdkafka's `last_msgid`, franz-go's `frozen`, sarama's `retryBatch`, `Sender.completeBatch` | True. Java splits only after `MESSAGE_TOO_LARGE`, which stores nothing. `TestSplitBatchAndItsSuccessorAreStoredOnce` |
 | Clients raise epochs themselves, from sequence 0 | `bumpIdempotentProducerEpoch` in Java and sarama | True. librdkafka instead stops after a sequence error on its oldest batch, as after a restore. |
 | A hash can be the leader epoch, although a second restore may lower it | `hasReliableLeaderEpochs`, `rd_kafka_has_reliable_leader_epochs`, franz-go's `maxEpochRewinds` | True. Java and librdkafka ignore epochs below Metadata version 9, sarama copies them, and franz-go accepts a lower one after five reloads. `TestRunningConsumerDetectsARestoreThatLowersTheLeaderEpoch` |
-| The leader may change within one epoch | librdkafka's changelog for 2.8.0, and `rdkafka_topic.c` in 2.4.0 | True only below Metadata version 9: 2.4 to 2.6 ignore such a change if they trust epochs. **Do not advertise version 9.** |
+| The leader may change within one epoch | librdkafka's changelog for 2.8.0, and `rdkafka_topic.c` in 2.4.0 | True only below Metadata version 9: 2.4 to 2.6 ignore such a change if they trust epochs. From version 9 on, [they get the epoch -1](kafka-partitions.md#protocol-versions). |
 | A batch has at most 131,072 records | Default batch sizes: Java 16 KiB, librdkafka 1 MB and 10,000 records; 1 MiB holds about 117,000 | True by default. 10,000 [would reject franz-go's defaults](kafka-producers.md). kafkajs sends what one call gives it, and franz-go's `StreamingCompression` merges batches. |
 | Session ID 0 turns fetch sessions off | `FetchSessionHandler.handleResponse` | True |
 | A redirect may have the high watermark -1 | `FetchCollector.updatePartitionState`, `rdkafka_fetcher.c`, franz-go's `source.go`, kafkajs's `runner.js` | No client moves its position. librdkafka caches -1 until its next fetch. |

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/logstate"
 )
 
@@ -29,10 +30,16 @@ func newCursorPruneCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cursors = slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
+			// A running Kafka group does not move its cursor of an idle partition.
+			isActiveGroup := map[string]bool{}
+			for _, cursor := range cursors {
 				// On an idle log, the cursors of running readers are at every recent time.
-				isCurrent := cursor.Lag == 0 && arguments[0] != "end"
-				return cursor.NextOffset > position || isCurrent || pattern != "" && logstate.GetCursorPattern(cursor.Name) != pattern
+				if cursor.NextOffset > position || cursor.Lag == 0 && arguments[0] != "end" {
+					isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group] = true
+				}
+			}
+			cursors = slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
+				return isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group] || pattern != "" && logstate.GetCursorPattern(cursor.Name) != pattern
 			})
 			if isConfirmed {
 				return deleteUnchangedCursors(command, cluster, cursors)

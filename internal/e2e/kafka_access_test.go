@@ -43,7 +43,7 @@ func TestKafkaAppliesATokensLimits(t *testing.T) {
 	requireNoError(t, consumer.CommitRecords(ctx, pollRecords(t, consumer, 2)...))
 	requireKafkaError(t, billing.newFranzClient(kgo.ConsumeTopics(kafkaTopic), kgo.ConsumerGroup("other")).PollFetches(ctx).Err(), kerr.GroupAuthorizationFailed)
 	for _, topic := range []string{"payments", event.WholeLogTopic} {
-		fetch := &kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{Topic: topic, Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}}
+		fetch := &kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{{TopicID: cluster.fetchTopicID(topic), Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}}
 		fetched, err := fetch.RequestWith(ctx, consumer.SeedBrokers()[0])
 		requireNoError(t, err)
 		requireKafkaError(t, kerr.ErrorForCode(fetched.Topics[0].Partitions[0].ErrorCode), kerr.TopicAuthorizationFailed)

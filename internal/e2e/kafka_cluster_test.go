@@ -78,3 +78,9 @@ func (c kafkaCluster) waitForGroupCursors(records []client.Record) {
 		})
 	}
 }
+
+func (c kafkaCluster) fetchTopicID(name string) [16]byte {
+	response, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &name}}}).RequestWith(newWaitContext(c.t), c.newFranzClient())
+	requireNoError(c.t, err)
+	return response.Topics[0].TopicID
+}

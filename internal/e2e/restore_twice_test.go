@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/event"
@@ -57,7 +58,7 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 
 // checkKafkaRestoreOffset checks that leader epoch 0 ends at expected, and that a fetch beyond it is refused.
 func checkKafkaRestoreOffset(t *testing.T, address string, expected int64) {
-	consumer, err := kgo.NewClient(kgo.SeedBrokers(address))
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(address), kgo.MaxVersions(kversion.V2_8_0()))
 	requireNoError(t, err)
 	defer consumer.Close()
 	epochRequest := kmsg.OffsetForLeaderEpochRequest{ReplicaID: -1, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{

@@ -24,7 +24,7 @@ type api struct {
 const maxAPIVersionsVersion = 4
 
 // apis has all but ApiVersions. Produce and SASLHandshake list versions that only get an error,
-// because librdkafka otherwise turns compression and SASL off. Later versions of Produce, Fetch and the
+// because librdkafka otherwise turns compression and SASL off. Later versions of Produce and the
 // offset APIs name topics by their IDs, and that of ListOffsets searches for the highest timestamp.
 var apis = map[kmsg.Key]api{
 	kmsg.SASLHandshake:           {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLHandshake)},
@@ -40,7 +40,7 @@ var apis = map[kmsg.Key]api{
 	kmsg.IncrementalAlterConfigs: {0, 1, auth.ScopeAny, serveInOrder((*connection).serveIncrementalAlterConfigs)},
 	kmsg.InitProducerID:          {0, 5, auth.ScopeAppend, serveInOrder((*connection).serveInitProducerID)},
 	kmsg.Produce:                 {0, 11, auth.ScopeAppend, (*connection).startProduce},
-	kmsg.Fetch:                   {4, 12, auth.ScopeRead, serveInOrder((*connection).serveFetch)},
+	kmsg.Fetch:                   {4, 13, auth.ScopeRead, serveInOrder((*connection).serveFetch)},
 	kmsg.ListOffsets:             {1, 6, auth.ScopeRead, serveInOrder((*connection).serveListOffsets)},
 	kmsg.OffsetForLeaderEpoch:    {2, 4, auth.ScopeRead, serveInOrder((*connection).serveOffsetForLeaderEpoch)},
 	kmsg.JoinGroup:               {0, 9, auth.ScopeRead, serveInOrder((*connection).serveJoinGroup)},

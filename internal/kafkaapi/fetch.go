@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// minRedirectVersion is the first Fetch with a preferred read replica.
 	minRedirectVersion = 11
+	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
+	minTopicIDVersion = 13
 	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
 	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
 	redirectInterval = time.Minute
@@ -37,16 +40,21 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 	// servedResults has an element for each of query.streams.
 	var servedResults []*fetchResult
 	for _, topic := range body.Topics {
+		var topicError error
+		if body.Version >= minTopicIDVersion {
+			topic.Topic, topicError = filter.findTopicName(ctx, topic.TopicID)
+		}
 		results := make([]fetchResult, len(topic.Partitions))
 		for i, requested := range topic.Partitions {
 			result := &results[i]
 			result.Default()
 			result.Partition, result.HighWatermark, result.RecordBatches = requested.Partition, -1, []byte{} // librdkafka rejects null.
 			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
-			if err == nil {
+			if err = cmp.Or(topicError, err); err == nil {
 				err = c.checkFetch(received, requested)
 			}
-			if result.ErrorCode = received.reportError(readErrors, err); err != nil {
+			if err != nil {
+				c.failFetch(received, err, result)
 				query.wait = 0
 			} else if opened := c.fetcher.openStream(selected, now); c.mayRedirectToFollower(received) && now.Sub(opened.redirectTime) >= redirectInterval {
 				opened.discardBatches()
@@ -56,13 +64,13 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
 			}
 		}
-		response.Topics = append(response.Topics, kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: results})
+		response.Topics = append(response.Topics, kmsg.FetchResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: results})
 	}
 	if len(query.streams) == 0 {
 		c.fetcher.releaseMemory()
 	} else if err := c.fetcher.fillStreams(ctx, query); err != nil {
 		c.fetcher.releaseMemory()
-		c.failFetch(received, servedResults, err)
+		c.failFetch(received, err, servedResults...)
 	} else {
 		c.answerFetch(ctx, received, query, servedResults)
 	}
@@ -115,11 +123,14 @@ func (c *connection) findHighWatermark(ctx context.Context, current *stream) eve
 	return max(position, c.findEndOffset(ctx, current.partition, logEnd))
 }
 
-// failFetch replaces a follower's error, after which franz-go would stay with that follower, with a redirect to the gateway.
-func (c *connection) failFetch(received *request, results []*fetchResult, err error) {
-	gateways := c.topology.getTopology().selectGateways(c.getRoutingKey(received))
+// failFetch replaces a follower's transient error, after which franz-go would stay with that follower, with a redirect to the gateway.
+func (c *connection) failFetch(received *request, err error, results ...*fetchResult) {
+	var gateways []broker
+	if c.Role == service.RoleFollower && received.version >= minRedirectVersion && readErrors.getCode(err) == readErrors.defaultError.Code {
+		gateways = c.topology.getTopology().selectGateways(c.getRoutingKey(received))
+	}
 	for _, result := range results {
-		if c.Role == service.RoleFollower && received.version >= minRedirectVersion && len(gateways) > 0 {
+		if len(gateways) > 0 {
 			result.PreferredReadReplica = gateways[0].NodeID
 		} else {
 			result.ErrorCode = received.reportError(readErrors, err)

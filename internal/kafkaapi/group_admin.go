@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/kafkagroup"
+	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -27,7 +28,7 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 	cursors, err := c.Backend.ListCursors(ctx, "")
 	response, statesByName := &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}, c.coordinator.ListGroupStates()
 	for _, current := range cursors {
-		if name := parseCursorName(current.Name).group; statesByName[name] == "" && slices.Index(c.topology.listCoordinatorNames(name), c.Name) == 0 {
+		if name := kafkastate.ParseCursorName(current.Name).Group; statesByName[name] == "" && slices.Index(c.topology.listCoordinatorNames(name), c.Name) == 0 {
 			statesByName[name] = kafkagroup.EmptyStateName
 		}
 	}

@@ -3,38 +3,13 @@ package kafkaapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/quorlog/quorlog/internal/cursor"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-// cursorKey identifies a committed offset. Its cursor has the name
-//
-//	GROUP                  for the topic events
-//	GROUP@TOPIC:PARTITION  for any other
-//
-// A topic's name contains neither separator.
-type cursorKey struct {
-	group, topic string
-	partition    int32
-}
-
-func (k cursorKey) formatName() string {
-	if k.topic == event.WholeLogTopic && k.partition == 0 {
-		return k.group
-	}
-	return fmt.Sprintf("%s@%s:%d", k.group, k.topic, k.partition)
-}
-
-func parseCursorName(name string) (key cursorKey) {
-	key.group, key.topic, key.partition = cursor.ParseName(name)
-	return key
-}
 
 func (r *request) authorizeGroup(name string) error {
 	if err := cmp.Or(r.authorizationError, r.grant.AuthorizeCursorName(name)); err != nil || service.ValidateCursorName(name) == nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkagroup"
+	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -27,7 +28,7 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
 			// A negative offset converts to one beyond the end of the log, which is refused.
-			write := service.CursorWrite{Name: cursorKey{body.Group, topic.Topic, committed.Partition}.formatName(), NextOffset: event.Offset(committed.Offset), Fence: fence}
+			write := service.CursorWrite{Name: kafkastate.FormatCursorName(body.Group, topic.Topic, committed.Partition), NextOffset: event.Offset(committed.Offset), Fence: fence}
 			_, err := filter.admitPartition(ctx, topic.Topic, committed.Partition)
 			if err == nil && service.ValidateCursorName(write.Name) != nil {
 				err = kerr.InvalidGroupID
@@ -105,7 +106,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
-			position, exists := slices.BinarySearchFunc(cursors, cursorKey{groupName, topic.Topic, index}.formatName(), func(other service.CursorStatus, name string) int {
+			position, exists := slices.BinarySearchFunc(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index), func(other service.CursorStatus, name string) int {
 				return strings.Compare(other.Name, name)
 			})
 			if exists && errorCode == 0 {
@@ -119,18 +120,18 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 
 func listCommittedPartitions(received *request, groupName string, cursors []service.CursorStatus) (topics []kmsg.OffsetFetchRequestTopic) {
 	for _, current := range cursors {
-		key := parseCursorName(current.Name)
+		key := kafkastate.ParseCursorName(current.Name)
 		if current.Name == groupName {
-			key = cursorKey{topic: event.WholeLogTopic}
+			key = kafkastate.CursorKey{Topic: event.WholeLogTopic}
 		}
-		if !received.grant.PermitsTopic(key.topic) {
+		if !received.grant.PermitsTopic(key.Topic) {
 			continue
 		}
-		if len(topics) == 0 || topics[len(topics)-1].Topic != key.topic {
-			topics = append(topics, kmsg.OffsetFetchRequestTopic{Topic: key.topic})
+		if len(topics) == 0 || topics[len(topics)-1].Topic != key.Topic {
+			topics = append(topics, kmsg.OffsetFetchRequestTopic{Topic: key.Topic})
 		}
 		last := &topics[len(topics)-1]
-		last.Partitions = append(last.Partitions, key.partition)
+		last.Partitions = append(last.Partitions, key.Partition)
 	}
 	return topics
 }

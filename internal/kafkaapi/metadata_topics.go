@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -19,22 +19,21 @@ const minCreationFlagVersion = 4
 // requestedTopic has only its name or its id if err is set.
 type requestedTopic struct {
 	service.Topic
-	id  [16]byte
+	id  topicID
 	err error
 }
 
 func (s *server) findRequestedTopics(ctx context.Context, received *request, body *kmsg.MetadataRequest) (topics []requestedTopic) {
-	listTopics := sync.OnceValue(func() []requestedTopic { return s.listTopics(ctx, received) })
 	if body.Topics == nil || body.Version == 0 && len(body.Topics) == 0 {
-		return listTopics()
+		return s.listTopics(ctx, received)
 	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	filter, isAnswered := s.newPartitionFilter(received), map[[16]byte]bool{}
+	filter, isAnswered := s.newPartitionFilter(received), map[topicID]bool{}
 	mayCreate := (body.AllowAutoTopicCreation || body.Version < minCreationFlagVersion) && received.grant.HasScope(auth.ScopeAppend)
 	for _, current := range body.Topics {
-		found := requestedTopic{id: current.TopicID, err: kerr.UnknownTopicID}
-		isNamed := current.Topic != nil && (*current.Topic != "" || found.id == [16]byte{})
+		found := requestedTopic{id: current.TopicID}
+		isNamed := current.Topic != nil && (*current.Topic != "" || found.id == topicID{})
 		if isNamed {
 			found.id = getTopicID(*current.Topic)
 		}
@@ -43,8 +42,10 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		}
 		if isAnswered[found.id] = true; isNamed {
 			found = s.findNamedTopic(ctx, filter, *current.Topic, mayCreate)
-		} else if index := slices.IndexFunc(listTopics(), func(listed requestedTopic) bool { return listed.id == found.id }); index >= 0 {
-			found = listTopics()[index]
+		} else if name, err := filter.findTopicName(ctx, found.id); err != nil {
+			found.err = err
+		} else if found.err = received.authorizeTopic(name); found.err == nil {
+			found = s.findNamedTopic(ctx, filter, name, false)
 		}
 		topics = append(topics, found)
 	}
@@ -65,15 +66,12 @@ func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, na
 // listTopics returns those that the token may use. Without a quorum it repeats its last list,
 // because the response has no field for an error, and its brokers are what moves the client.
 func (s *server) listTopics(ctx context.Context, received *request) (topics []requestedTopic) {
-	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
-	defer cancel()
-	if listed, err := s.Backend.ListTopics(ctx); err == nil {
-		s.lastTopicList.Store(&listed)
-	}
-	for _, listed := range *s.lastTopicList.Load() {
+	_ = s.topicList.refreshTopics(ctx)
+	for id, listed := range s.topicList.getTopicsByID() {
 		if received.grant.PermitsTopic(listed.Name) {
-			topics = append(topics, requestedTopic{Topic: listed, id: getTopicID(listed.Name)})
+			topics = append(topics, requestedTopic{Topic: listed, id: id})
 		}
 	}
+	slices.SortFunc(topics, func(a, b requestedTopic) int { return strings.Compare(a.Name, b.Name) })
 	return topics
 }

@@ -25,17 +25,30 @@ type partition struct {
 // partitionFilter admits the topics and partitions of one request that exist and that its token may use.
 // It admits only the first mention of a partition, so that a request causes one append or read for each.
 type partitionFilter struct {
-	topics   service.TopicRegistry
+	topics   *topicList
 	received *request
 	deadline time.Time
 	admitted map[partition]bool
 	// lastTopic and lastError are the result for the topic that was named last.
 	lastTopic *service.Topic
 	lastError error
+	// unknownIDError is set once topics has been refreshed.
+	unknownIDError error
 }
 
 func (s *server) newPartitionFilter(received *request) *partitionFilter {
-	return &partitionFilter{topics: s.Backend.TopicRegistry, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+	return &partitionFilter{topics: s.topicList, received: received, deadline: time.Now().Add(registryTimeout), admitted: map[partition]bool{}}
+}
+
+func (f *partitionFilter) findTopicName(ctx context.Context, id topicID) (string, error) {
+	if found, exists := f.topics.getTopicsByID()[id]; exists {
+		return found.Name, nil
+	}
+	if f.unknownIDError != nil {
+		return "", f.unknownIDError
+	}
+	f.unknownIDError = cmp.Or[error](f.topics.refreshTopics(ctx), kerr.UnknownTopicID)
+	return f.findTopicName(ctx, id)
 }
 
 func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.Topic, error) {
@@ -44,7 +57,7 @@ func (f *partitionFilter) admitTopic(ctx context.Context, name string) (service.
 	}
 	ctx, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
-	found, err := f.topics.GetTopic(ctx, name)
+	found, err := f.topics.registry.GetTopic(ctx, name)
 	if errors.Is(err, problem.NotFound) {
 		err = fmt.Errorf("topic %q does not exist; create it, or let the client create topics: %w", name, kerr.UnknownTopicOrPartition)
 	}

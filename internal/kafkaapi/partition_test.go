@@ -39,7 +39,7 @@ type testPosition struct {
 // fetchPartitions advances the positions as franz-go does.
 func (c *testConn) fetchPartitions(maxBytes int32, positions ...*testPosition) {
 	body := &kmsg.FetchRequest{MaxBytes: 2 * maxBytes, Topics: mapSlice(positions, func(p *testPosition) kmsg.FetchRequestTopic {
-		return kmsg.FetchRequestTopic{Topic: p.topic, Partitions: []kmsg.FetchRequestTopicPartition{{Partition: p.index, FetchOffset: p.offset, PartitionMaxBytes: maxBytes}}}
+		return kmsg.FetchRequestTopic{TopicID: getTopicID(p.topic), Partitions: []kmsg.FetchRequestTopicPartition{{Partition: p.index, FetchOffset: p.offset, PartitionMaxBytes: maxBytes}}}
 	})}
 	for i, topic := range c.roundTrip(body).(*kmsg.FetchResponse).Topics {
 		p := positions[i]

@@ -20,7 +20,7 @@ func (s *server) newPageReader(client *readbudget.Client, getBufferBytes func(se
 // startScan charges the pages of a request that does not send them. An eviction cancels scanCtx. The caller must call stop.
 func (s *server) startScan(ctx context.Context) (scanCtx context.Context, read readFunc, stop func()) {
 	scanCtx, cancel := context.WithCancel(ctx)
-	pages := s.newPageReader(&readbudget.Client{Budget: budget.ClientMemory, Evict: cancel}, func(service.Page, int) int { return 0 })
+	pages := s.newPageReader(&readbudget.Client{Budget: budget.ClientMemory, Evict: cancel, Support: s.Backend.ReadSupport}, func(service.Page, int) int { return 0 })
 	return scanCtx, pages.Read, func() {
 		pages.Release()
 		cancel()

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/kafkagroup"
 	"github.com/quorlog/quorlog/internal/kafkastate"
 	"github.com/quorlog/quorlog/internal/metrics"
@@ -37,14 +36,13 @@ type server struct {
 	partitionEnds   partitionEnds
 	metrics         *metrics.Kafka
 	connectionCount atomic.Uint32
-	lastTopicList   atomic.Pointer[[]service.Topic]
+	topicList       *topicList
 }
 
 func newServer(config Config) *server {
-	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}}
+	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
-	s.lastTopicList.Store(&[]service.Topic{{Name: event.WholeLogTopic, PartitionCount: 1}})
 	return s
 }
 

@@ -65,9 +65,10 @@ func (s *server) checkTopicQuota(ctx context.Context, received *request) error {
 	if received.grant.IsAdmin() {
 		return nil
 	}
-	topics, err := s.Backend.ListTopics(ctx)
-	if len(topics) > event.MaxAutomaticTopics {
-		return problem.Errorf(problem.TooLarge, "%d topics exist, and from %d on only an admin token may create one", len(topics)-1, event.MaxAutomaticTopics)
+	err := s.topicList.refreshTopics(ctx)
+	// The list includes the whole log.
+	if topicCount := len(s.topicList.getTopicsByID()) - 1; topicCount >= event.MaxAutomaticTopics {
+		return problem.Errorf(problem.TooLarge, "%d topics exist, and from %d on only an admin token may create one", topicCount, event.MaxAutomaticTopics)
 	}
 	return err
 }

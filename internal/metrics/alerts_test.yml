@@ -7,6 +7,8 @@ tests:
       - {series: 'quorlog_end_offset{instance="a"}', values: 0+1000x30}
       - {series: 'quorlog_cursor_next_offset{instance="a", cursor="billing"}', values: 500x30}
       - {series: 'quorlog_cursor_next_offset{instance="a", cursor="analytics"}', values: 0+990x30}
+      - {series: 'quorlog_cursor_next_offset{instance="a", cursor="reports@scans:0"}', values: 0+990x30}
+      - {series: 'quorlog_cursor_next_offset{instance="a", cursor="reports@scans:1"}', values: 500x30}
     alert_rule_test:
       - {eval_time: 30m, alertname: QuorlogNoLeader}
       - eval_time: 33m
@@ -17,7 +19,7 @@ tests:
       - eval_time: 25m
         alertname: QuorlogCursorBehind
         exp_alerts:
-          - exp_labels: {severity: warning, cursor: billing}
+          - exp_labels: {severity: warning, cursor: billing, group: billing}
             exp_annotations: {summary: Cursor billing is over 15 minutes behind the log.}
   - name: client connections approach the limit
     interval: 1m
