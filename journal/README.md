@@ -88,6 +88,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [client-hedging](client-hedging.md): How the Go client leaves a slow or silent server, and shares its retries
 - [append-command](append-command.md): Request IDs of `quorlog append`
 - [kafka-producers](kafka-producers.md): Idempotent Kafka producers on request IDs
+- [kafka-partitions](kafka-partitions.md): Partitions as views of the log, and request IDs in a header
 - [kafka-routing](kafka-routing.md): Which member serves a Kafka client
 - [kafka-speed](kafka-speed.md): Latency and throughput of the Kafka API
 

@@ -29,8 +29,6 @@ because Java and librdkafka omit those of which they hold records. Three of four
 
 A random test against a list of each partition's offsets found one bug: an answer from an earlier scan had that scan's high watermark, and told a slow consumer that it was at the end.
 
-REPLAY_FIGURES
-
 ## Protocol versions
 
 Metadata was capped at version 8, because Java and librdkafka trust leader epochs from 9 on. Both treat the epoch -1 as they treat version 8, so later versions send that.
@@ -53,4 +51,4 @@ Each such record is one append in its batch's chain.
 | A new gateway cannot name the preceding batch | A state write for each batch would double the commits. A sequence error stops librdkafka and sarama. | One retriable error. Clients retry only from their oldest unanswered batch. |
 
 The first version started all appends of a batch at once. Eight producers that resent 420,000 records exceeded their admission windows, were refused, and sent whole batches again:
-about 2,000 records a second at one gateway, with six refusals for each answer. With a window of 2 MiB for each connection there is no refusal. RESEND_FIGURES
+about 2,000 records a second at one gateway, with six refusals for each answer. With a window of 2 MiB for each connection there is no refusal.

@@ -84,7 +84,7 @@ func printExamples(output io.Writer, config localcluster.Config, cluster *localc
 		connection = " --cluster-file " + quoteForShell(cluster.ManifestPath())
 	}
 	if gateways := members.FilterByRole(service.RoleGateway); len(gateways) > 0 {
-		fmt.Fprintf(output, "Kafka:     %s, topic events\n", gateways[0].KafkaAddress)
+		fmt.Fprintf(output, "Kafka:     %s\n", gateways[0].KafkaAddress)
 	}
 	fmt.Fprintf(output, `Dashboard: %[3]s
 Members:   %[1]s

@@ -93,3 +93,19 @@ func (s saramaLibrary) startConsumer(t *testing.T, c kafkaCluster) func() []stri
 		return handler.values
 	}
 }
+
+// kafka-python 2.0 has only this version.
+func TestKafkaLoginWithVersion0OfTheSASLHandshake(t *testing.T) {
+	t.Parallel()
+	cluster := startKafkaCluster(t, true)
+	for token, isValid := range map[string]bool{cluster.token: true, "invalid": false} {
+		config := saramaLibrary{isPinned: true}.newConfig(cluster)
+		config.Net.SASL.Version, config.Net.SASL.Password = sarama.SASLHandshakeV0, token
+		connected, err := sarama.NewClient([]string{cluster.seed}, config)
+		if (err == nil) != isValid {
+			t.Fatalf("the token %.10q got the error %v", token, err)
+		} else if isValid {
+			requireNoError(t, connected.Close())
+		}
+	}
+}

@@ -3,7 +3,9 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/IBM/sarama"
@@ -63,6 +65,17 @@ func TestKafkaAndNativeEventsOfAKeyShareAPartition(t *testing.T) {
 			t.Errorf("offset %d is in partition %d, and its key's first record in %d", record.Offset, record.Partition, other)
 		}
 		partitionsByKey[string(record.Key)] = record.Partition
+	}
+	var metrics string
+	for _, name := range []string{"gateway-1", "gateway-2"} {
+		response, err := httpClient.Get(cluster.GetMember(name).HTTPURL + "/metrics")
+		requireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		metrics += string(body)
+	}
+	if expected := fmt.Sprintf("quorlog_kafka_produced_records_total{topic=%q}", kafkaTopic); !strings.Contains(metrics, expected) {
+		t.Errorf("no gateway has the metric %s", expected)
 	}
 }
 

@@ -119,7 +119,7 @@ func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) 
 	if c.metrics.CountRequest(key.Name(), getErrorName(pending.request.firstErrorCode)); key == kmsg.Produce {
 		c.metrics.ObserveProduce(time.Since(pending.request.arrivalTime))
 	}
-	if response == nil {
+	if response == nil || pending.request.isBare && pending.request.firstErrorCode != 0 {
 		return err
 	}
 	return c.writeResponse(ctx, pending.request, response)

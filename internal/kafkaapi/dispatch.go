@@ -23,8 +23,8 @@ type api struct {
 
 const maxAPIVersionsVersion = 4
 
-// apis has all but ApiVersions. Produce and SASLHandshake list versions that only get an error,
-// because librdkafka otherwise turns compression and SASL off. Later versions of Produce and the
+// apis has all but ApiVersions. Produce lists versions that only get an error,
+// because librdkafka otherwise turns compression off. Later versions of Produce and the
 // offset APIs name topics by their IDs, and that of ListOffsets searches for the highest timestamp.
 var apis = map[kmsg.Key]api{
 	kmsg.SASLHandshake:           {0, 1, auth.ScopePublic, serveOnReceiver((*connection).serveSASLHandshake)},

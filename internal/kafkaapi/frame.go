@@ -28,6 +28,8 @@ type request struct {
 	isFlexible    bool
 	correlationID int32
 	clientID      string
+	// isBare marks a SASL message without a header. Its answer is an empty frame, or none after an error.
+	isBare bool
 	// produce is the body of a Produce, and body that of any other request.
 	produce *produceRequest
 	body    []byte
@@ -72,7 +74,7 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 		return nil, err
 	}
 	length, maxLength := int(binary.BigEndian.Uint32(prefix)), maxQueryBytes
-	if !c.login.isComplete() {
+	if !c.login.isComplete() || c.login.expectsBareMessage {
 		maxLength = maxLoginBytes
 	} else if kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce {
 		maxLength = maxProduceBytes
@@ -81,8 +83,14 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 		return nil, fmt.Errorf("the request has %d bytes and the limit is %d", length, maxLength)
 	}
 	received, frame := new(request), &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
-	frame.discardBytes(lengthBytes)
-	if frame.readFields(received.decodeHeader); received.key == kmsg.Produce {
+	if c.login.expectsBareMessage {
+		// With its length, the message is the body of version 0.
+		received.key, received.isBare, c.login.expectsBareMessage = kmsg.SASLAuthenticate, true, false
+	} else {
+		frame.discardBytes(lengthBytes)
+		frame.readFields(received.decodeHeader)
+	}
+	if received.key == kmsg.Produce {
 		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
 	} else if frame.err == nil {
 		frame.err = received.reserveMemory(&c.memory, length)
@@ -110,7 +118,9 @@ func (c *connection) writeResponse(ctx context.Context, received *request, respo
 	if received.isFlexible && received.key != kmsg.ApiVersions {
 		frame = kbin.AppendUvarint(frame, 0)
 	}
-	frame = response.AppendTo(frame)
+	if frame = response.AppendTo(frame); received.isBare {
+		frame = frame[:lengthBytes]
+	}
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
 	// A blocked write of a small response must not hold a large buffer.
 	if *buffer = frame; 2*len(frame) < cap(frame) {

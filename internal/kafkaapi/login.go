@@ -28,7 +28,9 @@ type login struct {
 	closeConnection func()
 
 	hasMechanism bool
-	grant        *auth.Grant
+	// expectsBareMessage means that the next frame is a SASL message without a header, as after version 0 of the handshake.
+	expectsBareMessage bool
+	grant              *auth.Grant
 	// stopWatch, unless nil, stops closing the connection at the end of grant.
 	stopWatch func() bool
 	// failure ends the connection after the response that reports it.
@@ -61,9 +63,8 @@ func (l *login) authenticate(message string) (err error) {
 func (c *connection) serveSASLHandshake(_ context.Context, received *request, body *kmsg.SASLHandshakeRequest) kmsg.Response {
 	if c.login.hasMechanism = body.Mechanism == plainMechanism; !c.login.hasMechanism {
 		c.login.failure = kerr.UnsupportedSaslMechanism
-	} else if body.Version == 0 {
-		c.login.failure = kerr.UnsupportedVersion
 	}
+	c.login.expectsBareMessage = body.Version == 0
 	return &kmsg.SASLHandshakeResponse{ErrorCode: received.reportError(loginErrors, c.login.failure), SupportedMechanisms: []string{plainMechanism}}
 }
 
