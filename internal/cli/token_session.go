@@ -66,7 +66,7 @@ func loadTokenSession(connection *connectionFlags) (session tokenSession, err er
 	if identity.Client, err = credentials.LoadClient(session.source); err != nil || identity.Client == nil {
 		return session, cmp.Or(err, errors.New("token commands need --credentials with the admin directory from `quorlog init`"))
 	}
-	session.Dialer.Identity = identity
+	session.Dialer = transport.Dialer{Identity: identity, Resolver: new(transport.Resolver)}
 	_, token := identity.Client.PrepareDial()
 	session.ownClaims, err = auth.ReadClaims(token)
 	return session, err
@@ -100,7 +100,7 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 	if err := s.PutRecord(ctx, tokenstore.Record{Claims: claims}); err != nil {
 		return "", err
 	}
-	tokenstore.WaitUntilPropagated(ctx, transport.Dialer{Identity: identity}, s.memberAddresses)
+	tokenstore.WaitUntilPropagated(ctx, transport.Dialer{Identity: identity, Resolver: s.Dialer.Resolver}, s.memberAddresses)
 	return token, nil
 }
 

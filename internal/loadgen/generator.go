@@ -29,12 +29,11 @@ var ErrNoLeaderRead = errors.New("no voter answered a leader read")
 
 // Generator is a running load.
 type Generator struct {
-	config Config
-	// credentials is nil without TLS.
-	credentials *credentials.Client
-	workload    workload
-	protocol    appendProtocol
-	topology    topology
+	config   Config
+	dialer   *dialer
+	workload workload
+	protocol appendProtocol
+	topology topology
 	// servers are the members that producers connect to.
 	servers []service.Member
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
@@ -90,16 +89,16 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{
-		credentials: loaded,
-		config:      config,
-		workload:    workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, topics: config.Topics, keyCount: config.KeyCount, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
-		protocol:    newNativeProtocol(config.getAttemptTimeout()),
-		dialSlots:   make(chan struct{}, maxConcurrentDials),
+		dialer:    &dialer{credentials: loaded},
+		config:    config,
+		workload:  workload{seed: config.Seed, payload: config.Payload, eventBytes: config.EventBytes, topics: config.Topics, keyCount: config.KeyCount, hasMultipleEvents: config.IsMixed && config.Protocol != ProtocolHTTP},
+		protocol:  newNativeProtocol(config.getAttemptTimeout()),
+		dialSlots: make(chan struct{}, maxConcurrentDials),
 	}
 	if config.Protocol == ProtocolHTTP {
 		g.protocol = httpProtocol
 	}
-	if g.topology, err = discoverTopology(ctx, loaded, config.Servers, config.getAttemptTimeout()); err != nil {
+	if g.topology, err = discoverTopology(ctx, g.dialer, config.Servers, config.getAttemptTimeout()); err != nil {
 		return nil, err
 	}
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {

@@ -45,7 +45,7 @@ func (s *AppendSource) FillAppends(appends []event.Append) {
 // ReplayHistory reads the member at address from offset 0, until it reaches the offset at which
 // the run started or ctx ends. It verifies checksums and offsets, and records nothing.
 func (g *Generator) ReplayHistory(ctx context.Context, address string) (byteCount int64, err error) {
-	source := session{credentials: g.credentials, addresses: []string{address}, timeout: g.config.Timeout, buffer: make([]byte, readBufferBytes)}
+	source := session{dialer: g.dialer, addresses: []string{address}, timeout: g.config.Timeout, buffer: make([]byte, readBufferBytes)}
 	defer source.close()
 	reply, err := source.sendRequest(ctx, native.Request{Kind: native.KindTail})
 	for offset := event.Offset(0); err == nil && ctx.Err() == nil && offset < g.firstOffset; reply, err = source.receiveReply() {

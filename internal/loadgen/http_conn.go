@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -36,7 +35,7 @@ type httpConn struct {
 	inFlightID native.CorrelationID
 }
 
-func dialHTTP(ctx context.Context, client *credentials.Client, server service.Member) (appendConn, error) {
+func dialHTTP(ctx context.Context, dialer *dialer, server service.Member) (appendConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	_, host, _ := strings.Cut(server.HTTPURL, "://")
@@ -45,9 +44,9 @@ func dialHTTP(ctx context.Context, client *credentials.Client, server service.Me
 		return nil, err
 	}
 	conn := &httpConn{host: host}
-	if client == nil {
+	if dialer.credentials == nil {
 		conn.plaintext = &conn.stream
-	} else if err := conn.startTLS(ctx, socket, client); err != nil {
+	} else if err := conn.startTLS(ctx, socket, dialer.credentials); err != nil {
 		socket.Close()
 		return nil, err
 	}

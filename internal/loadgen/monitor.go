@@ -16,7 +16,7 @@ import (
 
 // watchVoter records the leaders that one voter reports.
 func (g *Generator) watchVoter(address string) {
-	source := &session{credentials: g.credentials, addresses: []string{address}, timeout: readTimeout}
+	source := &session{dialer: g.dialer, addresses: []string{address}, timeout: readTimeout}
 	defer source.close()
 	for isActive := true; isActive; isActive = notify.Sleep(g.ctx, statusInterval) {
 		var status service.Status

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
@@ -44,7 +43,7 @@ type appendReply struct {
 
 // appendProtocol is what producers need to know about a Protocol.
 type appendProtocol struct {
-	dial func(context.Context, *credentials.Client, service.Member) (appendConn, error)
+	dial func(context.Context, *dialer, service.Member) (appendConn, error)
 	// maxInFlight bounds the unanswered attempts of one connection.
 	maxInFlight int
 	// serverTimeout is the time within which a server answers an attempt.
@@ -52,8 +51,8 @@ type appendProtocol struct {
 }
 
 func newNativeProtocol(timeout time.Duration) appendProtocol {
-	dial := func(ctx context.Context, client *credentials.Client, server service.Member) (appendConn, error) {
-		conn, err := dialNative(ctx, client, server.Address)
+	dial := func(ctx context.Context, dialer *dialer, server service.Member) (appendConn, error) {
+		conn, err := dialer.dialNative(ctx, server.Address)
 		if err != nil {
 			return nil, err
 		}

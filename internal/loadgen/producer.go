@@ -48,7 +48,7 @@ func (p *producer) connect(serverIndex, failureCount int) {
 			}
 		}
 		g.dialSlots <- struct{}{}
-		conn, err := g.protocol.dial(g.ctx, g.credentials, g.servers[serverIndex])
+		conn, err := g.protocol.dial(g.ctx, g.dialer, g.servers[serverIndex])
 		<-g.dialSlots
 		if err == nil {
 			if err = p.attachConn(conn, serverIndex, failureCount); err == nil {

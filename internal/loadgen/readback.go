@@ -15,7 +15,7 @@ import (
 )
 
 func (g *Generator) newVoterSession(firstIndex int) *session {
-	return &session{credentials: g.credentials, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
+	return &session{dialer: g.dialer, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
 }
 
 // fetchEndOffset makes a leader read at the offset where the run started.

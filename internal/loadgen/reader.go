@@ -41,7 +41,7 @@ type reader struct {
 func (g *Generator) addReader(kind readerKind, addresses []string) *reader {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	added := &reader{kind: kind, digests: &g.digests, source: session{credentials: g.credentials, addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
+	added := &reader{kind: kind, digests: &g.digests, source: session{dialer: g.dialer, addresses: addresses, timeout: readTimeout, buffer: make([]byte, readBufferBytes)}}
 	added.view.Reader = fmt.Sprintf("reader %d (%s, first on %s)", len(g.readers), kind, addresses[0])
 	added.nextOffset.Store(uint64(g.firstOffset))
 	g.readers = append(g.readers, added)

@@ -12,17 +12,24 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-func dialNative(ctx context.Context, client *credentials.Client, address string) (*transport.Conn, error) {
+// dialer holds what all connections of a Generator share.
+type dialer struct {
+	// credentials is nil without TLS.
+	credentials *credentials.Client
+	resolver    transport.Resolver
+}
+
+func (d *dialer) dialNative(ctx context.Context, address string) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	identity := &transport.Identity{Security: transport.Security{Client: client}}
-	return transport.Dialer{Identity: identity}.Dial(ctx, address, transport.ChannelClient)
+	identity := &transport.Identity{Security: transport.Security{Client: d.credentials}}
+	return transport.Dialer{Identity: identity, Resolver: &d.resolver}.Dial(ctx, address, transport.ChannelClient)
 }
 
 // session sends one native request at a time, and moves to its next address after any error.
 // Unlike the Go client it neither hides nor corrects a wrong reply, which has to be recorded.
 type session struct {
-	credentials  *credentials.Client
+	dialer       *dialer
 	addresses    []string
 	addressIndex int
 	timeout      time.Duration
@@ -46,7 +53,7 @@ func (s *session) selectAddress(index int) {
 // sendRequest returns the first reply. A problem reply is an error.
 func (s *session) sendRequest(ctx context.Context, request native.Request) (reply native.Reply, err error) {
 	if s.conn == nil {
-		s.conn, err = dialNative(ctx, s.credentials, s.addresses[s.addressIndex])
+		s.conn, err = s.dialer.dialNative(ctx, s.addresses[s.addressIndex])
 	}
 	if err == nil {
 		request.Timeout = s.timeout

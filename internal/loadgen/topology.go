@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/credentials"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
@@ -17,8 +16,8 @@ import (
 type topology map[service.Role][]service.Member
 
 // discoverTopology asks each server in turn until one returns a member list with a voter.
-func discoverTopology(ctx context.Context, client *credentials.Client, servers []string, timeout time.Duration) (topology, error) {
-	source := session{credentials: client, addresses: servers, timeout: timeout}
+func discoverTopology(ctx context.Context, dialer *dialer, servers []string, timeout time.Duration) (topology, error) {
+	source := session{dialer: dialer, addresses: servers, timeout: timeout}
 	defer source.close()
 	var err error
 	for index, address := range servers {

@@ -11,7 +11,7 @@ import (
 // Dialer opens connections.
 type Dialer struct {
 	Identity *Identity
-	// Resolver keeps the addresses of host names. If it is nil, the Dialer uses one that the process shares.
+	// Resolver keeps the addresses of host names. If it is nil, each dial waits for its own lookup.
 	Resolver *Resolver
 	// SourceIP, unless nil, is the local address of outgoing connections. A member that listens
 	// on one address also dials from it, so that firewall rules see one address for each member.
@@ -20,10 +20,8 @@ type Dialer struct {
 	ConnectTimeout time.Duration
 }
 
-var sharedResolver Resolver
-
-// GetResolver never returns nil.
-func (d Dialer) GetResolver() *Resolver { return cmp.Or(d.Resolver, &sharedResolver) }
+// GetResolver returns d.Resolver, or a new one if that is nil.
+func (d Dialer) GetResolver() *Resolver { return cmp.Or(d.Resolver, new(Resolver)) }
 
 // Dial connects and completes the handshake. ctx bounds both, and has no effect afterwards.
 // The error for a refused connection matches syscall.ECONNREFUSED.
