@@ -12,6 +12,7 @@ import (
 	"time"
 )
 
+// This state is global because the process has one heap.
 var (
 	periodBytes atomic.Int64
 	// isHeld is true while a timer references the ballast.

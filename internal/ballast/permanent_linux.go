@@ -34,6 +34,7 @@ func PrepareHeap(byteCount int, coversPeak bool) (ballast []byte) {
 	return ballast
 }
 
+// isPrefaultingPeak is global because the process has one heap.
 var isPrefaultingPeak atomic.Bool
 
 // IsPrefaultingPeak reports whether PrepareHeap was called with coversPeak, and that heap is not resident yet.

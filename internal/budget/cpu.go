@@ -21,34 +21,33 @@ const (
 // CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 var CPURefusalCount atomic.Uint64
 
-// GetThreadLimit returns GOMAXPROCS as it was before ScaleThreads.
+// GetThreadLimit returns GOMAXPROCS as it was before ScaleThreads. It is global because that setting is.
 var GetThreadLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
-var processSaturation saturation
-
-// IsCPUSaturated reports whether goroutines keep waiting for a CPU. It measures only while it is
-// being called, so it returns false for the first 100 ms.
-func IsCPUSaturated(now clock.Instant) bool {
-	isSaturated, needsProbe := processSaturation.checkState(now)
-	if needsProbe {
-		// The timer is late by the wait in the kernel's run queue, and the yield adds that in Go's.
-		time.AfterFunc(probeInterval, func() {
-			runtime.Gosched()
-			processSaturation.finishProbe(now.Add(probeInterval), clock.Now())
-		})
-	}
-	return isSaturated
-}
-
-type saturation struct {
+// CPUSaturation measures the scheduling delay of goroutines. The zero value is ready to use.
+type CPUSaturation struct {
 	mutex          sync.Mutex
 	isProbing      bool
 	slowProbeEnd   clock.Instant
 	slowProbeCount int
 }
 
+// IsSaturated reports whether goroutines keep waiting for a CPU. It measures only while it is
+// being called, so it returns false for the first 100 ms.
+func (s *CPUSaturation) IsSaturated(now clock.Instant) bool {
+	isSaturated, needsProbe := s.checkState(now)
+	if needsProbe {
+		// The timer is late by the wait in the kernel's run queue, and the yield adds that in Go's.
+		time.AfterFunc(probeInterval, func() {
+			runtime.Gosched()
+			s.finishProbe(now.Add(probeInterval), clock.Now())
+		})
+	}
+	return isSaturated
+}
+
 // checkState must be followed by finishProbe if needsProbe is true.
-func (s *saturation) checkState(now clock.Instant) (isSaturated, needsProbe bool) {
+func (s *CPUSaturation) checkState(now clock.Instant) (isSaturated, needsProbe bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	needsProbe, s.isProbing = !s.isProbing, true
@@ -59,7 +58,7 @@ func (s *saturation) checkState(now clock.Instant) (isSaturated, needsProbe bool
 	return s.slowProbeCount > 1, needsProbe
 }
 
-func (s *saturation) finishProbe(dueAt, now clock.Instant) {
+func (s *CPUSaturation) finishProbe(dueAt, now clock.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isProbing = false; now.Sub(dueAt) >= slowSchedulingDelay {

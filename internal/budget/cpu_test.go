@@ -8,7 +8,7 @@ import (
 )
 
 func TestOnlyLastingDelaysAreSaturation(t *testing.T) {
-	var tracker saturation
+	var tracker CPUSaturation
 	var now clock.Instant
 	for index, step := range []struct {
 		idleTime    time.Duration

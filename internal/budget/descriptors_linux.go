@@ -8,11 +8,12 @@ import (
 // maxMemberDescriptors covers a voter's files and its connections to over 1,000 members.
 const maxMemberDescriptors = 8192
 
+// These budgets are global because they divide RLIMIT_NOFILE, which the kernel applies to the process.
 var (
 	descriptorLimit       = getDescriptorLimit()
 	memberDescriptorCount = min(descriptorLimit/2, maxMemberDescriptors)
 
-	// ClientDescriptors covers the connections of both APIs. It evicts nothing.
+	// ClientDescriptors covers the connections of all APIs. It evicts nothing.
 	ClientDescriptors = &Budget{Limit: descriptorLimit - memberDescriptorCount, Granularity: 1, EvictionAge: math.MaxInt64}
 	// HandshakeDescriptors covers connections that are accepted while ClientDescriptors is exhausted,
 	// until their handshake shows whether they come from a member. The newest evicts the oldest.

@@ -11,8 +11,6 @@ import (
 // causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
 const lateAppendsPerSecond = 500
 
-var processLateBudget lateAppendBudget
-
 // lateAppendBudget counts the appends that exceed maxQueueDelay in each second.
 type lateAppendBudget struct {
 	mutex     sync.Mutex

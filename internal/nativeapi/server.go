@@ -22,6 +22,8 @@ type Server struct {
 	backend          service.Backend
 	logger           *slog.Logger
 	discovery        discoveryCache
+	cpu              budget.CPUSaturation
+	lateAppends      lateAppendBudget
 	isDraining       atomic.Bool
 	lastConnectionID atomic.Uint32
 

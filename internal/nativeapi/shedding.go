@@ -53,16 +53,16 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	}
 	now := clock.Now()
 	delay := c.delayMeter.measureDelay(header.SendTime, now)
-	if isOnlyFrame && delay > max(maxQueueDelay, header.Timeout/2) && !budget.IsCPUSaturated(now) {
+	if isOnlyFrame && delay > max(maxQueueDelay, header.Timeout/2) && !c.server.cpu.IsSaturated(now) {
 		// No queue explains this delay, so the client's clock has stopped, as it does in a suspended
 		// machine. Without the reset, the client's bursts would be refused for up to two transitWindows.
 		c.delayMeter = queueDelayMeter{}
 	}
 	isFlooded := c.bufferedFrameCount >= floodFrameCount && delay > header.Timeout/2
-	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !budget.IsCPUSaturated(now) {
+	if delay <= maxQueueDelay || c.bufferedFrameCount == 0 || !isFlooded && !c.server.cpu.IsSaturated(now) {
 		return false
 	}
-	if delay <= header.Timeout && processLateBudget.admitAppend(now) {
+	if delay <= header.Timeout && c.server.lateAppends.admitAppend(now) {
 		return false
 	}
 	budget.CPURefusalCount.Add(1)

@@ -78,8 +78,6 @@ func TestQueueDelayIgnoresTheDriftOfAnIdleConnection(t *testing.T) {
 
 func TestBurstIsServedAfterTheClientsClockHasStopped(t *testing.T) {
 	const burstCount = 1000
-	// A saturation that an earlier flood detected is process-wide, and expires 1 s after its last probe.
-	time.Sleep(2 * time.Second)
 	backend := servicetest.NewLog().NewBackend()
 	backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
 		callback(event.Receipt{Count: 1}, nil)
