@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"reflect"
+	"testing"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -44,9 +45,13 @@ func (l *testLoad) waitForProgress() {
 // waitForProgressAfter waits until the appends that are sent after delay are being acknowledged.
 func (l *testLoad) waitForProgressAfter(delay time.Duration) {
 	l.cluster.t.Helper()
-	instant := clock.Now().Add(delay)
-	waitUntil(l.cluster.t, func() error {
-		if !l.HasProgressSince(instant) {
+	waitForProgressSince(l.cluster.t, l.Generator, clock.Now().Add(delay))
+}
+
+func waitForProgressSince(t testing.TB, generator *loadgen.Generator, instant clock.Instant) {
+	t.Helper()
+	waitUntil(t, func() error {
+		if !generator.HasProgressSince(instant) {
 			return errors.New("no new append was acknowledged")
 		}
 		return nil

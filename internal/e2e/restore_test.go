@@ -161,7 +161,8 @@ func TestRestoredVoterDoesNotTakeTheClusterIDOfTheOldLeader(t *testing.T) {
 	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored}).waitForExit(0, "")
 	leader, replicas := cluster.findLeader()
 	cluster.installCopies(restored, replicas[0])
-	time.Sleep(time.Second) // The old leader keeps its majority, and announces itself to that voter.
+	cluster.waitForStatus(hasWarning("from which the running cluster did not start"), replicas[0])
+	time.Sleep(time.Second) // For this long, the old leader keeps its majority and announces itself to that voter.
 	cluster.installCopies(restored, leader, replicas[1])
 	if status := cluster.waitForStatus(func(s service.Status) bool { return s.IsReady }, replicas[0]); status.ClusterID == oldID {
 		t.Errorf("%s serves the restored log under the old cluster ID %s", status.Name, oldID)
@@ -176,7 +177,8 @@ func TestRestoredVotersJoinNeitherAnOldNorAnEmptyVoter(t *testing.T) {
 	restored := filepath.Join(t.TempDir(), "restored")
 	startProcess(t, []string{"quorlog", "restore", "--archive", config.Archive.Location, "--data-dir", restored, "--json"}).waitForExit(0, `"end_offset":4`)
 	cluster.installCopies(restored, "voter-1", "voter-2")
-	time.Sleep(time.Second)
+	cluster.waitForStatus(hasWarning("start voter-3"), "voter-1", "voter-2")
+	time.Sleep(time.Second) // They must still wait after this much contact with the old voter.
 	cluster.waitForStatus(hasWarning("start voter-3"), "voter-1", "voter-2")
 	requireNoError(t, errors.Join(cluster.Kill("voter-3"), os.RemoveAll(cluster.GetMember("voter-3").DataDirectory), cluster.Reboot("voter-3")))
 	cluster.waitForStatus(hasWarning("the same `quorlog restore`"))

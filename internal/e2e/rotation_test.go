@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/loadgen"
 	"github.com/quorlog/quorlog/internal/transport"
 )
@@ -31,6 +32,11 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 		return generator
 	}
 	nativeLoad, httpLoad := startLoad(loadgen.ProtocolNative), startLoad(loadgen.ProtocolHTTP)
+	waitForLoads := func(delay time.Duration) {
+		instant := clock.Now().Add(delay)
+		waitForProgressSince(t, nativeLoad, instant)
+		waitForProgressSince(t, httpLoad, instant)
+	}
 
 	cluster.runCommand("credentials", "renew")
 	cluster.reloadCredentials(names...)
@@ -39,7 +45,7 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 		for _, name := range names {
 			cluster.reloadCredentials(name)
 			// The load runs on each mixture of two steps.
-			time.Sleep(200 * time.Millisecond)
+			waitForLoads(200 * time.Millisecond)
 		}
 		if step == "activate" {
 			replaceToken()
@@ -49,7 +55,7 @@ func TestRotationOfEveryKeyUnderLoadFailsNoAppend(t *testing.T) {
 			expectNoRefusal(t, previousLoad)
 		}
 	}
-	time.Sleep(transport.UntrustedClosePeriod)
+	waitForLoads(transport.UntrustedClosePeriod)
 	cluster.waitUntilReady()
 	expectNoRefusal(t, nativeLoad)
 	expectNoRefusal(t, httpLoad)

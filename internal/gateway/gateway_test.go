@@ -125,6 +125,18 @@ func TestGatewayFindsTheMovedVoterThroughItsSeed(t *testing.T) {
 	waitForStatus(t, baseURL, isReadyInTerm(5))
 }
 
+// waitUntilPortIsClosed may run on any goroutine.
+func waitUntilPortIsClosed(t *testing.T, address string) {
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		conn.Close()
+	}
+	t.Errorf("%s still accepts connections", address)
+}
+
 func TestGatewayBecomesReadyAndDrainsAtShutdown(t *testing.T) {
 	voter := openVoter(t)
 	baseURL, stopGateway := startGateway(t, "gateway", "127.0.0.1:0", voter.Config.AdvertiseAddress)
@@ -142,7 +154,8 @@ func TestGatewayBecomesReadyAndDrainsAtShutdown(t *testing.T) {
 	go func() {
 		callback := <-callbacks
 		go stopGateway()
-		time.Sleep(100 * time.Millisecond)
+		waitUntilPortIsClosed(t, strings.TrimPrefix(baseURL, "http://"))
+		time.Sleep(100 * time.Millisecond) // The leader is this late, so a gateway that does not drain has exited.
 		callback(event.Receipt{Offset: 7, Count: 1}, nil)
 	}()
 	request, err := http.NewRequest(http.MethodPost, baseURL+"/v1/events", strings.NewReader("data"))

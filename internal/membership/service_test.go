@@ -28,6 +28,8 @@ type testMember struct {
 	mutex   sync.Mutex
 	output  bytes.Buffer
 	changes []service.Member
+	// openConnCounts has the accepted connections, by the name of their peer.
+	openConnCounts map[string]int
 }
 
 // bindMember reserves one port for TCP and UDP.
@@ -43,7 +45,7 @@ func bindMember(t *testing.T, name string, seedAddresses ...string) *testMember 
 			continue
 		}
 		t.Cleanup(func() { socket.Close() })
-		m := &testMember{t: t, listener: listener}
+		m := &testMember{t: t, listener: listener, openConnCounts: map[string]int{}}
 		m.config = Config{
 			Name: name, Role: service.RoleGateway, Address: listener.Addr().String(), SeedAddresses: seedAddresses, Socket: socket,
 			Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: slog.New(slog.NewTextHandler(m, nil)),
@@ -70,7 +72,7 @@ func (m *testMember) startService() *testMember {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { m.Run(ctx) })
 	goroutines.Go(func() {
-		transport.Serve(ctx, m.listener, m.config.Dialer.Identity, transport.Handlers{transport.ChannelMembership: m.ServeConn})
+		transport.Serve(ctx, m.listener, m.config.Dialer.Identity, transport.Handlers{transport.ChannelMembership: m.serveCountedConn})
 	})
 	m.stop = func() {
 		cancel()
@@ -78,6 +80,33 @@ func (m *testMember) startService() *testMember {
 	}
 	m.t.Cleanup(m.stop)
 	return m
+}
+
+func (m *testMember) serveCountedConn(conn *transport.Conn) {
+	addToCount := func(change int) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.openConnCounts[conn.Peer().Name] += change
+	}
+	addToCount(1)
+	defer addToCount(-1)
+	m.ServeConn(conn)
+}
+
+// waitForObservers waits until at least two of peers observe m, and each of those is connected.
+func (m *testMember) waitForObservers(peers []*testMember) {
+	m.t.Helper()
+	endpoint := service.Endpoint{Name: m.config.Name, Address: m.config.Address}
+	waitUntil(m.t, "the observers of "+endpoint.Name+" are connected", func() bool {
+		observers := slices.DeleteFunc(slices.Clone(peers), func(peer *testMember) bool {
+			peer.Service.mutex.Lock()
+			defer peer.Service.mutex.Unlock()
+			return peer.watchCancels[endpoint] == nil
+		})
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return len(observers) >= 2 && !slices.ContainsFunc(observers, func(peer *testMember) bool { return m.openConnCounts[peer.config.Name] == 0 })
+	})
 }
 
 func (m *testMember) findMember(name string) service.Member {
@@ -168,7 +197,7 @@ func TestRefusedRedialsDeclareDeath(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 5)
 	killed := members[4]
-	time.Sleep(time.Second)      // The observers connect.
+	killed.waitForObservers(members[:4])
 	killed.config.Socket.Close() // No leave is announced.
 	killed.stop()
 	waitUntilListed(t, members[:4], killed, service.Dead)

@@ -173,7 +173,12 @@ func TestClientThatNeverReadsStallsOnlyItsOwnTail(t *testing.T) {
 	_, address := startServer(t, backend)
 	stalled := dialServer(t, address)
 	stalled.sendRequest(native.Request{Kind: native.KindTail, ID: 1})
-	time.Sleep(300 * time.Millisecond)
+	for deadline := time.Now().Add(time.Minute); reader.pageCount.Load() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the tail has not started after a minute")
+		}
+	}
+	time.Sleep(300 * time.Millisecond) // The client stalls for at least this long.
 	other := dialServer(t, address)
 	other.sendAppend(1)
 	other.expectReply(1, nil)
