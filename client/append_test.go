@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -206,7 +207,7 @@ func TestClusterIDIsPinned(t *testing.T) {
 
 func TestInspectionAddressesOneMember(t *testing.T) {
 	member := servicetest.Member{Status: service.Status{Name: "voter-2", AcceptedAttestation: client.AttestTakeover}, Members: []service.Member{{Name: "voter-2"}}}
-	waiting := startClusterServer(t, event.ClusterID{}, service.Backend{Inspector: member, Recoverer: member})
+	waiting := startClusterServer(t, event.ClusterID{}, service.Backend{Inspector: member, Recoverer: member, Resources: budget.NewResources(budget.Limits{})})
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.NewLog().NewBackend()).address)
 	for address, expected := range map[string]string{"": "gateway-1", waiting.address: "voter-2"} {
 		if status, err := cluster.GetStatus(t.Context(), address); err != nil || status.Name != expected {

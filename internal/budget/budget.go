@@ -1,5 +1,4 @@
 // Package budget bounds the memory and the descriptors that clients can occupy in a member.
-// A member is one process and both resources belong to the process, so the budgets are global.
 package budget
 
 import (
@@ -13,21 +12,14 @@ import (
 // UnreservedBytes is what a connection may hold in each direction without a reservation.
 const UnreservedBytes = 32 << 10
 
-// The limits on a large machine. A member may lower them before it serves.
+// The limits on a large machine.
 const (
 	DefaultClientBytes = 256 << 20
 	// DefaultKafkaReadAheadBytes covers two pages for each of 16 consumers.
 	DefaultKafkaReadAheadBytes = 160 << 20
 )
 
-// KafkaReadAheadMemory is apart from ClientMemory so that replays cannot displace producers.
-// Consumers beyond it are served without read-ahead.
-var KafkaReadAheadMemory = &Budget{Limit: DefaultKafkaReadAheadBytes, Granularity: 1, EvictionAge: 30 * time.Second}
-
-// ClientMemory covers partly received requests, and the pages and buffers of unsent responses, in bytes.
-var ClientMemory = &Budget{Limit: DefaultClientBytes, Granularity: UnreservedBytes, EvictionAge: time.Second}
-
-// ErrMemoryExhausted refuses a request for which ClientMemory has no capacity.
+// ErrMemoryExhausted refuses a request for which Resources.ClientMemory has no capacity.
 var ErrMemoryExhausted = &problem.Error{Code: problem.Overloaded,
 	Detail: "this member's memory for large requests and responses is in use; send the unanswered part again later or through another member"}
 

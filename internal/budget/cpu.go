@@ -3,7 +3,6 @@ package budget
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
@@ -17,9 +16,6 @@ const (
 	// the refusals themselves shorten the queue.
 	recoveryInterval = time.Second
 )
-
-// CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
-var CPURefusalCount atomic.Uint64
 
 // GetThreadLimit returns GOMAXPROCS as it was before ScaleThreads. It is global because that setting is.
 var GetThreadLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })

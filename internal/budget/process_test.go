@@ -157,7 +157,7 @@ func (s *serverProcess) getHeapBytesAsPeer() uint64 {
 // requireBoundedHeap allows for the connections themselves, and for evicted clients that are still closing.
 func (s *serverProcess) requireBoundedHeap() {
 	s.t.Helper()
-	heapBytes, maxBytes := s.getHeapBytesAsPeer(), uint64(budget.ClientMemory.Limit)*3/2
+	heapBytes, maxBytes := s.getHeapBytesAsPeer(), uint64(budget.DefaultClientBytes)*3/2
 	if s.t.Logf("live heap: %d MiB", heapBytes>>20); heapBytes > maxBytes {
 		s.t.Fatalf("the heap has %d bytes, expected at most %d", heapBytes, maxBytes)
 	}
@@ -196,7 +196,7 @@ func TestStalledClientsOccupyBoundedMemory(t *testing.T) {
 				server.requireAppend(strconv.Itoa(i), 500)
 			}
 			// A server that rejects these clients would pass the test without any limit.
-			if heapBytes := server.getHeapBytesAsPeer(); heapBytes < uint64(budget.ClientMemory.Limit)/8 {
+			if heapBytes := server.getHeapBytesAsPeer(); heapBytes < uint64(budget.DefaultClientBytes)/8 {
 				t.Fatalf("the heap has only %d bytes, so the clients are not being served", heapBytes)
 			}
 			// A large append is retried until it can evict a stalled client.

@@ -26,8 +26,6 @@ func (o *serveOptions) planMemory() (plan sizing.Plan, err error) {
 // applyMemoryPlan sets the limits that belong to the process. The caller keeps heapBallast reachable.
 func (o *serveOptions) applyMemoryPlan(config member.Config) (heapBallast []byte) {
 	plan := config.Memory
-	budget.ClientMemory.Limit, budget.KafkaReadAheadMemory.Limit = int(plan.ClientBytes), int(plan.KafkaReadAheadBytes)
-	budget.MaxDecoderCount = plan.DecoderCount
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}

@@ -22,7 +22,7 @@ func BenchmarkDecodeLine(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				if _, err := decodeLine(line); err != nil {
+				if _, err := decodeLine(line, testDecoders); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -28,7 +28,7 @@ func (h *handler) serveLineAppends(response http.ResponseWriter, request *http.R
 	if err := checkContentEncoding(request.Header); err != nil {
 		return err
 	}
-	var lines lineReader
+	lines := lineReader{decoders: h.backend.Resources.LineDecoders}
 	pipeline := newLinePipeline(h.backend, getTimeout(request.Context()))
 	pipelineBytes := 0
 	body := newPacedBody(response, request, func(int) int { return cap(lines.line) + lines.reader.Size() + pipelineBytes })

@@ -195,7 +195,7 @@ func FuzzDecodeLines(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		lines := lineReader{reader: bufio.NewReaderSize(bytes.NewReader(body), 16)}
 		for line := lines.readLine(); line != nil; line = lines.readLine() {
-			request, err := decodeLine(line)
+			request, err := decodeLine(line, testDecoders)
 			if failure, isProblem := errors.AsType[*problem.Error](err); isProblem && json.Valid(appendProblem(nil, 400, failure)) {
 				continue
 			}

@@ -22,8 +22,9 @@ var errLineTooLong = problem.Errorf(problem.TooLarge, "the line exceeds the limi
 
 // lineReader splits a body into JSON Lines.
 type lineReader struct {
-	reader *bufio.Reader
-	line   []byte
+	reader   *bufio.Reader
+	decoders budget.DecoderSlots
+	line     []byte
 	// err is what ended the body: io.EOF, or the reason why it is incomplete.
 	err error
 }
@@ -77,7 +78,7 @@ func (r *lineReader) decodeGroup() (group []decodedLine) {
 	const maxGroupLines = 512
 	for line := r.readLine(); line != nil; line = r.readLine() {
 		var decoded decodedLine
-		if decoded.request, decoded.err = decodeLine(line); decoded.err != nil {
+		if decoded.request, decoded.err = decodeLine(line, r.decoders); decoded.err != nil {
 			decoded.statedIDs = findStatedIDs(line)
 		}
 		if group = append(group, decoded); len(group) == maxGroupLines || !r.hasBufferedLine() {
@@ -93,18 +94,15 @@ func (r *lineReader) hasBufferedLine() bool {
 	return bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"+byteOrderMark), '\n') >= 0
 }
 
-var (
-	appendDecoderPool = sync.Pool{New: func() any { return new(eventjson.AppendDecoder) }}
-	lineDecoderSlots  budget.DecoderSlots
-)
+var appendDecoderPool = sync.Pool{New: func() any { return new(eventjson.AppendDecoder) }}
 
-func decodeLine(line []byte) (event.Append, error) {
+func decodeLine(line []byte, decoders budget.DecoderSlots) (event.Append, error) {
 	if len(line) > maxLineBytes {
 		return event.Append{}, errLineTooLong
 	}
 	if len(line) >= budget.UnreservedBytes {
-		lineDecoderSlots.Acquire()
-		defer lineDecoderSlots.Release()
+		decoders.Acquire()
+		defer decoders.Release()
 	}
 	decoder := appendDecoderPool.Get().(*eventjson.AppendDecoder)
 	defer appendDecoderPool.Put(decoder)

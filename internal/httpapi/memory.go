@@ -17,15 +17,20 @@ var (
 )
 
 // addReadClient takes the context of a connection.
-func addReadClient(connCtx context.Context, support *service.ReadSupport) context.Context {
-	return context.WithValue(connCtx, readClientKey{}, &readbudget.Client{Budget: budget.ClientMemory, Support: support, Evict: func() { closeRequestConn(connCtx) }})
+func addReadClient(connCtx context.Context, backend service.Backend) context.Context {
+	client := &readbudget.Client{Budget: backend.Resources.ClientMemory, Support: backend.ReadSupport, Evict: func() { closeRequestConn(connCtx) }}
+	return context.WithValue(connCtx, readClientKey{}, client)
+}
+
+func getReadClient(requestCtx context.Context) *readbudget.Client {
+	return requestCtx.Value(readClientKey{}).(*readbudget.Client)
 }
 
 func (h *handler) newPageReader(requestCtx context.Context, format readbudget.Format) *readbudget.Reader {
-	return requestCtx.Value(readClientKey{}).(*readbudget.Client).NewReader(h.backend.Reader, format)
+	return getReadClient(requestCtx).NewReader(h.backend.Reader, format)
 }
 
 // newMemoryReservation returns a reservation whose eviction closes the connection of a request.
 func newMemoryReservation(requestCtx context.Context) budget.Reservation {
-	return budget.ClientMemory.NewReservation(func() { closeRequestConn(requestCtx) })
+	return getReadClient(requestCtx).Budget.NewReservation(func() { closeRequestConn(requestCtx) })
 }

@@ -40,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 		IdleTimeout:                  idleTimeout,
 		ConnState:                    connections.recordState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return addReadClient(context.WithValue(ctx, connKey{}, conn), backend.ReadSupport)
+			return addReadClient(context.WithValue(ctx, connKey{}, conn), backend)
 		},
 		ErrorLog: newErrorLog(logger),
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -36,6 +37,7 @@ func startServer(t testing.TB, backend service.Backend) *testServer {
 }
 
 func serveListener(t testing.TB, listener net.Listener, backend service.Backend) *testServer {
+	backend.Resources = budget.NewResources(budget.Limits{})
 	ctx, stop := context.WithCancel(t.Context())
 	server := &testServer{t: t, address: listener.Addr().String(), stop: stop}
 	server.serving.Go(func() {

@@ -146,7 +146,7 @@ func (p *pendingBatch) recordResult(index int, receipt event.Receipt, err error)
 
 func (c *connection) prepareAppends(ctx context.Context, received *request, pending *pendingBatch) (err error) {
 	run := pending.run
-	if pending.appends, err = pending.batch.ConvertToAppends(pending.topic, pending.partition); err != nil {
+	if pending.appends, err = pending.batch.ConvertToAppends(pending.topic, pending.partition, c.Backend.Resources.KafkaDecoders); err != nil {
 		return err
 	}
 	pending.isSplit = run.assignRequestIDs(pending.appends)

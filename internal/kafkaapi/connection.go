@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/service"
 )
 
@@ -59,7 +58,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
-	c.memory.reservation = budget.ClientMemory.NewReservation(c.abort)
+	c.memory.reservation = s.Backend.Resources.ClientMemory.NewReservation(c.abort)
 	c.fetcher.initialize(s, c.abort)
 	defer c.login.close()
 	defer c.memory.reservation.Release()

@@ -45,8 +45,8 @@ type fetcher struct {
 }
 
 func (f *fetcher) initialize(s *server, evict func()) {
-	client := &readbudget.Client{Budget: budget.ClientMemory, Evict: evict, Support: s.Backend.ReadSupport}
-	f.reader, f.metrics, f.memory = s.Backend.Reader, s.metrics, budget.KafkaReadAheadMemory.NewReservation(evict)
+	client := &readbudget.Client{Budget: s.Backend.Resources.ClientMemory, Evict: evict, Support: s.Backend.ReadSupport}
+	f.reader, f.metrics, f.memory = s.Backend.Reader, s.metrics, s.Backend.Resources.KafkaReadAheadMemory.NewReservation(evict)
 	f.streams, f.bytesPerEvent = map[partition]*stream{}, assumedEventBytes
 	// The encoded batches are copied to the response's frame, whose capacity is up to twice its length.
 	f.pages = s.newPageReader(client, func(page service.Page, _ int) int {

@@ -157,7 +157,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 		})
 		config.Registry = metrics.NewRegistry()
 		c := &connection{server: newServer(config), producerRuns: map[partition]*producerRun{}}
-		c.memory.reservation = budget.ClientMemory.NewReservation(nil)
+		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc
 		for sequence, value := range []string{"a", "b", strings.Repeat("x", event.MaxEventBytes)} {
@@ -213,7 +213,7 @@ func FuzzDecodeProduce(f *testing.F) {
 		f.Add(body.AppendTo(nil), body.IsFlexible())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, isFlexible bool) {
-		reference, memory := kmsg.ProduceRequest{Version: 8}, &connectionMemory{reservation: budget.ClientMemory.NewReservation(nil)}
+		reference, memory := kmsg.ProduceRequest{Version: 8}, &connectionMemory{reservation: budget.NewResources(budget.Limits{}).ClientMemory.NewReservation(nil)}
 		defer memory.reservation.Release()
 		if isFlexible {
 			reference.Version++

@@ -3,7 +3,6 @@ package kafkaapi
 import (
 	"context"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/readbudget"
 	"github.com/quorlog/quorlog/internal/service"
@@ -20,7 +19,7 @@ func (s *server) newPageReader(client *readbudget.Client, getBufferBytes func(se
 // startScan charges the pages of a request that does not send them. An eviction cancels scanCtx. The caller must call stop.
 func (s *server) startScan(ctx context.Context) (scanCtx context.Context, read readFunc, stop func()) {
 	scanCtx, cancel := context.WithCancel(ctx)
-	pages := s.newPageReader(&readbudget.Client{Budget: budget.ClientMemory, Evict: cancel, Support: s.Backend.ReadSupport}, func(service.Page, int) int { return 0 })
+	pages := s.newPageReader(&readbudget.Client{Budget: s.Backend.Resources.ClientMemory, Evict: cancel, Support: s.Backend.ReadSupport}, func(service.Page, int) int { return 0 })
 	return scanCtx, pages.Read, func() {
 		pages.Release()
 		cancel()

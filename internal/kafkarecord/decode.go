@@ -53,8 +53,6 @@ const (
 // getChecksumTable is lazy, so that a member without Kafka clients builds no table for them.
 var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) })
 
-var decoderSlots budget.DecoderSlots
-
 // Batch is a producer's batch of which only the header has been read.
 type Batch struct {
 	// Header has no Records, and its Length is not the batch's.
@@ -78,12 +76,12 @@ func ParseHeader(encoded []byte) (Batch, error) {
 // ConvertToAppends returns an append for each record with a RequestIDHeader, and one without a RequestID for
 // each run of other records. The caller names those, and validates all. Equal records give equal payloads, whatever
 // their codec and base timestamp. The result does not alias the batch. Errors are *problem.Error, or wrap a *kerr.Error.
-func (b *Batch) ConvertToAppends(topic string, partition int32) ([]event.Append, error) {
+func (b *Batch) ConvertToAppends(topic string, partition int32, decoders budget.DecoderSlots) ([]event.Append, error) {
 	if err := b.validate(); err != nil {
 		return nil, err
 	}
-	decoderSlots.Acquire()
-	defer decoderSlots.Release()
+	decoders.Acquire()
+	defer decoders.Release()
 	records := b.encoded[HeaderBytes:]
 	if codec := b.Header.Attributes & codecMask; codec != codecNone {
 		current := decompressors.Get().(*decompressor)

@@ -61,7 +61,7 @@ func convertBatch(encoded []byte) (event.Append, error) {
 	if err != nil {
 		return event.Append{}, err
 	}
-	appends, err := batch.ConvertToAppends(event.WholeLogTopic, 0)
+	appends, err := batch.ConvertToAppends(event.WholeLogTopic, 0, testDecoders)
 	if err != nil {
 		return event.Append{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/httpapi"
 	"github.com/quorlog/quorlog/internal/nativeapi"
@@ -56,7 +57,7 @@ func (c *fakeCluster) startServers(t testing.TB) Config {
 			Address: nativeListener.Addr().String(), HTTPURL: "http://" + httpListener.Addr().String(),
 		}}
 		c.members = append(c.members, member.self)
-		backend := service.Backend{Appender: member, Reader: member, Inspector: member}
+		backend := service.Backend{Appender: member, Reader: member, Inspector: member, Resources: budget.NewResources(budget.Limits{})}
 		handlers := transport.Handlers{transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn}
 		identity := &transport.Identity{Name: member.self.Name}
 		if err := identity.AdoptClusterID(event.ClusterID{1}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/cursor"
 	"github.com/quorlog/quorlog/internal/event"
@@ -15,9 +16,10 @@ import (
 )
 
 func (h *Host) newBackend(role Role) service.Backend {
-	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink))
+	resources := budget.NewResources(h.Config.Memory.GetClientLimits())
+	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
-	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer}
+	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}

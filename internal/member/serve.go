@@ -43,7 +43,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	}
 	backend := h.newBackend(role)
 	h.Metrics.RegisterStatus(backend)
-	h.Metrics.InstrumentReads(backend.ReadSupport, budget.ClientMemory)
+	h.Metrics.InstrumentReads(backend.ReadSupport, backend.Resources.ClientMemory)
 	h.Metrics.RegisterConnectionLimit(budget.ClientDescriptors)
 	if h.Config.DataDirectory != "" {
 		h.Metrics.RegisterDisk(h.Config.DataDirectory)

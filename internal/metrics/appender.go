@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/chain"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -21,6 +20,7 @@ type Appender struct {
 	next              chain.Appender
 	results           *prometheus.CounterVec
 	stored, duplicate prometheus.Counter
+	cpuRefusalCount   *atomic.Uint64
 	arrivalCount      atomic.Uint64
 	waits             waitHistogram
 	observations      sync.Pool
@@ -35,8 +35,8 @@ type observation struct {
 	boundFinish service.AppendCallback
 }
 
-// InstrumentAppender returns an appender that measures next.
-func (r Registry) InstrumentAppender(next chain.Appender) *Appender {
+// InstrumentAppender returns an appender that measures next. cpuRefusalCount counts the appends that never reach it.
+func (r Registry) InstrumentAppender(next chain.Appender, cpuRefusalCount *atomic.Uint64) *Appender {
 	results := promauto.With(r.registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "quorlog_appends_total", Help: "Appends that this member answered, by result: stored, duplicate or an error code.",
 	}, []string{"result"})
@@ -46,8 +46,8 @@ func (r Registry) InstrumentAppender(next chain.Appender) *Appender {
 	}
 	promauto.With(r.registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "quorlog_cpu_refusals_total", Help: "Appends that this member refused without decoding them, because its CPU was saturated.",
-	}, func() float64 { return float64(budget.CPURefusalCount.Load()) })
-	a := &Appender{next: next, results: results, stored: results.WithLabelValues("stored"), duplicate: results.WithLabelValues("duplicate")}
+	}, func() float64 { return float64(cpuRefusalCount.Load()) })
+	a := &Appender{next: next, cpuRefusalCount: cpuRefusalCount, results: results, stored: results.WithLabelValues("stored"), duplicate: results.WithLabelValues("duplicate")}
 	r.registry.MustRegister(&a.waits)
 	a.observations.New = func() any {
 		created := &observation{owner: a}
@@ -59,7 +59,7 @@ func (r Registry) InstrumentAppender(next chain.Appender) *Appender {
 
 // CountAppends returns the totals since this member started.
 func (a *Appender) CountAppends() *service.AppendCounts {
-	counts := &service.AppendCounts{AcknowledgedByWait: map[int64]uint64{}, FailedCount: budget.CPURefusalCount.Load()}
+	counts := &service.AppendCounts{AcknowledgedByWait: map[int64]uint64{}, FailedCount: a.cpuRefusalCount.Load()}
 	var answerCount uint64
 	for index := range waitBucketCount {
 		acknowledgedCount, failedCount := a.waits.acknowledged[index].Load(), a.waits.failed[index].Load()

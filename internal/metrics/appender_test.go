@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func expectMetricLines(t *testing.T, registry Registry, expectedLines ...string)
 
 func TestAppendCountsSeparateAcknowledgedFailedAndPendingAppends(t *testing.T) {
 	next := &deferredAppender{}
-	appender := NewRegistry().InstrumentAppender(next)
+	appender := NewRegistry().InstrumentAppender(next, new(atomic.Uint64))
 	for _, err := range []error{nil, problem.Errorf(problem.NoQuorum, "refused"), problem.Errorf(problem.OutcomeUnknown, "timeout")} {
 		appender.Append(event.Append{}, time.Time{}, discardResult)
 		appender.Append(event.Append{}, time.Time{}, discardResult)
@@ -52,7 +53,7 @@ func TestAppendCountsSeparateAcknowledgedFailedAndPendingAppends(t *testing.T) {
 
 func TestReportedWaitsAreWithinATenth(t *testing.T) {
 	for wait := firstBucketBound; wait < 30*time.Minute; wait += wait / 13 {
-		var appender Appender
+		appender := Appender{cpuRefusalCount: new(atomic.Uint64)}
 		appender.waits.recordWait(wait, true)
 		var reported time.Duration
 		for microseconds := range appender.CountAppends().AcknowledgedByWait {
@@ -66,7 +67,7 @@ func TestReportedWaitsAreWithinATenth(t *testing.T) {
 
 func TestExportedWaitBucketsHaveInclusiveBounds(t *testing.T) {
 	registry := NewRegistry()
-	appender := registry.InstrumentAppender(nil)
+	appender := registry.InstrumentAppender(nil, new(atomic.Uint64))
 	for index, wait := range []time.Duration{0, 4 * time.Millisecond, 4*time.Millisecond + 1, 24 * time.Hour} {
 		appender.waits.recordWait(wait, index%2 == 0)
 	}
@@ -77,7 +78,7 @@ func TestExportedWaitBucketsHaveInclusiveBounds(t *testing.T) {
 
 func BenchmarkInstrumentedAppend(b *testing.B) {
 	next := &deferredAppender{}
-	appender := NewRegistry().InstrumentAppender(next)
+	appender := NewRegistry().InstrumentAppender(next, new(atomic.Uint64))
 	b.ReportAllocs()
 	for b.Loop() {
 		appender.Append(event.Append{}, time.Time{}, discardResult)

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/readbudget"
@@ -43,7 +42,7 @@ type queryRunner struct {
 }
 
 func newQueryRunner(parent *connection) *queryRunner {
-	client := &readbudget.Client{Budget: budget.ClientMemory, Support: parent.server.backend.ReadSupport, Evict: parent.conn.Abort}
+	client := &readbudget.Client{Budget: parent.server.backend.Resources.ClientMemory, Support: parent.server.backend.ReadSupport, Evict: parent.conn.Abort}
 	runner := &queryRunner{connection: parent, client: client, pages: client.NewReader(parent.server.backend.Reader, pageFormat)}
 	runner.ctx, runner.cancel = context.WithCancel(parent.conn.Context())
 	runner.reads.SetLimit(1)

@@ -28,7 +28,7 @@ func (c *connection) sendDocument(id native.CorrelationID, value any) {
 		c.conn.Close()
 		return
 	}
-	memory := budget.ClientMemory.NewReservation(c.conn.Abort)
+	memory := c.server.backend.Resources.ClientMemory.NewReservation(c.conn.Abort)
 	defer memory.Release()
 	if !memory.Resize(len(document)) {
 		c.sendError(id, budget.ErrMemoryExhausted, problem.Overloaded)

@@ -65,7 +65,7 @@ func (c *connection) refuseIfStale(frame transport.Frame) (isRefused bool) {
 	if delay <= header.Timeout && c.server.lateAppends.admitAppend(now) {
 		return false
 	}
-	budget.CPURefusalCount.Add(1)
+	c.server.backend.Resources.CPURefusalCount.Add(1)
 	encoder := wire.Encoder{Buffer: c.idBuffer[:0]}
 	if encoder.PutUvarint(uint64(header.ID)); c.conn.Queue(native.KindProblem, encoder.Buffer, encodedStaleRefusal) != nil {
 		c.conn.Close()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/auth"
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 )
 
@@ -26,6 +27,7 @@ type Backend struct {
 	Recoverer
 	LeadershipTransferrer
 	HistoryGuard HistoryGuard
+	Resources    *budget.Resources
 	// ReadSupport may be nil.
 	ReadSupport *ReadSupport
 	// GetGatewayHealth is nil except on a gateway.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/budget"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 	"github.com/quorlog/quorlog/internal/service"
@@ -47,7 +48,7 @@ func (l *Log) NewBackend() service.Backend {
 		Members: []service.Member{},
 	}
 	topics := topic.NewRegistry(l.topics, l, GetMaxFeatureLevel)
-	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member}
+	return service.Backend{Appender: l, Reader: l, RequestFinder: l, TopicRegistry: topics, Inspector: member, Recoverer: member, Resources: budget.NewResources(budget.Limits{})}
 }
 
 // GetMaxFeatureLevel returns the level of a cluster without old members.

@@ -132,3 +132,8 @@ func ComputePlan(inputs Inputs) Plan {
 	}
 	return plan
 }
+
+// GetClientLimits returns the part of the plan that the APIs enforce.
+func (p Plan) GetClientLimits() budget.Limits {
+	return budget.Limits{ClientBytes: int(p.ClientBytes), KafkaReadAheadBytes: int(p.KafkaReadAheadBytes), DecoderCount: p.DecoderCount}
+}
