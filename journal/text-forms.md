@@ -20,6 +20,7 @@ then need another name, which is why `_base64` exists.
 So is any value that a strict parser refuses. Otherwise one producer's `[[[[...` would stop every consumer of its page for ever.
 
 `POST /v1/events` takes the key and headers as query parameters and not as HTTP headers: those lose the case of names and cannot hold all bytes, and v0.1.0 would ignore them silently.
+The path that bypasses `net/http` uses the same query parser. Three parameters add about 2.5 µs and 9 allocations to its 19 µs, and a request without any costs what it did.
 
 ## Speed
 

@@ -71,6 +71,13 @@ With --request-id-field or --input-format jsonl, each line has its own request I
 	flags.BoolVar(&options.isDataNull, "null-data", false, "append one event with null data, which Kafka consumers see as a tombstone")
 	flags.StringVar(&options.producerTime, "producer-time", "", "`TIME` that every event states as its own, in RFC 3339")
 	flags.BoolVar(&options.isJSON, "json", false, "print the result as JSON")
+	// --format is only an alias, so that QUORLOG_FORMAT, set for read, does not change what is stored.
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "format" {
+			return "input-format"
+		}
+		return pflag.NormalizedName(name)
+	})
 	markAlternatives(command, "request-id", "request-id-field")
 	markAlternatives(command, "key", "key-field")
 	return command
@@ -108,8 +115,14 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 	if hasRequestID && len(arguments) == 0 {
 		current.storedCount, err = countStoredEvents(command.Context(), cluster, o.requestID)
 	}
+	kafkaBatches := &kafkaBatchFinder{
+		findRequest: func(requestID string) (client.Receipt, error) {
+			return cluster.FindRequest(command.Context(), requestID)
+		},
+		countDuplicate: current.addReceipt,
+	}
 	if err == nil {
-		summary, err = current.run(command.Context(), func(send sendFunc) error { return o.sendInput(input, isWhole, template, send) })
+		summary, err = current.run(command.Context(), func(send sendFunc) error { return o.sendInput(input, isWhole, template, kafkaBatches, send) })
 	}
 	return o.reportResult(command.OutOrStdout(), &summary, err)
 }
@@ -132,7 +145,7 @@ func (o *appendOptions) checkFlags(flags *pflag.FlagSet, isWhole, hasInputIDs bo
 }
 
 // sendInput converts input to appends.
-func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client.Event, send sendFunc) error {
+func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client.Event, kafkaBatches *kafkaBatchFinder, send sendFunc) error {
 	sendWithPrefix := func(lineNumber int, requestID string, events ...client.Event) error {
 		return send(lineNumber, o.requestIDPrefix+requestID, events...)
 	}
@@ -144,6 +157,9 @@ func (o *appendOptions) sendInput(input io.Reader, isWhole bool, template client
 		return readLines(input, sender.sendData)
 	case o.inputFormat.value == formatJSONLines:
 		importer := recordImporter{topic: o.topic, keepsRequestIDs: o.requestID == "", send: sendWithPrefix}
+		if o.requestIDPrefix == "" {
+			importer.kafkaBatches = kafkaBatches
+		}
 		return importer.importRecords(input)
 	}
 	return readCheckedLines(input, sender.sendData)

@@ -20,7 +20,9 @@ type recordImporter struct {
 	// keepsRequestIDs is false if each event is an append with a derived request ID.
 	keepsRequestIDs bool
 	send            sendFunc
-	decoder         eventjson.RecordDecoder
+	// kafkaBatches is nil if the events are stored again in any case.
+	kafkaBatches *kafkaBatchFinder
+	decoder      eventjson.RecordDecoder
 
 	// These fields describe the append that the next line may extend.
 	requestID             string
@@ -50,6 +52,11 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 	}
 	// Clients cannot use a Kafka batch's ID, and such a batch may exceed the limits of an append.
 	if suffix, isReserved := strings.CutPrefix(record.RequestID, event.KafkaIDPrefix); isReserved {
+		if i.kafkaBatches != nil {
+			if isStored, err := i.kafkaBatches.skipIfStored(&record); isStored || err != nil {
+				return addLineNumber(lineNumber, err)
+			}
+		}
 		record.RequestID = fmt.Sprintf("kafka/%s@%d", suffix, record.Offset)
 	}
 	if err := event.ValidateRequestID("request_id", record.RequestID); err != nil {

@@ -40,3 +40,31 @@ func TestImportRebuildsAppends(t *testing.T) {
 		}
 	}
 }
+
+func TestImportSkipsTheKafkaBatchesOfARestoredPrefix(t *testing.T) {
+	var input strings.Builder
+	for offset, batch := range "aabbc" {
+		fmt.Fprintf(&input, `{"offset":%d,"request_id":"~kafka/%c","data_text":""}`+"\n", offset, batch)
+	}
+	var steps []string
+	importer := recordImporter{
+		keepsRequestIDs: true,
+		send: func(_ int, requestID string, _ ...client.Event) error {
+			steps = append(steps, "send "+requestID)
+			return nil
+		},
+		kafkaBatches: &kafkaBatchFinder{
+			findRequest: func(requestID string) (client.Receipt, error) {
+				if steps = append(steps, "find "+requestID); requestID != "~kafka/a" {
+					return client.Receipt{}, client.ErrNotFound
+				}
+				return client.Receipt{Count: 2}, nil
+			},
+			countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
+		},
+	}
+	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "send kafka/c@4"}
+	if err := importer.importRecords(strings.NewReader(input.String())); err != nil || !slices.Equal(steps, expected) {
+		t.Fatalf("got %q and error %v, expected %q", steps, err, expected)
+	}
+}

@@ -153,6 +153,13 @@ func (u *upload) sendAppend(ctx context.Context, lineNumber int, requestID strin
 	}, events...)
 }
 
+// addReceipt counts events that are stored and were not sent.
+func (u *upload) addReceipt(receipt client.Receipt) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.summary.addReceipt(receipt)
+}
+
 func (u *upload) repeatLastAppend(events []client.Event) error {
 	if !bytes.Equal(event.AppendPayload(nil, events), u.lastPayload) {
 		return fmt.Errorf("%w: the preceding line has the same request ID %q and other content", client.ErrRequestIDConflict, u.last.requestID)

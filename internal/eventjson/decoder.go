@@ -59,7 +59,7 @@ type eventArray struct {
 }
 
 func (a *eventArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	return decodeArray(decoder, func() error {
+	return decodeArray(decoder, `{"data_text": TEXT}`, func() error {
 		if a.eventCount == event.MaxAppendEvents {
 			return errTooManyEvents
 		}

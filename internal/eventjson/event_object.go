@@ -1,6 +1,8 @@
 package eventjson
 
 import (
+	"fmt"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -88,7 +90,7 @@ func (a *headerArray) reset() {
 
 func (a *headerArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	current := &a.current
-	return decodeArray(decoder, func() error {
+	return decodeArray(decoder, `{"name": NAME, "value_text": TEXT}`, func() error {
 		if len(a.headers) == event.MaxEventHeaders {
 			return errTooManyHeaders
 		}
@@ -113,11 +115,14 @@ func (a *headerArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 }
 
 // decodeArray calls decodeElement for each element of an array. It takes null as an empty array.
-func decodeArray(decoder *jsontext.Decoder, decodeElement func() error) error {
-	if decoder.PeekKind() != '[' {
-		return json.UnmarshalDecode(decoder, new([]struct{}))
+func decodeArray(decoder *jsontext.Decoder, elementSyntax string, decodeElement func() error) error {
+	token, err := decoder.ReadToken()
+	if err != nil || token.Kind() == 'n' {
+		return err
 	}
-	_, err := decoder.ReadToken()
+	if token.Kind() != '[' {
+		return fmt.Errorf("the value is not an array such as [%s]", elementSyntax)
+	}
 	for err == nil && decoder.PeekKind() != ']' {
 		err = decodeElement()
 	}

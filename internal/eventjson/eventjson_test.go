@@ -90,6 +90,7 @@ func TestInvalidEventNamesItsRemedy(t *testing.T) {
 		`{"data_text":"a","key":"DE123456"}`:                                "add the suffix _text",
 		`{"data":"scan","key_text":"a"}`:                                    "add the suffix _text",
 		`{"data_json":1,"headers":[{"name":"a","value":"scan"}]}`:           "add the suffix _text",
+		`{"data_text":"a","headers":{"a":"b"}}`:                             `not an array such as [{"name"`,
 		`{"data":"hello"}`:                                                  "send text as data_text",
 		`{"data":"eA\n=="}`:                                                 "not standard base64",
 		`{"data":{"a":1}}`:                                                  "data_json",

@@ -140,8 +140,15 @@ func FuzzParseIdempotencyKey(f *testing.F) {
 }
 
 func BenchmarkPostEvent(b *testing.B) {
+	b.Run("data", func(b *testing.B) { measurePostEvent(b, eventHeader) })
+	b.Run("topic-key-header", func(b *testing.B) {
+		measurePostEvent(b, strings.Replace(eventHeader, simpleRequestEnd, "?topic=parcel-scans&key=DE123456&header=status=loaded"+simpleRequestEnd, 1))
+	})
+}
+
+func measurePostEvent(b *testing.B, header string) {
 	conn := startServer(b, servicetest.NewLog().NewBackend()).sendRaw("")
-	request, response := []byte(eventHeader+"Content-Length: 522\r\n\r\n"+strings.Repeat("x", 522)), make([]byte, 1024)
+	request, response := []byte(header+"Content-Length: 522\r\n\r\n"+strings.Repeat("x", 522)), make([]byte, 1024)
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := conn.Write(request); err != nil {
