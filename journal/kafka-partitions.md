@@ -20,7 +20,8 @@ Clients already accept gaps, so a partition has the log's offsets. The hard part
 The remaining cost is an idle partition, whose committed offset stays behind with most clients. `cursors prune` would have deleted such a cursor of a running
 group, and the example alert would have fired for it. Both now judge a group by its highest cursor.
 
-kafkajs ignores empty batches and repeats its offset. Each connection therefore remembers how far it has scanned each partition.
+kafkajs ignores empty batches and repeats its offset. kafka-python 2.0.2 crashes on one, so old Fetch versions get none.
+Each connection therefore remembers how far it has scanned each partition.
 
 ## Fetching
 
@@ -36,6 +37,8 @@ franz-go needs the epoch to detect a restore, and is recognized by its name in A
 
 - Wrong guess: listing all APIs in the answer to a too new ApiVersions is harmless. franz-go then never asks again, and never sends its name.
 - Wrong guess: Fetch 12 is enough. @platformatic/kafka 2.20 sends topic IDs as names in it once Metadata has IDs, so Fetch 13 is served.
+
+Besides the clients in CI, librdkafka 2.6 and 2.14 and @platformatic/kafka passed the same tests once.
 
 With a paused coordinator, a franz-go group on a partitioned topic resumed after up to 34 s, and one on `events` after 5 to 10 s. In the two runs that were traced, each consumer
 waited about 26 s before it tried to join again, most likely retrying a commit. On one partition, the standby has no commit in flight.

@@ -43,7 +43,7 @@ func FuzzServeConnection(f *testing.F) {
 		seeds = append(seeds, key.Request())
 	}
 	for _, seed := range seeds {
-		f.Add(encodeRequest("client", seed)[lengthBytes:])
+		f.Add(new(testConn).encodeRequest(seed)[lengthBytes:])
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		config := newConfig(servicetest.FillLog(t, 2, 2, 1))

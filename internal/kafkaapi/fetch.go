@@ -16,6 +16,8 @@ import (
 const (
 	// minRedirectVersion is the first Fetch with a preferred read replica.
 	minRedirectVersion = 11
+	// minEmptyBatchVersion excludes old clients such as kafka-python 2.0.2, which crashes on a batch without records.
+	minEmptyBatchVersion = 10
 	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
 	minTopicIDVersion = 13
 	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
@@ -98,7 +100,7 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 		}
 		if len(current.batches) == 0 {
 			// An empty batch moves the consumer past a long gap, which no member then scans again.
-			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset {
+			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset && received.version >= minEmptyBatchVersion {
 				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch)
 			}
 		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {

@@ -73,11 +73,12 @@ func startServer(t testing.TB, listener net.Listener, config Config) {
 	t.Cleanup(serving.Wait)
 }
 
-// testConn sends each request in its highest advertised version.
+// testConn sends each request in its highest advertised version, unless version is set.
 type testConn struct {
 	net.Conn
 	t        testing.TB
 	clientID string
+	version  int16
 }
 
 func dialServer(t testing.TB, address string) *testConn {
@@ -95,20 +96,20 @@ func dialNewServer(t testing.TB, config Config) *testConn {
 	return dialServer(t, listener.Addr().String())
 }
 
-func getMaxVersion(key kmsg.Key) int16 {
+func (c *testConn) getVersion(key kmsg.Key) int16 {
 	if key == kmsg.ApiVersions {
 		return maxAPIVersionsVersion
 	}
-	return apis[key].maxVersion
+	return cmp.Or(c.version, apis[key].maxVersion)
 }
 
-func encodeRequest(clientID string, body kmsg.Request) []byte {
-	body.SetVersion(getMaxVersion(kmsg.Key(body.Key())))
-	return kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, body, 1)
+func (c *testConn) encodeRequest(body kmsg.Request) []byte {
+	body.SetVersion(c.getVersion(kmsg.Key(body.Key())))
+	return kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.clientID)).AppendRequest(nil, body, 1)
 }
 
 func (c *testConn) sendRequest(body kmsg.Request) {
-	_, err := c.Write(encodeRequest(c.clientID, body))
+	_, err := c.Write(c.encodeRequest(body))
 	requireNoError(c.t, err)
 }
 
@@ -119,7 +120,7 @@ func (c *testConn) readResponse(key kmsg.Key) kmsg.Response {
 	body, response := make([]byte, header.Length-4), key.Response()
 	_, err := io.ReadFull(c, body)
 	requireNoError(c.t, err)
-	if response.SetVersion(getMaxVersion(key)); response.IsFlexible() && key != kmsg.ApiVersions {
+	if response.SetVersion(c.getVersion(key)); response.IsFlexible() && key != kmsg.ApiVersions {
 		body = body[1:]
 	}
 	requireNoError(c.t, response.ReadFrom(body))

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/kafkarecord"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/servicetest"
 )
@@ -130,6 +131,20 @@ func TestConsumerOfAnIdlePartitionReachesItsEndOffset(t *testing.T) {
 	commitEvents(t, log, "scans", 1, 1, 1)
 	commitEvents(t, log, "payments", 0, endWindowEvents, 0)
 	requireEndOffsets(endWindowEvents, endWindowEvents+6, endWindowEvents)
+}
+
+func TestOldClientGetsNoEmptyBatch(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	commitEvents(t, log, "payments", 0, 2*endWindowEvents, 0)
+	for version, expectedBytes := range map[int16]int{4: 0, minEmptyBatchVersion: kafkarecord.HeaderBytes} {
+		requested := []kmsg.FetchRequestTopicPartition{{FetchOffset: endWindowEvents - 1, PartitionMaxBytes: 1 << 20}}
+		conn.version = version
+		response := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: "scans", Partitions: requested}}})
+		if result := response.(*kmsg.FetchResponse).Topics[0].Partitions[0]; result.ErrorCode != 0 || len(result.RecordBatches) != expectedBytes {
+			t.Errorf("version %d got %+v, expected %d bytes", version, result, expectedBytes)
+		}
+	}
 }
 
 // kafkajs ignores an empty batch, and so repeats its offset.
