@@ -29,7 +29,8 @@ type Call struct {
 	Kind    transport.Kind
 	Parts   [][]byte
 	Members []service.Endpoint
-	// After HedgeDelay without a reply, the next member is asked too. Timeout bounds the whole call.
+	// After HedgeDelay without a reply, the next member is asked too. The delay doubles with each open
+	// request, because a cause that all members share gets worse with each. Timeout bounds the whole call.
 	HedgeDelay, Timeout time.Duration
 }
 
@@ -83,7 +84,7 @@ func (c *Caller) CallInTurn(ctx context.Context, call Call, accept func(service.
 		var hedge <-chan time.Time
 		if len(remaining) > 0 {
 			member := remaining[0]
-			remaining, openCount, hedge = remaining[1:], openCount+1, time.After(call.HedgeDelay)
+			remaining, openCount, hedge = remaining[1:], openCount+1, time.After(call.HedgeDelay<<openCount)
 			attempts.Go(func() { results <- c.callMember(ctx, member, call) })
 		}
 		select {

@@ -177,10 +177,10 @@ func (c *testCluster) startMember(role service.Role, name string, newHandler fun
 	return m
 }
 
-func (c *testCluster) startVoter(name string, archive Archive) *testMember {
+func (c *testCluster) startVoter(name string, archive Archive) {
 	server := NewArchiveServer(archive)
 	server.layout = getTestLayout()
-	return c.startMember(service.RoleVoter, name, func(*testMember) transport.Handler { return server.ServeConn })
+	c.startMember(service.RoleVoter, name, func(*testMember) transport.Handler { return server.ServeConn })
 }
 
 func (c *testCluster) startGateway() *Client {
