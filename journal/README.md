@@ -61,6 +61,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [reader-convergence](reader-convergence.md): How a lagging reader reaches the tail at peak load
 - [read-throughput](read-throughput.md): The speed of replays
 - [read-filters](read-filters.md): Filtered pages and `tail --cursor`
+- [key-index](key-index.md): An index of keys that followers share, also through the archive
 - [cursor-delivery](cursor-delivery.md): When `tail --cursor` may count an event as delivered
 - [cursor-quotas](cursor-quotas.md): Abandoned cursors and random group IDs
 - [reads-by-time](reads-by-time.md): A future `since`, and Kafka's search by time
