@@ -9,7 +9,11 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-var errCongested = &problem.Error{Code: problem.Overloaded, Detail: "the leader, or this member's connection to it, is overloaded; retry later or through another member"}
+var (
+	errCongested           = &problem.Error{Code: problem.Overloaded, Detail: "the leader, or this member's connection to it, is overloaded; retry later or through another member"}
+	errQueuedUntilDeadline = &problem.Error{Code: problem.Overloaded,
+		Detail: "the append was queued until its deadline behind earlier appends that the leader has not answered; retry later, and check that each request ID in `after` is sent"}
+)
 
 func (o *Operation) getSender() admission.SenderID {
 	return admission.SenderID(cmp.Or(uint64(o.Append.ConnectionID), o.Link.ChainID))
@@ -64,9 +68,13 @@ func (f *Forwarder[Token]) refuseQueuedAppend(a *attempt[Token]) {
 
 // expireAttempt ends an attempt at its deadline.
 func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
-	if a.entry.IsQueued() && !f.pending.queue.IsStalled(now) {
+	switch isUnsentAppend := a.operation.Kind == KindAppend && a.copyCount == 0; {
+	case a.entry.IsQueued() && !f.pending.queue.IsStalled(now):
 		f.refuseQueuedAppend(a)
-	} else {
+	case isUnsentAppend && f.isLeaderServing(now):
+		// A healthy leader also sends no reply while all appends in flight wait for their predecessors.
+		f.abandonAttempt(a, errQueuedUntilDeadline)
+	default:
 		f.abandonAttempt(a, errNoLeaderByDeadline)
 	}
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -90,5 +91,37 @@ func TestOnlyAStoredAppendOvertakesEarlierOnes(t *testing.T) {
 		if h.collectEffects(); (len(h.sends) > 0) != (name == "stored") {
 			t.Errorf("%d appends were sent after a %s one", len(h.sends), name)
 		}
+	}
+}
+
+// The leader holds every append in flight, as it does while their predecessor is missing.
+func TestQueuedAppendExpiresAsNoQuorumOnlyWithoutAServingLeader(t *testing.T) {
+	stalledView := makeView(1, "a")
+	stalledView.IsCommitStalled = true
+	for name, test := range map[string]struct {
+		injectFault func(*harness)
+		expected    problem.Code
+	}{
+		"healthy": {func(*harness) {}, problem.Overloaded},
+		"paused":  {func(h *harness) { delete(h.pingAnswers, "a") }, problem.NoQuorum},
+		"stalled": {func(h *harness) { h.announceView("a", stalledView) }, problem.NoQuorum},
+		"disconnected": {func(h *harness) {
+			for _, voter := range voterNames {
+				h.Disconnect(h.now, voter)
+			}
+		}, problem.NoQuorum},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConnectedHarness(t)
+			for index := range 20 {
+				operation := makeAppend(strconv.Itoa(index))
+				operation.Append.ConnectionID, operation.Append.Payload = 1, make([]byte, 1<<20)
+				h.Submit(h.now, operation, h.now.Add(time.Second), operation.Append.RequestID)
+			}
+			test.injectFault(h)
+			h.advanceTime(time.Second)
+			h.requireResult("0", problem.OutcomeUnknown)
+			h.requireResult("19", test.expected)
+		})
 	}
 }

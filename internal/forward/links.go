@@ -119,6 +119,13 @@ func (f *Forwarder[Token]) isCommitStalled() bool {
 	return l != nil && l.view.IsCommitStalled
 }
 
+// isLeaderServing reports whether the route's voter answers pings and announces no stall. It is
+// valid only while attempts are in flight, because an idle route is pinged less often.
+func (f *Forwarder[Token]) isLeaderServing(now clock.Instant) bool {
+	l := f.router.findLink(f.route.voter)
+	return l != nil && !l.view.IsCommitStalled && now.Sub(l.lastMessageAt) < 2*f.getBusyPingDelay()
+}
+
 // isUrgent reports whether this member is one of the few that carry a busy leader's load. A new
 // leader needs tens of milliseconds to announce itself to all the others, so such a member pings
 // the voters after each of the leader's announcements.
