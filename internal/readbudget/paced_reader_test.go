@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -52,24 +53,14 @@ func newTestPacedReader(t *testing.T, commitDuration time.Duration) *PacedReader
 	return NewPacedReader(&distantLog{servicetest.FillLog(t, pacedEventCount/10, 10, pacedEventBytes)}, scheduler)
 }
 
-// computeIdleDelay returns the wait that passCount passes over the events cause at the rate of an idle log.
-func computeIdleDelay(t *testing.T, log PacedLog, passCount int) time.Duration {
-	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 100})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var scheduler background.Scheduler
-	step := background.Step{Class: background.ClassScan, ByteCount: passCount * pacedEventCount / 100 * page.CountUncompressedBytes()}
-	scheduler.ReserveTurn(step)
-	return scheduler.ReserveTurn(step).GetDelay()
-}
-
 func TestReplaysWaitForTheirTurn(t *testing.T) {
-	const tailCount = 4
+	// maxIdleDuration is virtual time. All passes need about half of it at the idle rate of one thread.
+	const tailCount, maxIdleDuration = 4, 50 * time.Millisecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The rate is proportional to the thread count.
 	for _, commitDuration := range []time.Duration{0, 45 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			reader, startTime := newTestPacedReader(t, commitDuration), time.Now()
-			maxDuration := max(commitDuration*4/3, computeIdleDelay(t, reader.log, tailCount+1))
+			maxDuration := max(commitDuration*4/3, maxIdleDuration)
 			checkDuration := func() {
 				if elapsed := time.Since(startTime); elapsed < commitDuration || elapsed > maxDuration {
 					t.Errorf("a pass took %s, expected %s to %s", elapsed, commitDuration, maxDuration)
