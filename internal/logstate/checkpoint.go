@@ -28,15 +28,15 @@ func writeSnapshot(fileSystem vfs.FS, dataDirectory string, clusterID event.Clus
 
 // ListCheckpointEntries is Machine.List on the checkpoint of a stopped voter. A damaged one has no entries.
 func ListCheckpointEntries(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, prefix string) []service.StateEntry {
-	machine, err := readCheckpoint(fileSystem, dataDirectory, clusterID)
+	machine, err := ReadCheckpoint(fileSystem, dataDirectory, clusterID)
 	if err != nil {
 		return nil
 	}
 	return machine.List(prefix)
 }
 
-// readCheckpoint returns the state of the empty log if there is no checkpoint.
-func readCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
+// ReadCheckpoint returns the state of the empty log if there is no checkpoint.
+func ReadCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID) (*Machine, error) {
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, CheckpointFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return NewMachine(event.Tip{}), nil
@@ -56,7 +56,7 @@ func readCheckpoint(fileSystem vfs.FS, dataDirectory string, clusterID event.Clu
 // CheckFormat returns wire.ErrUnsupportedFormat for a checkpoint of another version, which
 // OpenReplica would discard. It ignores damage.
 func CheckFormat(fileSystem vfs.FS, dataDirectory string) error {
-	if _, err := readCheckpoint(fileSystem, dataDirectory, event.ClusterID{}); errors.Is(err, wire.ErrUnsupportedFormat) {
+	if _, err := ReadCheckpoint(fileSystem, dataDirectory, event.ClusterID{}); errors.Is(err, wire.ErrUnsupportedFormat) {
 		return fmt.Errorf("read %s: %w", filepath.Join(dataDirectory, CheckpointFileName), err)
 	}
 	return nil
@@ -64,7 +64,7 @@ func CheckFormat(fileSystem vfs.FS, dataDirectory string) error {
 
 // Verify calls addDamage if a voter of clusterID would discard the checkpoint in dataDirectory.
 func Verify(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, addDamage func(path, detail string)) {
-	if _, err := readCheckpoint(fileSystem, dataDirectory, clusterID); err != nil {
+	if _, err := ReadCheckpoint(fileSystem, dataDirectory, clusterID); err != nil {
 		addDamage(filepath.Join(dataDirectory, CheckpointFileName), fmt.Sprintf("%v; the voter rebuilds this file", err))
 	}
 }

@@ -64,7 +64,7 @@ type Replica struct {
 func OpenReplica(config Config) *Replica {
 	r := &Replica{config: config, cancelRead: func() {}}
 	var err error
-	if r.machine, err = readCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
+	if r.machine, err = ReadCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
 		r.discardStateLocked(err)
 	}
 	return r
@@ -215,7 +215,7 @@ func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
 
 // ReadCheckpoint returns the state from which a restart would replay the log.
 func (r *Replica) ReadCheckpoint() (*Machine, error) {
-	return readCheckpoint(r.config.FS, r.config.DataDirectory, r.config.GetClusterID())
+	return ReadCheckpoint(r.config.FS, r.config.DataDirectory, r.config.GetClusterID())
 }
 
 // RequestCheckpoint makes a checkpoint due, and does not wait for it.

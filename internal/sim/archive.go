@@ -124,7 +124,7 @@ func (v *voter) runArchiveWork(isCatchingUp bool) {
 	if isCatchingUp {
 		v.fetchCheckpoint()
 	}
-	if !v.disk.isStalled && logstate.WriteCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID(), logstate.NewMachine(v.summary.Commit)) == nil {
+	if !v.disk.isStalled && logstate.WriteCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID(), v.state.machine) == nil {
 		v.removeArchivedPrefix()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
 	"github.com/quorlog/quorlog/internal/raft"
+	"github.com/quorlog/quorlog/internal/service"
 )
 
 // violation is the panic value of a failed check. A safety check's text starts with the promise, P1 to P5.
@@ -26,6 +27,8 @@ type checker struct {
 	stored  map[string]event.DirectoryEntry
 	appends map[appendKey]*appendRecord
 	state   stateHistory
+	// topics are those of the events in log, sorted by name.
+	topics []service.Topic
 }
 
 // voteKey names one vote. A later incarnation may vote again, because it cancels the earlier vote.
@@ -95,6 +98,7 @@ func (k *checker) observeCommit(v *voter, batches []event.Batch) {
 			}
 			k.log, k.commitTerm = append(k.log, batch), v.summary.Term
 			k.recordAppends(batch)
+			k.recordEvents(batch)
 			k.recordStateWrites(batch)
 			k.checkDurability()
 		}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/forward"
 	"github.com/quorlog/quorlog/internal/problem"
@@ -12,19 +15,21 @@ type appendKey struct {
 }
 
 type appendRecord struct {
-	after string
-	// unrefusedCount is the number of attempts that may have stored the append.
-	unrefusedCount int
+	after   string
+	payload []byte
+	// unrefusedWriters has the writer of each attempt that may have stored the append.
+	unrefusedWriters []string
+	storedWriter     string
 }
 
 // observeAttempt returns the function that checks the attempt's outcome.
 func (k *checker) observeAttempt(request event.Append) outcomeCallback {
 	key := appendKey{requestID: request.RequestID, contentHash: request.HashContent()}
 	if k.appends[key] == nil {
-		k.appends[key] = &appendRecord{after: request.After}
+		k.appends[key] = &appendRecord{after: request.After, payload: request.Payload}
 	}
 	record := k.appends[key]
-	record.unrefusedCount++
+	record.unrefusedWriters = append(record.unrefusedWriters, request.Writer)
 	return func(outcome forward.Outcome) {
 		entry, exists := k.stored[request.RequestID]
 		isStored := exists && entry.ContentHash == key.contentHash
@@ -36,8 +41,10 @@ func (k *checker) observeAttempt(request event.Append) outcomeCallback {
 		case outcome.Problem.Code == problem.RequestIDConflict && (!exists || isStored):
 			k.failf("P3: %s got a conflict, and no different append has committed under that ID", request.RequestID)
 		case outcome.Problem.Code != problem.OutcomeUnknown:
-			if record.unrefusedCount--; record.unrefusedCount == 0 && isStored {
-				k.failf("P3: %s is stored, and every attempt was refused", request.RequestID)
+			index := slices.Index(record.unrefusedWriters, request.Writer)
+			record.unrefusedWriters = slices.Delete(record.unrefusedWriters, index, index+1)
+			if isStored && !slices.Contains(record.unrefusedWriters, record.storedWriter) {
+				k.failf("P3: %s is stored with writer %q, and every attempt of that writer was refused", request.RequestID, record.storedWriter)
 			}
 		}
 	}
@@ -50,7 +57,7 @@ func (k *checker) recordAppends(batch event.Batch) {
 			k.failf("P3: %s is stored at offsets %d and %d", requestID, original.Offset, entry.Offset)
 		}
 		record := k.appends[appendKey{requestID: requestID, contentHash: entry.ContentHash}]
-		if record == nil || record.unrefusedCount == 0 {
+		if record == nil || len(record.unrefusedWriters) == 0 {
 			k.failf("P3: %s committed after every attempt was refused", requestID)
 			return
 		}
@@ -58,5 +65,27 @@ func (k *checker) recordAppends(batch event.Batch) {
 			k.failf("%s committed before its predecessor %s", requestID, record.after)
 		}
 		k.stored[requestID] = entry
+	}
+}
+
+// recordEvents compares the decoded events of batch with those that were sent. It must follow recordAppends.
+func (k *checker) recordEvents(batch event.Batch) {
+	decoded, err := batch.AppendRecords(nil, batch.FirstOffset(), batch.EndOffset())
+	k.requireSuccess(err)
+	for entry := range batch.Directory() {
+		sent := k.appends[appendKey{requestID: string(entry.RequestID), contentHash: entry.ContentHash}]
+		records := decoded[entry.Offset-batch.FirstOffset():][:entry.EventCount]
+		sent.storedWriter = records[0].Writer
+		var events []event.Event
+		for _, record := range records {
+			if record.Writer != sent.storedWriter || !slices.Contains(sent.unrefusedWriters, record.Writer) {
+				k.failf("P1: offset %d has writer %q, expected the same one of %q for all events of %s", record.Offset, record.Writer, sent.unrefusedWriters, record.RequestID)
+			}
+			events = append(events, record.Event)
+			k.recordTopic(record.Topic, batch)
+		}
+		if !bytes.Equal(event.AppendPayload(nil, events), sent.payload) {
+			k.failf("P1: the events of %s at offset %d differ from those that were sent", entry.RequestID, entry.Offset)
+		}
 	}
 }

@@ -41,7 +41,7 @@ func (k *checker) observeStateWrite(record event.ControlRecord) outcomeCallback 
 // recordStateWrites checks the values that batch stores, independently of the state machine's results.
 func (k *checker) recordStateWrites(batch event.Batch) {
 	k.requireSuccess(k.state.machine.Apply(batch))
-	for _, entry := range k.state.machine.List("") {
+	for _, entry := range k.state.machine.List(logstate.CursorPrefix) {
 		if entry.Version != batch.Index() {
 			continue
 		}

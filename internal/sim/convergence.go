@@ -52,7 +52,7 @@ func (c *cluster) hasConverged() bool {
 	commit := c.checker.getCommit()
 	return !slices.ContainsFunc(c.followers, func(f *follower) bool { return f.view.Tip() != commit }) &&
 		!slices.ContainsFunc(c.voters, func(v *voter) bool {
-			return v.isRunning && (!v.isVerified() || v.hasLostDisk() || v.summary.StoredIndex != commit.Index || v.intake.index.Tip() != commit)
+			return v.isRunning && (!v.isVerified() || v.hasLostDisk() || v.summary.StoredIndex != commit.Index || v.intake.index.Tip() != commit || v.state.machine.Tip() != commit)
 		})
 }
 
@@ -60,8 +60,8 @@ func (c *cluster) describeMembers() string {
 	var description strings.Builder
 	for _, v := range c.machines {
 		waitReason, missing := v.replica.FindWaitReason()
-		fmt.Fprintf(&description, "%s: running %t, %+v, wait reason %d %v, indexed %d, damage %v\n",
-			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.Tip().Index, v.disk.store.ListDamage())
+		fmt.Fprintf(&description, "%s: running %t, %+v, wait reason %d %v, indexed %d, applied %d, damage %v\n",
+			v.name, v.isRunning, v.summary, waitReason, missing, v.intake.index.Tip().Index, v.state.machine.Tip().Index, v.disk.store.ListDamage())
 	}
 	for _, f := range c.followers {
 		fmt.Fprintf(&description, "%s: index %d\n", f.name, f.view.Tip().Index)

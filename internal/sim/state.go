@@ -24,21 +24,30 @@ type pendingStateWrite struct {
 	reply  func(forward.Outcome)
 }
 
-// openState continues from a snapshot of the previous process's state, or replays the log.
+// openState continues from the disk's checkpoint or a snapshot of the previous process's state, or replays the log.
 func (v *voter) openState() {
 	machine := logstate.NewMachine(event.Tip{})
-	if v.state.machine != nil && v.processID%2 == 0 {
+	if v.cluster.archive.isEnabled && !v.disk.isDiverged {
+		if stored, err := logstate.ReadCheckpoint(v.disk.data, dataDirectory, v.replica.GetClusterID()); err == nil {
+			machine = stored
+		}
+	} else if v.state.machine != nil && v.processID%2 == 0 {
 		var err error
 		machine, err = logstate.Decode(v.state.machine.Encode())
 		v.cluster.checker.requireSuccess(err)
 	}
 	v.state = stateReplica{machine: machine}
+	v.cluster.checker.checkTopicRegistry(v)
 }
 
 func (v *voter) updateState() {
 	state := &v.state
-	for _, batch := range v.readCommitted(state.machine.Tip().Index + 1) {
+	batches := v.readCommitted(state.machine.Tip().Index + 1)
+	for _, batch := range batches {
 		v.cluster.checker.requireSuccess(state.machine.Apply(batch))
+	}
+	if len(batches) > 0 {
+		v.cluster.checker.checkTopicRegistry(v)
 	}
 	state.pending = slices.DeleteFunc(state.pending, func(write pendingStateWrite) bool {
 		if !state.machine.IsDecided(write.record.Ticket) {

@@ -39,11 +39,26 @@ func (c *cluster) startWorkload(meanInterval time.Duration) *workload {
 func (c *cluster) buildAppend(requestID, after string) event.Append {
 	events := make([]event.Event, drawElement(c.random, 1, 1, 1, 3))
 	for i := range events {
-		events[i].Data = fmt.Appendf(make([]byte, c.random.IntN(100)), "%d", c.random.Uint64())
+		events[i] = c.drawEvent()
 	}
 	request, err := event.NewAppend(requestID, after, events...)
 	c.checker.requireSuccess(err)
 	return request
+}
+
+// drawEvent gives half of the events a key, and half a topic. New topics appear throughout the faults.
+func (c *cluster) drawEvent() event.Event {
+	const newTopicInterval, newTopicCount = 250 * time.Millisecond, 64
+	paddingBytes, value := c.random.IntN(100), c.random.Uint64()
+	newTopic := fmt.Sprint("topic-", int(time.Duration(c.now)/newTopicInterval)%newTopicCount)
+	drawn := event.Event{Data: fmt.Append(make([]byte, paddingBytes), value), Topic: [...]string{"", "", "scans", newTopic}[value%4]}
+	if value&4 != 0 {
+		drawn.Key = fmt.Append(nil, "parcel-", value>>60)
+	}
+	if value&8 != 0 {
+		drawn.ProducerPartition = event.NewProducerPartition(int32(value >> 62))
+	}
+	return drawn
 }
 
 func (w *workload) appendNew() { w.appendAfter("") }
@@ -78,6 +93,8 @@ func (c *cluster) sendAttempt(request event.Append, onAcknowledged func()) {
 		receiver, serveAppend = v.host, v.serveLocalAppend
 	}
 	receiver.executeAction(func() {
+		// The attempts of one append have different writers, as after a change of its client's token.
+		request.Writer = [...]string{"", "depot", "billing"}[c.stepCount%3]
 		observeOutcome := c.checker.observeAttempt(request)
 		timeout := drawElement(c.random, 100*time.Millisecond, time.Second, 5*time.Second)
 		serveAppend(request, timeout, func(outcome forward.Outcome) {
