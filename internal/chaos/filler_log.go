@@ -21,6 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 const (
@@ -108,7 +109,7 @@ func (l *PrebuiltLog) generateFiller(template event.Append, endOffset event.Offs
 			firstOffset := l.tip.EndOffset + event.Offset(i*fillerBatchAppends)
 			draft := event.Draft{
 				Term: l.state.Term, CommitIndex: l.tip.Index + event.Index(i), Timestamp: event.Timestamp(time.Now().UnixNano()),
-				Appends: make([]event.Append, min(fillerBatchAppends, endOffset-firstOffset)),
+				FeatureLevel: wire.MaxFeatureLevel, Appends: make([]event.Append, min(fillerBatchAppends, endOffset-firstOffset)),
 			}
 			var requestID []byte
 			for j := range draft.Appends {
@@ -121,8 +122,7 @@ func (l *PrebuiltLog) generateFiller(template event.Append, endOffset event.Offs
 	}
 	encoders.Wait()
 	for _, unchained := range encoded {
-		batch := unchained.ChainTo(l.tip)
-		batches, l.tip, l.batchBytes = append(batches, batch), batch.Tip(), l.batchBytes+int64(len(batch))
+		batches = append(batches, l.chainBatch(unchained))
 	}
 	return batches
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/auth"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/loadgen"
 )
@@ -17,6 +18,9 @@ const (
 	// maxSecondaryRate bounds what native connections add to a load of Go clients. Only they
 	// record each attempt, which the rules about refusals need.
 	maxSecondaryRate = 1000
+	// The load adds about one topic a second up to loadTopicCount, so that voters register topics during faults.
+	loadTopicCount = 300
+	loadKeyCount   = 100_000
 )
 
 func (r *run) usesClients() bool {
@@ -30,6 +34,10 @@ func (r *run) planLoad() loadgen.Config {
 		Servers:     r.listVoterAddresses(), Payload: r.config.Payload, Seed: r.config.Seed,
 		Rate: max(1, r.config.Rate-publicClientRate), SecondaryRate: publicClientRate,
 		IsMixed: true, AppendsToVoters: r.scenario.appendsToVoters,
+		Topics: listLoadTopics(), NewTopicPeriod: r.config.Rate, KeyCount: loadKeyCount,
+	}
+	if r.config.IsSecure {
+		config.ExpectedWriter = auth.InitialTokenName
 	}
 	if r.usesClients() {
 		config.Protocol, config.Rate, config.SecondaryRate = loadgen.ProtocolClient, r.config.Rate, min(config.Rate, maxSecondaryRate)
@@ -79,6 +87,7 @@ func (r *run) checkRecord() {
 	r.logf("check  the record")
 	result, err := r.load.Finish(r.outages...)
 	r.result.Load = &result
+	r.topicOffsets.MergeOffsets(result.TopicOffsets)
 	r.addViolations(result.Violations)
 	if !r.scenario.losesLog {
 		r.addStepFailure(err)

@@ -23,6 +23,7 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 	"github.com/quorlog/quorlog/internal/vfs"
 	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/wire"
 )
 
 var sortedVoterNames = []string{"voter-1", "voter-2", "voter-3", "voter-4", "voter-5"}
@@ -37,6 +38,9 @@ type PrebuiltLog struct {
 	isBuilt   bool
 	state     raft.HardState
 	tip       event.Tip
+	// lastBatch follows previousTip. It gives the replicated state the feature level that topics need.
+	lastBatch   event.Batch
+	previousTip event.Tip
 	// eventBytes counts the encoded events, without request IDs and batch headers.
 	eventBytes, batchBytes int64
 }
@@ -102,7 +106,7 @@ func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []eve
 	var encoders sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		encoders.Go(func() {
-			draft := event.Draft{Term: l.state.Term, Timestamp: event.Timestamp(time.Now().UnixNano()), Appends: make([]event.Append, appendsPerBatch)}
+			draft := event.Draft{Term: l.state.Term, FeatureLevel: wire.MaxFeatureLevel, Timestamp: event.Timestamp(time.Now().UnixNano()), Appends: make([]event.Append, appendsPerBatch)}
 			for i := takenCount.Add(1) - 1; i < batchesPerWrite; i = takenCount.Add(1) - 1 {
 				source.FillAppends(draft.Appends)
 				for j := range draft.Appends {
@@ -115,11 +119,15 @@ func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []eve
 	}
 	encoders.Wait()
 	for i := 0; i < batchesPerWrite && l.batchBytes < l.MinBytes; i++ {
-		batch := encoded[i].ChainTo(l.tip)
-		batches, l.tip = append(batches, batch), batch.Tip()
-		l.batchBytes, l.eventBytes = l.batchBytes+int64(len(batch)), l.eventBytes+eventBytes[i]
+		batches, l.eventBytes = append(batches, l.chainBatch(encoded[i])), l.eventBytes+eventBytes[i]
 	}
 	return batches
+}
+
+func (l *PrebuiltLog) chainBatch(unchained event.UnchainedBatch) event.Batch {
+	l.lastBatch = unchained.ChainTo(l.tip)
+	l.previousTip, l.tip, l.batchBytes = l.tip, l.lastBatch.Tip(), l.batchBytes+int64(len(l.lastBatch))
+	return l.lastBatch
 }
 
 func openVoterStore(voter localcluster.Member) (*voterstore.Store, error) {
@@ -195,7 +203,11 @@ func (l *PrebuiltLog) installLog(voter localcluster.Member, voterAddresses []str
 	if err := linkDataDirectory(l.getDataDirectory(), voter.DataDirectory); err != nil {
 		return err
 	}
-	if err := logstate.WriteCheckpoint(vfs.OS, voter.DataDirectory, l.state.ClusterID, logstate.NewMachine(l.tip)); err != nil {
+	machine := logstate.NewMachine(l.previousTip)
+	if err := machine.Apply(l.lastBatch); err != nil {
+		return err
+	}
+	if err := logstate.WriteCheckpoint(vfs.OS, voter.DataDirectory, l.state.ClusterID, machine); err != nil {
 		return err
 	}
 	return l.installState(voter, voterAddresses)

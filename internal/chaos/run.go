@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/chaos/netfault"
 	"github.com/quorlog/quorlog/internal/clock"
+	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/history"
 	"github.com/quorlog/quorlog/internal/loadgen"
 	"github.com/quorlog/quorlog/internal/localcluster"
@@ -90,6 +91,9 @@ type run struct {
 	controlWindow window
 	// voterNames starts with the voter that led when the first step ran.
 	voterNames []string
+	clusterID  event.ClusterID
+	// topicOffsets covers the loads that have been checked.
+	topicOffsets history.TopicOffsets
 
 	activeFaults []*activeFault
 	outages      []history.Outage
@@ -131,7 +135,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	}
 	r := &run{
 		cleanups: cleanups, config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)),
-		disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}, secondMachines: map[string]*secondMachine{},
+		disks: map[string]*disk{}, openOutageIndexes: map[uint]int{}, secondMachines: map[string]*secondMachine{}, topicOffsets: history.TopicOffsets{},
 	}
 	r.result = Result{
 		Scenario: scenario.Name, Seed: config.Seed, MemberCount: voterCount + config.FollowerCount + config.GatewayCount,
@@ -188,6 +192,9 @@ func (r *run) executeScenario(interruption context.Context) {
 	if len(r.result.Failures) == 0 {
 		r.addFailure(r.verifyVoterDisks())
 	}
+	if len(r.result.Failures) == 0 && !r.scenario.losesLog {
+		r.addFailure(r.verifyTopicRegistries())
+	}
 }
 
 func warmUp(r *run) error {
@@ -214,6 +221,7 @@ func assignVoterLetters(r *run) error {
 	if err == nil {
 		leader := []string{status.Name}
 		r.voterNames = slices.Concat(leader, subtractNames(sortedVoterNames, leader))
+		r.clusterID, err = event.ParseClusterID(status.ClusterID)
 	}
 	return err
 }

@@ -94,8 +94,9 @@ type StoredEvent struct {
 // Log is the log as read back after all clients have stopped.
 type Log struct {
 	// FirstOffset is an end offset that the log had before the first attempt.
-	FirstOffset event.Offset
-	Events      List[StoredEvent]
+	FirstOffset  event.Offset
+	Events       List[StoredEvent]
+	TopicOffsets TopicOffsets
 }
 
 // Leadership is one member's statement, received at Time, that Leader leads Term.

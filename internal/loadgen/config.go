@@ -64,8 +64,12 @@ type Config struct {
 	Protocol Protocol
 	// EventBytes, unless 0, is the size of every event. The default is a mix with a mean of MeanEventBytes.
 	EventBytes int
-	// Topics, unless empty, are the events' topics. Earlier ones are more frequent.
+	// Topics, unless empty, are the events' topics. Earlier ones are more frequent, and "" is no topic.
 	Topics []string
+	// NewTopicPeriod, unless 0, starts with the first of Topics, and adds the next after each so many appends.
+	NewTopicPeriod int
+	// ExpectedWriter, unless empty, must be the writer of every stored event of the load.
+	ExpectedWriter string
 	// KeyCount, unless 0, gives each append one of the keys parcel-0, parcel-1 and so on. Lower ones are more frequent.
 	KeyCount int
 	// Timeout bounds the retries of one append, and every other wait for progress.
@@ -130,7 +134,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("topics has %q, which names the whole log; use another name", event.WholeLogTopic)
 	}
 	for _, topic := range c.Topics {
-		if err := event.ValidateTopic(topic); err != nil {
+		if err := event.ValidateTopic(topic); topic != "" && err != nil {
 			return err
 		}
 	}

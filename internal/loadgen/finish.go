@@ -38,6 +38,9 @@ func (g *Generator) Finish(outages ...history.Outage) (Result, error) {
 		err = errors.Join(err, readError)
 	}
 	result := g.buildResult(record)
+	if record.Log != nil {
+		result.TopicOffsets = record.Log.TopicOffsets
+	}
 	result.IsVerified = err == nil && len(result.Violations) == 0
 	if result.FailedCount > 0 {
 		result.LastError = lastError

@@ -42,7 +42,7 @@ func (g *Generator) readLog(ctx context.Context) (*history.Log, error) {
 	getBoundary := func(index int) event.Offset {
 		return g.firstOffset + (endOffset-g.firstOffset)*event.Offset(index)/readBackRangeCount
 	}
-	var ranges [readBackRangeCount]history.List[history.StoredEvent]
+	var ranges [readBackRangeCount]history.Log
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range ranges {
 		group.Go(func() (err error) {
@@ -55,47 +55,51 @@ func (g *Generator) readLog(ctx context.Context) (*history.Log, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	log := &history.Log{FirstOffset: g.firstOffset}
+	log := &history.Log{FirstOffset: g.firstOffset, TopicOffsets: history.TopicOffsets{}}
 	for i := range ranges {
-		log.Events.AddList(&ranges[i], 0)
+		log.Events.AddList(&ranges[i].Events, 0)
+		log.TopicOffsets.MergeOffsets(ranges[i].TopicOffsets)
 	}
 	return log, nil
 }
 
-func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset) (events history.List[history.StoredEvent], err error) {
-	verifier := eventVerifier{workload: &g.workload}
+func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset) (log history.Log, err error) {
+	log = history.Log{FirstOffset: from, TopicOffsets: history.TopicOffsets{}}
+	verifier := eventVerifier{workload: &g.workload, expectedWriter: g.config.ExpectedWriter}
 	var records []event.Record
 	// The range may start inside an append, and the verifier has to see that append's first event.
 	for offset := from - min(from-g.firstOffset, maxEventCount); offset < end; {
 		read := service.ReadRequest{From: offset, Limit: int(min(end-offset, bulkReadLimit)), Consistency: service.ConsistencyLeader}
 		reply, err := source.retryRequest(ctx, native.Request{Kind: native.KindRead, Read: read}, g.config.Timeout)
 		if err != nil {
-			return events, fmt.Errorf("read offset %d: %w", offset, err)
+			return log, fmt.Errorf("read offset %d: %w", offset, err)
 		}
 		page := reply.Page
 		if page.From != offset || page.NextOffset <= offset || page.NextOffset > end {
-			return events, fmt.Errorf("a leader read of %d events at offset %d returned offsets [%d, %d)", read.Limit, offset, page.From, page.NextOffset)
+			return log, fmt.Errorf("a leader read of %d events at offset %d returned offsets [%d, %d)", read.Limit, offset, page.From, page.NextOffset)
 		}
 		for _, batch := range page.Batches {
 			if records, err = batch.AppendRecords(records[:0], page.From, page.NextOffset); err != nil {
-				return events, err
+				return log, err
 			}
 			for i := range records {
 				if stored := verifier.verifyRecord(&records[i]); records[i].Offset >= from {
-					events.Add(stored)
+					log.Events.Add(stored)
+					log.TopicOffsets.RecordEvent(records[i].Topic, batch.FirstOffset())
 				}
 			}
 		}
 		offset = page.NextOffset
 	}
-	return events, nil
+	return log, nil
 }
 
 // eventVerifier compares consecutive records with the regenerated events of their appends.
 type eventVerifier struct {
-	workload *workload
-	buffer   eventBuffer
-	number   history.AppendNumber
+	workload       *workload
+	expectedWriter string
+	buffer         eventBuffer
+	number         history.AppendNumber
 	// expected holds the events of append number that have not been seen yet.
 	expected []event.Event
 }
@@ -107,7 +111,8 @@ func (v *eventVerifier) verifyRecord(record *event.Record) history.StoredEvent {
 		if number != v.number || len(v.expected) == 0 {
 			v.expected = v.workload.generateEvents(number, &v.buffer)
 		}
-		stored.IsIntact, stored.IsLast = areEventsEqual(record.Event, v.expected[0]), len(v.expected) == 1
+		hasExpectedWriter := v.expectedWriter == "" || record.Writer == v.expectedWriter
+		stored.IsIntact, stored.IsLast = hasExpectedWriter && areEventsEqual(record.Event, v.expected[0]), len(v.expected) == 1
 		v.expected = v.expected[1:]
 	}
 	v.number = number

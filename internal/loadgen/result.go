@@ -55,6 +55,8 @@ type Result struct {
 	// IsVerified is true if the whole record was checked and has no violation.
 	IsVerified bool                `json:"verified"`
 	Violations []history.Violation `json:"violations,omitempty"`
+	// TopicOffsets covers the events that were read back.
+	TopicOffsets history.TopicOffsets `json:"-"`
 	// VerifiedEventCount counts the events that were read back, those of other clients included.
 	VerifiedEventCount int `json:"verified_event_count"`
 	LeaderReadCount    int `json:"leader_read_count,omitempty"`

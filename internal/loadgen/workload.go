@@ -39,9 +39,9 @@ type workload struct {
 	// eventBytes, unless 0, replaces the standard size mix.
 	eventBytes        int
 	hasMultipleEvents bool
-	// topics and keyCount are as in Config.
-	topics   []string
-	keyCount int
+	// topics, newTopicPeriod and keyCount are as in Config.
+	topics                   []string
+	newTopicPeriod, keyCount int
 }
 
 // The domains of deriveValue.
@@ -125,7 +125,11 @@ func (w *workload) selectTopic(number history.AppendNumber, eventIndex int) stri
 	if len(w.topics) == 0 {
 		return ""
 	}
-	return w.topics[drawRank(w.deriveValue(domainTopic, uint64(number)*maxEventCount+uint64(eventIndex)), len(w.topics))]
+	topicCount := len(w.topics)
+	if w.newTopicPeriod > 0 {
+		topicCount = min(topicCount, 1+int(number)/w.newTopicPeriod)
+	}
+	return w.topics[drawRank(w.deriveValue(domainTopic, uint64(number)*maxEventCount+uint64(eventIndex)), topicCount)]
 }
 
 func (w *workload) generateKey(number history.AppendNumber, buffer *eventBuffer) []byte {

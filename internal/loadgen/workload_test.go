@@ -145,3 +145,31 @@ func TestKeysAndTopicsAreUneven(t *testing.T) {
 		t.Errorf("the topics have the counts %v, expected descending ones", topicCounts)
 	}
 }
+
+func TestEachPeriodAddsATopic(t *testing.T) {
+	contents := workload{seed: 1, topics: []string{"", "a", "b"}, newTopicPeriod: 100}
+	firstNumbers := history.TopicOffsets{}
+	for number := range history.AppendNumber(400) {
+		firstNumbers.RecordEvent(contents.selectTopic(number, 0), event.Offset(number))
+	}
+	if len(firstNumbers) != 2 || firstNumbers["a"]/100 != 1 || firstNumbers["b"]/100 != 2 {
+		t.Errorf("the topics first occur in the appends %v, expected a in [100, 200) and b in [200, 300)", firstNumbers)
+	}
+}
+
+func TestVerifierComparesTopicKeyAndWriter(t *testing.T) {
+	contents := workload{seed: 1, payload: PayloadRandom, topics: []string{"a"}, keyCount: 100}
+	for field, alter := range map[string]func(*event.Record){
+		"":       func(*event.Record) {},
+		"topic":  func(record *event.Record) { record.Topic = "" },
+		"key":    func(record *event.Record) { record.Key = nil },
+		"writer": func(record *event.Record) { record.Writer = "" },
+	} {
+		record := event.Record{Event: contents.generateEvents(1, new(eventBuffer))[0], RequestID: contents.formatRequestID(1), Writer: "depot"}
+		alter(&record)
+		verifier := eventVerifier{workload: &contents, expectedWriter: "depot"}
+		if isIntact := verifier.verifyRecord(&record).IsIntact; isIntact != (field == "") {
+			t.Errorf("with field %q altered, IsIntact is %t", field, isIntact)
+		}
+	}
+}
