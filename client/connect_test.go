@@ -5,12 +5,15 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/notify"
 )
 
 // connectClients runs connectToFirst in clientCount clients until just before connectTimeout.
@@ -47,6 +50,71 @@ func TestSlowHandshakesStartFewOthers(t *testing.T) {
 	for schedulingDelay, expectedCount := range map[time.Duration]int{0: 5 * 1500, 100 * time.Millisecond: 3 * 1500, 500 * time.Millisecond: 1500} {
 		if attemptCount, connectedCount := connectClients(t, 1500, schedulingDelay, false); attemptCount != expectedCount || connectedCount != 0 {
 			t.Errorf("with a scheduling delay of %s, 1500 clients made %d attempts and %d connections, expected %d and 0", schedulingDelay, attemptCount, connectedCount, expectedCount)
+		}
+	}
+}
+
+// connectToSaturatedServers returns the time until the last of clientCount clients of an idle process has connected.
+// Each round trip of a handshake queues for the one CPU of its server, which also serves abandoned ones.
+func connectToSaturatedServers(t *testing.T, clientCount int, handshakeCPUTime, hedgeDelay time.Duration) (dialCount int, duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		startTime, busyUntil := time.Now(), map[string]time.Duration{}
+		open := func(ctx context.Context, address string) (*session, error) {
+			for index := range handshakeRoundTripCount {
+				mutex.Lock()
+				if index == 0 {
+					dialCount++
+				}
+				busyUntil[address] = max(busyUntil[address], time.Since(startTime)) + handshakeCPUTime/handshakeRoundTripCount
+				delay := busyUntil[address] - time.Since(startTime)
+				mutex.Unlock()
+				if !notify.Sleep(ctx, delay) {
+					return nil, ctx.Err()
+				}
+			}
+			return &session{}, nil
+		}
+		var clients sync.WaitGroup
+		for clientIndex := range clientCount {
+			candidates := make([]server, maxDiscoveredServers)
+			for index := range candidates {
+				candidates[index].address = strconv.Itoa((clientIndex + index) % len(candidates))
+			}
+			time.Sleep(time.Microsecond) // Distinct start times make the order of each queue deterministic.
+			clients.Go(func() {
+				servers := serverSet{ctx: t.Context(), measureSchedulingDelay: func() time.Duration { return 0 }}
+				race := connectionRace{candidates: candidates, open: open, hedgeDelay: hedgeDelay, recordFailure: func(string) {}}
+				if _, err := servers.raceConnections(t.Context(), race); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		clients.Wait()
+		duration = time.Since(startTime)
+	})
+	return dialCount, duration
+}
+
+// journal/client-hedging.md explains why the bounds are no lower.
+func TestSaturatedServersGetBoundedDials(t *testing.T) {
+	const clientCount = 1500
+	for _, test := range []struct {
+		handshakeCPUTime, hedgeDelay time.Duration
+		maxDialCount                 int
+		maxDuration                  time.Duration
+	}{
+		{4 * time.Millisecond, firstHedgeDelay, 1500, 129 * time.Millisecond},
+		{5 * time.Millisecond, firstHedgeDelay, 1704, 161 * time.Millisecond},
+		{10 * time.Millisecond, firstHedgeDelay, 3120, 481 * time.Millisecond},
+		{40 * time.Millisecond, firstHedgeDelay, 6960, 3201 * time.Millisecond},
+		{10 * time.Millisecond, minComparisonHedgeDelay, 1500, 321 * time.Millisecond},
+		{20 * time.Millisecond, minComparisonHedgeDelay, 2700, 641 * time.Millisecond},
+	} {
+		dialCount, duration := connectToSaturatedServers(t, clientCount, test.handshakeCPUTime, test.hedgeDelay)
+		if dialCount > test.maxDialCount || duration > test.maxDuration {
+			t.Errorf("with handshakes of %s and a hedge delay of %s, %d clients made %d dials in %s, expected at most %d in %s",
+				test.handshakeCPUTime, test.hedgeDelay, clientCount, dialCount, duration, test.maxDialCount, test.maxDuration)
 		}
 	}
 }
