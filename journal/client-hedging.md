@@ -133,6 +133,31 @@ three rounds before, and 33, 61 and 1 from those after, so **only the third run 
 
 Both scenarios still miss their targets on one machine. In earlier traces some comparisons had tried all 34 candidates. We suspect the descriptor limit, which now ends a race at once; that change came after these runs.
 
+## Servers that lack CPU while the clients do not
+
+The [limit of 64 hedging clients in a process](client-failover.md#handshakes-after-an-outage) allowed 1,500 clients of silent servers 1,756 dials in 4 s. Its successor allows 7,500 if their process is idle,
+as 1,500 separate processes always made. Independent clients cannot return to 1,756: each must dial a second server when its first is silent, which is already 3,000.
+
+`TestSaturatedServersGetBoundedDials` models what the hedges cost. 1,500 clients connect at once to 48 servers. Each of a handshake's four round trips queues for its server's one CPU.
+The model is deterministic, so the test's bounds are its results.
+
+| Server's CPU time for a handshake, ms | Time without hedges (derived), ms | First connection: dials; ms | Comparison: dials; ms |
+|---|---|---|---|
+| 5 | 160 | 1,704; 160 | 1,500; 160 |
+| 10 | 320 | 3,120; 480 | 1,500; 320 |
+| 20 | 640 | 4,920; 1,440 | 2,700; 640 |
+| 40 | 1,280 | 6,960; 3,200 | Not run |
+| 100 | 3,200 | **No client connects**: all 48 attempts of each reach the timeout of 4 s | Not run |
+
+So hedges make a backlog of handshakes up to 2.5 times as long, and in the model one of 3.2 s on every server does not drain. That was not tried on real servers.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| At most one or two hedges | A client behind that many silent hosts of a vanished zone waits for 4 s. |
+| No hedge once the server's kernel has accepted the connection | Saturated servers would get 1,500 dials, and a vanished zone is left as fast. But a paused gateway's kernel accepts too, so a connecting client would wait for 4 s instead of 157 ms. |
+| Restart the hedge delay at each reply of the server's process | It slows no move, and is the next to try. It needs a signal from inside the TLS handshake, and saves no hedge before the first reply. |
+| **Keep the doubling delay** | Chosen: we expect one paused gateway far more often than seconds of backlog on all of them. |
+
 ## The duplicate flag
 
 `Duplicate` is false if any answered copy says so. A duplicate receipt from the abandoned server waits for the hedge, which may be what stored the append. The opposite case
