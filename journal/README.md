@@ -125,6 +125,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 ## Verification
 
 - [simulator](simulator.md): The deterministic simulator
+- [shared-decoding](shared-decoding.md): Many filtered readers on one member
 - [shared-node](shared-node.md): The voter's decisions in the simulator, the race after a leader's exit, and simulated slow members
 - [planted-bugs](planted-bugs.md): Whether the tests detect a removed safety rule
 - [safety-model](safety-model.md): The argument for recovery, the four faults that it exposed, and the exhaustive model

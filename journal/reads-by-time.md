@@ -25,3 +25,14 @@ producer's clock ahead, it skipped the record.
 
 The bound is what a search scans in vain: 70,000 events at peak. Kafka's own limit of one hour would be 250 million. The scan also covers the producers' lag.
 When that exceeds 256 MiB or 3 s, as during an import of old data, the answer is early and never late. An exact answer there needs the index.
+
+## When `until` is reached
+
+Timestamps never decrease, so one committed batch at or after `until` proves that a period is complete. An idle log has no such batch, and `tail --until` would wait for the next append.
+
+| Option (reasoned; only the last was built) | Verdict |
+|---|---|
+| Trust the member's clock | A leader whose clock is behind can still commit an earlier timestamp, which the reader would miss. |
+| Wait for the next event | Exact, but a job that reads yesterday hangs on a quiet night. |
+| Let an idle leader commit a batch every second | It costs five disks a sync each second for ever, with or without such a reader. |
+| Let the reader's member commit one on demand | Chosen. It is a state write whose condition never holds, so it needs no new format and works with a leader of v0.1.0. A member sends at most four a second. |

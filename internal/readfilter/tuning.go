@@ -13,8 +13,8 @@ const (
 	// scanGrowthFactor multiplies the event limit from each underlying read to the next, so that
 	// a read of one matching event stays small.
 	scanGrowthFactor = 8
-	// positionInterval is the least time between a tail's pages without events.
-	positionInterval = 250 * time.Millisecond
+	// positionInterval is the least time between a tail's pages without events. Each wakes its client.
+	positionInterval = 700 * time.Millisecond
 
 	// The least time between two scans of a live filtered tail is scanIntervalPerTail for each such tail
 	// on the member, so that together they wake 20,000 times a second, and not once for each batch.
