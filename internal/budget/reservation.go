@@ -52,6 +52,10 @@ func (r *Reservation) Replace(class Class, size int, blocks []Block) bool {
 	}
 	if b.getUsedTotal() > previousTotal && (b.waiters[class].Len() > 0 || !b.evictUntilWithinLimits(class, previous)) {
 		if previous != nil {
+			// removeCharge has forgotten the blocks that only previous held.
+			for _, block := range previous.blocks {
+				b.blocks[block.Key] = block
+			}
 			b.addCharge(previous)
 		}
 		b.removeCharge(next)

@@ -65,7 +65,7 @@ func (e *Encoder) AppendView(buffer []byte, record *event.RecordView) []byte {
 	if record.CountHeaders() > 0 {
 		prefix := `,"headers":[{"name":`
 		for header := range record.IterateHeaders {
-			buffer = appendText(e, append(buffer, prefix...), header.Name)
+			buffer = appendText(e, append(e.finishPiece(buffer), prefix...), header.Name) // An empty header has no piece of its own.
 			buffer = e.appendBytesField(append(buffer, `,"value`...), header.Value, header.IsValueNull)
 			prefix = `},{"name":`
 		}

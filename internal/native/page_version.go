@@ -10,7 +10,7 @@ import (
 
 // SplitPageForVersion is SplitPage for a client of version. Such a client cannot parse a batch of
 // a later feature level, which has no events. The batches of a page must be consecutive, so prefix
-// ends before that batch, and remainder starts after it.
+// ends before that batch, and remainder starts after it. It may overwrite page.Selection.
 func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remainder service.Page) {
 	if page.Selection != nil && version < wire.Version2 {
 		page.Selection = removeTopicsAndWriters(page)
@@ -34,12 +34,13 @@ func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remai
 	return prefix, remainder
 }
 
-// removeTopicsAndWriters returns a copy of page.Selection that a client of wire version 1 can parse.
+// removeTopicsAndWriters converts page.Selection for a client of wire version 1. It overwrites the original,
+// because a copy would not be charged. No event grows, so a write never passes what has been read.
 func removeTopicsAndWriters(page service.Page) *event.Selection {
-	converted := &event.Selection{Tip: page.Selection.Tip, Encoded: make([]byte, 0, len(page.Selection.Encoded))}
+	converted := &event.Selection{Tip: page.Selection.Tip, Encoded: page.Selection.Encoded[:0]}
 	for view, err := range page.IterateViews() {
 		if err != nil {
-			return page.Selection // The client fails to parse it too.
+			panic(err) // This member has just encoded the selection.
 		}
 		view.Topic, view.Writer = "", ""
 		converted.Add(view)
