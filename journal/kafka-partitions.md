@@ -30,6 +30,19 @@ because Java and librdkafka omit those of which they hold records. Three of four
 
 A random test against a list of each partition's offsets found one bug: an answer from an earlier scan had that scan's high watermark, and told a slow consumer that it was at the end.
 
+`BenchmarkKafkaGroupReplay`, with two followers of four threads, in thousands of records a second:
+
+| Work for each record | 1 worker | 4 workers | Ratio of medians |
+|---|---|---|---|
+| Decode it as JSON | 207, 172, 166 | 684, 692, 749 | 4.0 |
+| Only compare it | 1,140, 1,201, 1,100 | 1,553, 1,719, 1,667 | 1.5 |
+
+In the second row the followers are the limit. Each decompresses and parses the whole log for its workers, which is 55% of its CPU time, and encodes records in 5%.
+Only a log that is stored by partition would avoid that.
+
+A replay of `events` fell from 596, 612 and 593 MB/s to 589, 534 and 485, in alternating runs. The cause was not isolated. Its buffers are no longer pooled,
+because each partition's now has its own lifetime, and its decodings are now retained for other readers.
+
 ## Protocol versions
 
 Metadata was capped at version 8, because Java and librdkafka trust leader epochs from 9 on. Both treat the epoch -1 as they treat version 8, so later versions send that.
@@ -54,4 +67,4 @@ Each such record is one append in its batch's chain.
 | A new gateway cannot name the preceding batch | A state write for each batch would double the commits. A sequence error stops librdkafka and sarama. | One retriable error. Clients retry only from their oldest unanswered batch. |
 
 The first version started all appends of a batch at once. Eight producers that resent 420,000 records exceeded their admission windows, were refused, and sent whole batches again:
-about 2,000 records a second at one gateway, with six refusals for each answer. With a window of 2 MiB for each connection there is no refusal.
+about 2,000 records a second at one gateway, with six refusals for each answer. With a window of 2 MiB for each connection there is no refusal, and they resend 28,000 a second.
