@@ -40,7 +40,7 @@ With `--low-priority-gateways`, the gateways used 7 to 10 cores, and the pause's
 - A lost zone makes 3,000 clients of one process dial at once. In the two runs with counters, they moved within about 2 s. [Warm second connections](client-hedging.md#a-warm-second-connection-or-a-dial-on-demand) were rejected, and session resumption was not built.
 - The delay line runs in the generator's process too. `all-voters-late` and `producers-on-slow-links` pass most of the traffic through it, and appends waited for 20 to 29 s.
   Their counts of elections stand, but we suspect that their waits measure the delay line.
-- `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../docs/performance.md#on-one-machine). In the last two, nearly all appends
+- `zone-vanishes` had worst waits of 1.8 and 2.2 s on the profiled machine, and of 7.2, 11.4 and 11.9 s on the one of the [table](../docs/performance.md#what-producers-wait). In the last two, nearly all appends
   waited over 100 ms, and the oldest were acknowledged only after the zone had returned. This was not traced.
 
 Six runs at cc5f1ab had gateways at normal priority. The first two were on a newly started machine, and lost 51 and 79 CPU-seconds to its host. Later series wrote to 48 GB of memory first.
@@ -59,6 +59,28 @@ A branch that redials the leader sooner and tries several candidates at once had
 so we suspect an overload that sustains itself on the saturated machine.
 
 The runs in docs/performance.md are from b6d07f0, 0d9cb54 and 306b280. All have a bug of 12dc839, with which gateways redial a silent leader 1 s late.
+
+The runs of that time, with gateways at nice 10, had a p99 of 52 to 148 ms without a fault:
+
+| Scenario | Target | Runs |
+|---|---|---|
+| `gateway-vanishes` | +200 ms | -13 |
+| `gateway-host-paused` | +200 ms | **+478, +980, +413** |
+| `gateway-host-vanishes` | +200 ms | **+254, +368** |
+| `gateway-late` | Its producers' last wait of 300 ms is within 2 s | No such wait |
+| `gateway-host-late` | The same | **4.7 s, 3.2 s**; such waits also occur without a fault |
+| `gateway-uplink-late`, with 30 gateways at 5,000 appends a second | The last wait of 300 ms is within 8 s | 4.1 s |
+| `leader-late`, `-lossy`, `-runs-half-time`, `-small-link` | p99 within 1.5x from 3 s on; at most one transfer | 0.44x, 0.64x, 1.07x, **1.73x**; one transfer each |
+| `leader-killed` | +100 ms | **+314**, -32, -86 |
+| `leader-host-vanishes` | +250 ms | **+511**, +219, +153 |
+| `leader-pauses-once` | No election; +900 ms; 70,000 delayed | No election; **+1,279, +1,048, +1,094; 94,000, 89,000, 97,000** |
+| `leader-machine-keeps-pausing` | One transfer; later pauses add nothing | One transfer; -81 ms |
+| `every-leader-late`, for 12 s | At most one leader change | One |
+| `all-voters-late`; `overload-leader`, which has its own load | No leader change | None; but waits of up to 20 s in the first |
+| `zone-vanishes` | +600 ms | **Worst waits of 7.2, 11.4, 11.9 and 14.0 s**; latency did not recover while the zone was gone |
+| `follower-parent-paused`, `-late`, `-killed`, `-vanishes` | Other followers' lag +200 ms; its reader's lag 500 ms | -23, +88, -18, +4; 80, 127, 50, 127 |
+| `gateways-mostly-killed`, 540 of 600 | Listed dead in 5 s | 4.3 s at p99; the worst wait was 5.4 s |
+| `producers-on-slow-links` | No leader change or false death; hedges under 2% | None; 0.65%; but waits of up to 29 s |
 
 ## Removing the instrument's noise
 
@@ -136,3 +158,22 @@ Three more pairs, on a machine that other work had just used, gave 9, 31 and 16 
 |---|---|---|
 | v0.1.0 | 14.8, 13.6, 11.1, 11.2, 10.7 | 1.3, 2.9, 0.7, 0.2, 0.3 |
 | 7d2cad9 | 15.7, 13.7, 11.6, 10.5, 11.3 | 5.9, 2.3, 0.4, 0.2, 0.2 |
+
+## Ten rounds
+
+The manual's figures are ten rounds of eight scenarios at 6cb9643, on a machine whose host withheld 3 to 55 CPU seconds in each round of four minutes. Variants of a fault took turns.
+The killed leader's miss and the late leader's miss are in the two rounds with the most withheld time.
+
+We first tried a machine that lost 5 to 34 CPU seconds in each single run, and gave up after 18. Its worst wait without a fault was 53 to 359 ms. No append failed.
+
+| Scenario | Runs on that machine |
+|---|---|
+| A gateway vanishes; its host is paused | +110; +443 |
+| Its host is late, until the last wait of 300 ms | 6.0 s, with a control of 359 ms; 0.1 s |
+| The leader is late; lossy | 2.16x; 0.95x |
+| It is killed; its host vanishes | +64, +117; +273, +284 |
+| One pause; later pauses | +1,183 and 106,000 appends; +450 |
+| Every leader is late | One change |
+| A zone vanishes | +7,521 |
+| A parent is paused; late | -286; +41 |
+| 540 gateways are killed | Dead after 4.3 s; a worst wait of 9.3 s |

@@ -63,20 +63,20 @@ func Open(config Config) (*Host, error) {
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
 	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
 
-	gossip := membership.Config{
+	gossipConfig := membership.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
 		SeedAddresses: slices.Clone(config.JoinAddresses), CheckSeed: h.checkSeed, Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
 	}
 	for _, voter := range config.Voters {
 		if voter.Name != config.Name {
-			gossip.SeedAddresses = append(gossip.SeedAddresses, voter.Address)
+			gossipConfig.SeedAddresses = append(gossipConfig.SeedAddresses, voter.Address)
 		}
 	}
-	if err := gossip.Validate(); err != nil {
+	if err := gossipConfig.Validate(); err != nil {
 		h.Close()
 		return nil, err
 	}
-	h.Membership = membership.New(gossip)
+	h.Membership = membership.New(gossipConfig)
 	uplinkConfig := uplink.ClientConfig{
 		Dialer:            h.Dialer,
 		IsVoter:           config.Role == service.RoleVoter,
