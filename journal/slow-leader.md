@@ -3,7 +3,7 @@
 A leader that sent 50 ms late, lost 3% of its packets, ran half the time or had too small a link answered every heartbeat. It stayed, beside four healthy voters,
 and the producers' p99 was 160 ms to 5.5 s for as long as the fault lasted. The difficulty is not to notice the delay, but to know that another voter would do better.
 
-Voters now probe each other every 50 ms and exchange what they measure. [Architecture](../docs/architecture.md#slow-leaders) has the rules.
+Voters now probe each other every 50 ms and exchange what they measure. [Failure detection](../docs/failure-detection.md#slow-leaders) has the rules.
 The probes add 80 small messages a second in each direction at each voter, and no work for an append.
 
 ## Results in the simulator
