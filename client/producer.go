@@ -46,8 +46,8 @@ type Producer struct {
 
 	mutex         sync.Mutex
 	lastRequestID string
-	// nextLink is the position of the next append, with the SettledCount that receipts have proven.
-	nextLink chain.Link
+	// nextPosition is the position of the next append, with the SettledCount that receipts have proven.
+	nextPosition chain.Position
 	// queue holds the appends that have not been passed to their callback, in order.
 	queue []*pendingAppend
 	// sendIndex is at most the index in queue of the first append in stateWaiting.
@@ -80,7 +80,7 @@ func (c *Client) NewProducer(config ProducerConfig) *Producer {
 		capacity:        semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		wake:            notify.NewSignal(),
 		lastRequestID:   config.After,
-		nextLink:        chain.Link{ChainID: chain.NewID()},
+		nextPosition:    chain.Position{ChainID: chain.NewID()},
 	}
 	producer.ctx, producer.cancel = context.WithCancel(c.ctx)
 	return producer
@@ -118,8 +118,8 @@ func (p *Producer) enqueueAppend(pending *pendingAppend) error {
 		return fmt.Errorf("%w: the request ID repeats that of the preceding append; use a new ID for each append", ErrInvalidRequest)
 	}
 	pending.request.After, p.lastRequestID = p.lastRequestID, pending.request.RequestID
-	pending.link = p.nextLink
-	p.nextLink.Sequence++
+	pending.position = p.nextPosition
+	p.nextPosition.Sequence++
 	if len(p.queue) == 0 {
 		p.deadline = time.Now().Add(p.client.timeout)
 	}

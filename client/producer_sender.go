@@ -24,8 +24,8 @@ type pendingAppend struct {
 	request  event.Append
 	callback func(Receipt, error)
 	cost     int64
-	// link is changed only by the sending goroutine.
-	link chain.Link
+	// position is changed only by the sending goroutine.
+	position chain.Position
 
 	state  appendState
 	copies appendCopies
@@ -103,7 +103,7 @@ func (p *Producer) sendWaitingAppends() {
 	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline)}
 	for _, sent := range waiting {
 		if err == nil {
-			request.Append, request.Link = sent.request, sent.link
+			request.Append, request.ChainPosition = sent.request, sent.position
 			err = current.startCall(&request, func(reply native.Reply, err error) {
 				p.client.sessions.reportError(current, err)
 				p.recordResult(sent, reply.Receipt, err, true)
@@ -134,7 +134,7 @@ func (p *Producer) takeWaitingAppends() (waiting []appendCopy, deadline time.Tim
 	for ; p.sendIndex < len(p.queue) && (p.sendIndex == 0 || !p.lacksQuorum); p.sendIndex++ {
 		if pending := p.queue[p.sendIndex]; pending.state == stateWaiting {
 			pending.state, pending.hadPendingPredecessor = stateSent, p.sendIndex > 0
-			pending.link.RaiseSettledCount(p.nextLink.SettledCount)
+			pending.position.RaiseSettledCount(p.nextPosition.SettledCount)
 			waiting = append(waiting, appendCopy{pending, pending.copies.startCopy(&p.client.servers.counters)})
 		}
 	}
@@ -153,7 +153,7 @@ func (p *Producer) recordResult(sent appendCopy, receipt Receipt, err error, isS
 	switch err = copies.err; {
 	case copies.isAcknowledged():
 		sent.state, sent.receipt, sent.err = stateFinished, copies.receipt, nil
-		p.nextLink.RaiseSettledCount(sent.link.Sequence + 1)
+		p.nextPosition.RaiseSettledCount(sent.position.Sequence + 1)
 		p.lacksQuorum, p.needsBudget = false, false
 		p.client.appendRetries.recordSuccess()
 	case copies.isAwaited || sent.state != stateSent:

@@ -18,8 +18,8 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Link is an append's position in a chain. The zero value means that it belongs to none.
-type Link struct {
+// Position is an append's position in a chain. The zero value means that it belongs to none.
+type Position struct {
 	// ChainID is random.
 	ChainID uint64
 	// Sequence numbers the chain's appends from 0. A retry keeps its number.
@@ -35,50 +35,50 @@ type Link struct {
 func NewID() uint64 { return max(rand.Uint64(), 1) }
 
 // IsZero reports whether the append belongs to no chain.
-func (l Link) IsZero() bool { return l.ChainID == 0 }
+func (p Position) IsZero() bool { return p.ChainID == 0 }
 
 // RaiseSettledCount adds the knowledge that the chain's first settledCount appends have committed.
-func (l *Link) RaiseSettledCount(settledCount uint64) {
-	l.SettledCount = max(l.SettledCount, min(settledCount, l.Sequence))
+func (p *Position) RaiseSettledCount(settledCount uint64) {
+	p.SettledCount = max(p.SettledCount, min(settledCount, p.Sequence))
 }
 
-// Encode ends a message. It writes nothing for the zero Link, and otherwise:
+// Encode ends a message. It writes nothing for the zero Position, and otherwise:
 //
 //	chain ID u64 | sequence uvarint | settled count uvarint | skips conflict bool
-func (l Link) Encode(encoder *wire.Encoder) {
-	if l.IsZero() {
+func (p Position) Encode(encoder *wire.Encoder) {
+	if p.IsZero() {
 		return
 	}
-	encoder.PutUint64(l.ChainID)
-	encoder.PutUvarint(l.Sequence)
-	encoder.PutUvarint(l.SettledCount)
-	encoder.PutBool(l.SkipsConflict)
+	encoder.PutUint64(p.ChainID)
+	encoder.PutUvarint(p.Sequence)
+	encoder.PutUvarint(p.SettledCount)
+	encoder.PutBool(p.SkipsConflict)
 }
 
-// DecodeLink reads what Link.Encode wrote.
-func DecodeLink(decoder *wire.Decoder) Link {
+// DecodePosition reads what Position.Encode wrote.
+func DecodePosition(decoder *wire.Decoder) Position {
 	if decoder.Len() == 0 {
-		return Link{}
+		return Position{}
 	}
-	link := Link{ChainID: decoder.ReadUint64(), Sequence: decoder.ReadUvarint(), SettledCount: decoder.ReadUvarint(), SkipsConflict: decoder.ReadBool()}
-	if link.IsZero() || link.SettledCount > link.Sequence {
-		decoder.Failf("chain link %+v needs a chain ID above 0 and a settled count of at most its sequence", link)
+	position := Position{ChainID: decoder.ReadUint64(), Sequence: decoder.ReadUvarint(), SettledCount: decoder.ReadUvarint(), SkipsConflict: decoder.ReadBool()}
+	if position.IsZero() || position.SettledCount > position.Sequence {
+		decoder.Failf("chain position %+v needs a chain ID above 0 and a settled count of at most its sequence", position)
 	}
-	return link
+	return position
 }
 
 // Appender is a service.Appender that enforces chains.
 type Appender interface {
 	service.Appender
-	// AppendLinked is Append at a position in a chain. It fails with problem.PredecessorMissing
+	// AppendInChain is Append at a position in a chain. It fails with problem.PredecessorMissing
 	// if an earlier append of the chain is refused, or is not settled by the deadline.
-	AppendLinked(request event.Append, link Link, deadline time.Time, callback service.AppendCallback)
+	AppendInChain(request event.Append, position Position, deadline time.Time, callback service.AppendCallback)
 }
 
-// Append passes link on if appender is an Appender. Any other gets only request.After.
-func Append(appender service.Appender, request event.Append, link Link, deadline time.Time, callback service.AppendCallback) {
-	if linked, isLinked := appender.(Appender); isLinked {
-		linked.AppendLinked(request, link, deadline, callback)
+// Append passes position on if appender is an Appender. Any other gets only request.After.
+func Append(appender service.Appender, request event.Append, position Position, deadline time.Time, callback service.AppendCallback) {
+	if chainAppender, enforcesChains := appender.(Appender); enforcesChains {
+		chainAppender.AppendInChain(request, position, deadline, callback)
 	} else {
 		appender.Append(request, deadline, callback)
 	}

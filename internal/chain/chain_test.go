@@ -19,12 +19,12 @@ func TestTableDiscardsOnlyUnusedChains(t *testing.T) {
 	}
 }
 
-func FuzzDecodeLink(f *testing.F) {
+func FuzzDecodePosition(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 3, 2, 1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoder := wire.NewDecoder(encoded)
 		var encoder wire.Encoder
-		if DecodeLink(decoder).Encode(&encoder); decoder.Finish() == nil && !slices.Equal(encoder.Buffer, encoded) {
+		if DecodePosition(decoder).Encode(&encoder); decoder.Finish() == nil && !slices.Equal(encoder.Buffer, encoded) {
 			t.Fatalf("%x was encoded again as %x", encoded, encoder.Buffer)
 		}
 	})

@@ -12,16 +12,16 @@ type SettledCounts struct {
 	counts Table[uint64]
 }
 
-// UpdateLink states in link how many appends of its chain are settled.
-func (s *SettledCounts) UpdateLink(link *Link) {
-	if !link.IsZero() {
-		link.RaiseSettledCount(s.counts.Get(link.ChainID))
+// UpdatePosition states in position how many appends of its chain are settled.
+func (s *SettledCounts) UpdatePosition(position *Position) {
+	if !position.IsZero() {
+		position.RaiseSettledCount(s.counts.Get(position.ChainID))
 	}
 }
 
-// RecordOutcome takes the final result of the append with link.
-func (s *SettledCounts) RecordOutcome(link Link, err error) {
-	if !link.IsZero() && (err == nil || link.SkipsConflict && errors.Is(err, problem.RequestIDConflict)) {
-		s.counts.Set(link.ChainID, max(s.counts.Get(link.ChainID), link.Sequence+1))
+// RecordOutcome takes the final result of the append at position.
+func (s *SettledCounts) RecordOutcome(position Position, err error) {
+	if !position.IsZero() && (err == nil || position.SkipsConflict && errors.Is(err, problem.RequestIDConflict)) {
+		s.counts.Set(position.ChainID, max(s.counts.Get(position.ChainID), position.Sequence+1))
 	}
 }

@@ -16,7 +16,7 @@ var (
 )
 
 func (o *Operation) getSender() admission.SenderID {
-	return admission.SenderID(cmp.Or(uint64(o.Append.ConnectionID), o.Link.ChainID))
+	return admission.SenderID(cmp.Or(uint64(o.Append.ConnectionID), o.ChainPosition.ChainID))
 }
 
 // checkMemory lets a sender occupy at most as much as remains free, so that it cannot lock out another.

@@ -4,7 +4,7 @@
 // A Forwarder does no I/O, starts no goroutine and reads no clock. Its driver gives it
 // operations, messages and time, and performs its Effects.
 //
-// Links may lose, delay and reorder any message, and duplicate replies and announcements. A
+// Connections may lose, delay and reorder any message, and duplicate replies and announcements. A
 // voter must execute each CopyID at most once, which TCP ensures: a refusal speaks for one
 // execution, so it would be false if the network delivered the same copy again.
 package forward
@@ -58,7 +58,7 @@ type Forwarder[Token any] struct {
 	// routeStart is when route was selected.
 	routeStart clock.Instant
 	// previousRouteFailedAt keeps a route that never worked from restarting NoQuorumTimeout. In a
-	// partition, a link with a longer round trip stalls later, and is the route until then.
+	// partition, a connection with a longer round trip stalls later, and is the route until then.
 	previousRouteFailedAt clock.Instant
 	// refusalStart, while there is no route, is when new operations begin to be refused.
 	refusalStart clock.Instant
@@ -79,7 +79,7 @@ type Forwarder[Token any] struct {
 
 	// relayName is the argument of SetRelay.
 	relayName       string
-	relay           relayLink
+	relay           relayConn
 	relayStatistics service.RelayStatistics
 	hedgeBudget     phi.HedgeBudget
 	authenticator   *Authenticator
@@ -100,7 +100,7 @@ func New[Token any](config Config, now clock.Instant) *Forwarder[Token] {
 		config:        config,
 		router:        router{seed: config.Seed, indirectStart: clock.Never},
 		pending:       attemptTable[Token]{byID: map[uint64]*attempt[Token]{}, queue: admission.Queue[*attempt[Token]]{SenderWindowBytes: config.ClientWindowBytes}},
-		relay:         noRelayLink,
+		relay:         noRelayConn,
 		routeLatency:  phi.NewModel(routeLatencyBounds),
 		authenticator: NewAuthenticator(config.ReceiptKey),
 		errMemoryFull: newMemoryError(config.MaxPendingBytes),
@@ -155,7 +155,7 @@ func (f *Forwarder[Token]) checkAdmission(now clock.Instant, a *attempt[Token]) 
 
 // Tick performs what is due at now. Calling it before NextDeadline is harmless.
 func (f *Forwarder[Token]) Tick(now clock.Instant) {
-	f.tickLinks(now)
+	f.tickConns(now)
 	f.tickRelay(now)
 	for a := f.pending.getEarliest(); a != nil && a.dueAt <= now; a = f.pending.getEarliest() {
 		if now >= a.deadline {
@@ -197,8 +197,8 @@ func (f *Forwarder[Token]) GetLeadership() service.Leadership {
 	if f.route.exists() {
 		leadership.Leader, leadership.HasQuorum = f.router.leader, true
 	}
-	if l := f.router.findLink(f.route.voter); l != nil {
-		leadership.IsLinkCongested = l.view.IsLinkCongested
+	if conn := f.router.findConn(f.route.voter); conn != nil {
+		leadership.IsLinkCongested = conn.view.IsLinkCongested
 	}
 	return leadership
 }

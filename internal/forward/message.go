@@ -26,9 +26,9 @@ type Operation struct {
 	Kind Kind
 	// Append is complete for KindAppend. KindFindRequest uses only its RequestID, and KindState its Payload.
 	Append event.Append
-	// Link and Origin are used only by KindAppend.
-	Link   chain.Link
-	Origin Origin
+	// ChainPosition and Origin are used only by KindAppend.
+	ChainPosition chain.Position
+	Origin        Origin
 }
 
 // Outcome is the answer to an Operation.

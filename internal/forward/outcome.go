@@ -43,7 +43,7 @@ func (f *Forwarder[Token]) sendCopy(now clock.Instant, a *attempt[Token]) {
 }
 
 func (f *Forwarder[Token]) buildRequest(now clock.Instant, a *attempt[Token]) Request {
-	f.settledCounts.UpdateLink(&a.operation.Link)
+	f.settledCounts.UpdatePosition(&a.operation.ChainPosition)
 	a.sentAt = now
 	remaining := a.deadline.Sub(now)
 	return Request{ID: a.addCopy(), Operation: a.operation, Timeout: remaining - min(remaining/replyMarginDivisor, maxReplyMargin)}
@@ -127,7 +127,7 @@ func (a *attempt[Token]) selectProblem(refusal *problem.Error) *problem.Error {
 }
 
 func (f *Forwarder[Token]) finishAttempt(a *attempt[Token], outcome Outcome) {
-	f.settledCounts.RecordOutcome(a.operation.Link, outcome.Err())
+	f.settledCounts.RecordOutcome(a.operation.ChainPosition, outcome.Err())
 	f.pending.remove(a)
 	f.effects.Results = append(f.effects.Results, Result[Token]{a.token, outcome})
 }

@@ -150,14 +150,14 @@ func TestResendTellsTheNewLeaderHowFarItsChainIsSettled(t *testing.T) {
 			h := newConnectedHarness(t)
 			for sequence, requestID := range []string{"x", "y"} {
 				operation := makeAppend(requestID)
-				operation.Link = chain.Link{ChainID: 1, Sequence: uint64(sequence), SkipsConflict: skipsConflict}
+				operation.ChainPosition = chain.Position{ChainID: 1, Sequence: uint64(sequence), SkipsConflict: skipsConflict}
 				h.Submit(h.now, operation, h.now.Add(time.Minute), requestID)
 			}
 			h.collectEffects()
 			h.answerCopy(h.requireSends("a", "x", "y")[0], code)
 			h.announceView("b", makeView(2, "b"))
-			if link := h.requireSends("b", "y")[0].Request.Link; (link.SettledCount == 1) != isSettled {
-				t.Errorf("after code %q for x, y has link %+v", code, link)
+			if position := h.requireSends("b", "y")[0].Request.ChainPosition; (position.SettledCount == 1) != isSettled {
+				t.Errorf("after code %q for x, y has position %+v", code, position)
 			}
 		}
 	}

@@ -44,8 +44,8 @@ type Pong struct {
 	HasRoute bool
 }
 
-// relayLink is the connection to a relay.
-type relayLink struct {
+// relayConn is the connection to a relay.
+type relayConn struct {
 	// name is empty while there is no connection.
 	name string
 	// isResponsive is true from a timely Pong until a bypass.
@@ -68,13 +68,13 @@ type relayLink struct {
 	comparison  routeComparison
 }
 
-var noRelayLink = relayLink{
+var noRelayConn = relayConn{
 	latency: phi.NewModel(relayLatencyBounds), roundTrip: phi.NewModel(relayRoundTripBounds),
 	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, comparison: routeComparison{pingedAt: clock.Never, bypassAt: clock.Never},
 }
 
 // observeLateReply postpones what is scheduled for a responsive relay.
-func (r *relayLink) observeLateReply(now clock.Instant) {
+func (r *relayConn) observeLateReply(now clock.Instant) {
 	if r.bypassAt != clock.Never {
 		r.bypassAt = max(r.bypassAt, min(now.Add(r.roundTrip.GetTimeout()), r.pingedAt.Add(lateReplyTimeout)))
 	} else if r.isResponsive && r.pingAt != clock.Never {
@@ -82,7 +82,7 @@ func (r *relayLink) observeLateReply(now clock.Instant) {
 	}
 }
 
-func (r *relayLink) getDeadline() clock.Instant {
+func (r *relayConn) getDeadline() clock.Instant {
 	return min(r.pingAt, r.bypassAt, r.comparison.bypassAt)
 }
 
@@ -111,12 +111,12 @@ func (f *Forwarder[Token]) ConnectRelay(now clock.Instant, name string) {
 // DisconnectRelay reports that the connection to the relay has ended.
 func (f *Forwarder[Token]) DisconnectRelay(now clock.Instant) {
 	f.bypassRelay(now)
-	f.relay = noRelayLink
+	f.relay = noRelayConn
 }
 
 func (f *Forwarder[Token]) closeDrainedRelay() {
 	if f.relay.name != "" && f.relay.name != f.relayName && f.pending.relayedCount == 0 {
-		f.relay, f.effects.ClosesRelay = noRelayLink, true
+		f.relay, f.effects.ClosesRelay = noRelayConn, true
 	}
 }
 
@@ -198,7 +198,7 @@ func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
 	case relay.isResponsive:
 		relay.routeLossAt = min(relay.routeLossAt, now)
 		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
-		if f.route.isDirect() && f.router.findLink(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
+		if f.route.isDirect() && f.router.findConn(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
 			f.bypassRelay(now)
 		}
 	}
@@ -257,7 +257,7 @@ func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
 	}
 	relay.bypassDuration = bypassBackoff.GetDelay(relay.bypassDuration)
 	relay.bypassEnd = now.Add(relay.bypassDuration)
-	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.comparison = false, relay.bypassEnd, clock.Never, noRelayLink.comparison
+	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.comparison = false, relay.bypassEnd, clock.Never, noRelayConn.comparison
 	if f.pending.relayedCount == 0 {
 		return
 	}

@@ -29,13 +29,13 @@ func (r route) exists() bool { return r.voter != "" }
 
 func (r route) isDirect() bool { return r.exists() && !r.isIndirect }
 
-// link is an open connection to a voter.
-type link struct {
+// voterConn is an open connection to a voter.
+type voterConn struct {
 	voter string
 	// view is the voter's latest announcement on this connection.
 	view          Announcement
 	lastMessageAt clock.Instant
-	// stallAt is when the link is closed unless the voter sends a message, or clock.Never.
+	// stallAt is when the connection is closed unless the voter sends a message, or clock.Never.
 	stallAt clock.Instant
 	// pingedAt is when the oldest unanswered ping was sent. probeAt is when the connection's TCP
 	// state is next examined, or clock.Never.
@@ -45,7 +45,7 @@ type link struct {
 // router chooses a route from the voters' announcements.
 type router struct {
 	seed  uint64
-	links []*link
+	conns []*voterConn
 	// term is the highest that was announced with a leader. A term without one does not count:
 	// its only candidate may fail, and the previous leader then continues.
 	term   event.Term
@@ -54,24 +54,24 @@ type router struct {
 	indirectStart clock.Instant
 }
 
-func (r *router) findLink(voter string) *link {
-	for _, l := range r.links {
-		if l.voter == voter {
-			return l
+func (r *router) findConn(voter string) *voterConn {
+	for _, conn := range r.conns {
+		if conn.voter == voter {
+			return conn
 		}
 	}
 	return nil
 }
 
-func (r *router) removeLink(voter string, failedAt clock.Instant) {
-	if l := r.findLink(voter); l != nil && voter == r.leader && l.view.Term >= r.term {
+func (r *router) removeConn(voter string, failedAt clock.Instant) {
+	if conn := r.findConn(voter); conn != nil && voter == r.leader && conn.view.Term >= r.term {
 		r.indirectStart = failedAt.Add(indirectDelay)
 	}
-	r.links = slices.DeleteFunc(r.links, func(l *link) bool { return l.voter == voter })
+	r.conns = slices.DeleteFunc(r.conns, func(conn *voterConn) bool { return conn.voter == voter })
 }
 
-func (r *router) setView(now clock.Instant, l *link, view Announcement) {
-	l.view = view
+func (r *router) setView(now clock.Instant, conn *voterConn, view Announcement) {
+	conn.view = view
 	if view.Leader != "" && view.Term > r.term {
 		if r.indirectStart = now.Add(successorDelay); r.term == 0 {
 			r.indirectStart = now.Add(indirectDelay) // The first dial of the leader may still run.
@@ -81,10 +81,10 @@ func (r *router) setView(now clock.Instant, l *link, view Announcement) {
 }
 
 // excludeIntermediary avoids a connected voter until its next announcement.
-func (r *router) excludeIntermediary(voter string) { r.findLink(voter).view.HasQuorum = false }
+func (r *router) excludeIntermediary(voter string) { r.findConn(voter).view.HasQuorum = false }
 
-func (r *router) reportsLeader(l *link) bool {
-	return l != nil && l.view.HasQuorum && l.view.Leader != "" && l.view.Term == r.term
+func (r *router) reportsLeader(conn *voterConn) bool {
+	return conn != nil && conn.view.HasQuorum && conn.view.Leader != "" && conn.view.Term == r.term
 }
 
 // selectRoute prefers the leader, then current, then any voter that reports the leader.
@@ -92,7 +92,7 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 	if now >= r.indirectStart {
 		r.indirectStart = clock.Never
 	}
-	if direct := r.findLink(r.leader); direct != nil && direct.view.Term >= r.term {
+	if direct := r.findConn(r.leader); direct != nil && direct.view.Term >= r.term {
 		// The leader's own statement overrides what others report of it.
 		if r.reportsLeader(direct) {
 			return route{term: r.term, voter: r.leader}
@@ -102,11 +102,11 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 	if r.indirectStart != clock.Never {
 		return route{}
 	}
-	if current.term == r.term && r.reportsLeader(r.findLink(current.voter)) {
+	if current.term == r.term && r.reportsLeader(r.findConn(current.voter)) {
 		return current
 	}
 	// If the leader is partitioned from all members, copies in the other voters would only double its backlog.
-	candidates := slices.DeleteFunc(slices.Clone(r.links), func(l *link) bool { return !r.reportsLeader(l) || l.view.IsLeaderSilent })
+	candidates := slices.DeleteFunc(slices.Clone(r.conns), func(conn *voterConn) bool { return !r.reportsLeader(conn) || conn.view.IsLeaderSilent })
 	if len(candidates) == 0 {
 		return route{}
 	}
@@ -115,8 +115,8 @@ func (r *router) selectRoute(now clock.Instant, current route) route {
 
 func (r *router) getDeadline() clock.Instant {
 	deadline := r.indirectStart
-	for _, l := range r.links {
-		deadline = min(deadline, l.stallAt, l.probeAt)
+	for _, conn := range r.conns {
+		deadline = min(deadline, conn.stallAt, conn.probeAt)
 	}
 	return deadline
 }

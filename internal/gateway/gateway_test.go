@@ -26,7 +26,7 @@ type manualLeader struct {
 	self      service.Endpoint
 }
 
-func (l manualLeader) AppendLinked(_ event.Append, _ chain.Link, _ time.Time, callback service.AppendCallback) {
+func (l manualLeader) AppendInChain(_ event.Append, _ chain.Position, _ time.Time, callback service.AppendCallback) {
 	l.callbacks <- callback
 }
 

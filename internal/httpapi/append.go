@@ -40,10 +40,10 @@ type pendingAppend struct {
 	result appendResult
 }
 
-func startAppend(appender service.Appender, request event.Append, link chain.Link, deadline time.Time) *pendingAppend {
+func startAppend(appender service.Appender, request event.Append, position chain.Position, deadline time.Time) *pendingAppend {
 	pending := new(pendingAppend)
 	pending.done.Add(1)
-	chain.Append(appender, request, link, deadline, func(receipt event.Receipt, err error) {
+	chain.Append(appender, request, position, deadline, func(receipt event.Receipt, err error) {
 		pending.result.receipt = receipt
 		if err != nil {
 			pending.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
@@ -91,7 +91,7 @@ func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.R
 }
 
 func (h *handler) appendEvent(request event.Append, deadline time.Time) appendResult {
-	return startAppend(h.backend.Appender, request, chain.Link{}, deadline).waitForResult()
+	return startAppend(h.backend.Appender, request, chain.Position{}, deadline).waitForResult()
 }
 
 // parseIdempotencyKey accepts a bare request ID, or one in double quotes with \" and \\ escapes.

@@ -82,8 +82,8 @@ type linePipeline struct {
 	windowIDs map[string]struct{}
 	// last is the newest line of the chain, or zero if the next line starts a chain.
 	last pendingLine
-	// link is the position of last.
-	link chain.Link
+	// position is the position of last.
+	position chain.Position
 }
 
 func newLinePipeline(backend service.Backend, timeout time.Duration) *linePipeline {
@@ -137,7 +137,7 @@ func (p *linePipeline) startLine(request event.Append, hasDependent bool) pendin
 	switch {
 	case isSuccessor:
 		chained.After = cmp.Or(request.After, p.last.request.RequestID)
-		p.link.Sequence++
+		p.position.Sequence++
 	case p.failedIDs.contains(request.After):
 		return newRefusedLine(request, errPredecessorLineFailed)
 	case p.hasRefusedLine && request.After != "" && p.isAbsent(request.After) && p.isAbsent(request.RequestID):
@@ -145,10 +145,10 @@ func (p *linePipeline) startLine(request event.Append, hasDependent bool) pendin
 		detail := fmt.Sprintf("after names request ID %q, which is not in the log; append that request first", request.After)
 		return newRefusedLine(request, &problem.Error{Code: problem.PredecessorMissing, Detail: detail})
 	default:
-		p.link = chain.Link{ChainID: chain.NewID()}
+		p.position = chain.Position{ChainID: chain.NewID()}
 	}
-	p.lastAbsentID, p.link.SkipsConflict = "", !hasDependent
-	pending := startAppend(p.backend.Appender, chained, p.link, time.Now().Add(p.timeout))
+	p.lastAbsentID, p.position.SkipsConflict = "", !hasDependent
+	pending := startAppend(p.backend.Appender, chained, p.position, time.Now().Add(p.timeout))
 	p.last = pendingLine{pendingAppend: pending, request: request, hasDependent: hasDependent, isSuccessor: isSuccessor}
 	return p.last
 }

@@ -24,9 +24,9 @@ type interceptedPath struct {
 
 type interceptor func(submit func())
 
-func (p interceptedPath) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+func (p interceptedPath) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	// An append that is held until its deadline fails the test.
-	p.intercept(func() { p.Pipeline.AppendLinked(request, link, deadline.Add(time.Hour), callback) })
+	p.intercept(func() { p.Pipeline.AppendInChain(request, position, deadline.Add(time.Hour), callback) })
 }
 
 func startInterceptedAPIs(t *testing.T, intercept interceptor) (cluster *client.Client, httpAddress string) {
@@ -86,8 +86,8 @@ func TestLineAfterAConflictWithUnknownOutcomeIsRefused(t *testing.T) {
 
 type conflictHidingPath struct{ *Pipeline }
 
-func (p conflictHidingPath) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	p.Pipeline.AppendLinked(request, link, deadline, func(receipt event.Receipt, err error) {
+func (p conflictHidingPath) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	p.Pipeline.AppendInChain(request, position, deadline, func(receipt event.Receipt, err error) {
 		if errors.Is(err, problem.RequestIDConflict) {
 			err = problem.OutcomeUnknown
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-// maxRefusedLinks bounds node.Inputs.RefusedLinks. Beyond it, successors are refused at their deadlines.
-const maxRefusedLinks = 16 << 10
+// maxRefusedPositions bounds node.Inputs.RefusedPositions. Beyond it, successors are refused at their deadlines.
+const maxRefusedPositions = 16 << 10
 
 const (
 	// The sequencing goroutine needs several times backpressureDelay for backpressureBytes of small appends.
@@ -39,17 +39,17 @@ func newInbox(maxRequestBytes int) *inbox {
 	return &inbox{wakeup: notify.NewSignal(), requests: newRequestQueue(maxRequestBytes)}
 }
 
-// checkAdmission returns the refusal of an append with link, or nil. It precedes the probe of the
+// checkAdmission returns the refusal of an append at position, or nil. It precedes the probe of the
 // index, so that a refusal is cheap.
-func (b *inbox) checkAdmission(link chain.Link) error {
+func (b *inbox) checkAdmission(position chain.Position) error {
 	switch {
-	case !b.isLeader() && link.IsZero():
+	case !b.isLeader() && position.IsZero():
 		// The driver answers an append of a chain, after the acknowledgements of the ended term.
 		return sequencer.ErrNotLeader
 	case !b.requests.isFull():
 		return nil
-	case !link.IsZero():
-		b.addRefusedLink(link)
+	case !position.IsZero():
+		b.addRefusedPosition(position)
 	}
 	return sequencer.ErrQueueFull
 }
@@ -71,10 +71,10 @@ func (b *inbox) addRequest(request *sequencer.Request) error {
 	return nil
 }
 
-func (b *inbox) addRefusedLink(link chain.Link) {
+func (b *inbox) addRefusedPosition(position chain.Position) {
 	b.mutex.Lock()
-	if len(b.queued.RefusedLinks) < maxRefusedLinks {
-		b.queued.RefusedLinks = append(b.queued.RefusedLinks, link)
+	if len(b.queued.RefusedPositions) < maxRefusedPositions {
+		b.queued.RefusedPositions = append(b.queued.RefusedPositions, position)
 	}
 	b.mutex.Unlock()
 	b.wakeup.Notify()
@@ -112,7 +112,7 @@ func (b *inbox) swapInputs(target *node.Inputs) (isStopped bool) {
 	defer b.mutex.Unlock()
 	target.Controls, b.queued.Controls = b.queued.Controls, target.Controls
 	target.Lookups, b.queued.Lookups = b.queued.Lookups, target.Lookups
-	target.RefusedLinks, b.queued.RefusedLinks = b.queued.RefusedLinks, nil
+	target.RefusedPositions, b.queued.RefusedPositions = b.queued.RefusedPositions, nil
 	return b.isStopped
 }
 

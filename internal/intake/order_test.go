@@ -26,7 +26,7 @@ import (
 // unreliablePath delays append "a" and refuses append "refused" in the sequencer.
 type unreliablePath struct{ *Pipeline }
 
-func (p unreliablePath) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+func (p unreliablePath) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	var delay time.Duration
 	switch request.RequestID {
 	case "a":
@@ -37,7 +37,7 @@ func (p unreliablePath) AppendLinked(request event.Append, link chain.Link, dead
 		// An append that is held until its deadline fails the test.
 		deadline = deadline.Add(time.Hour)
 	}
-	time.AfterFunc(delay, func() { p.Pipeline.AppendLinked(request, link, deadline, callback) })
+	time.AfterFunc(delay, func() { p.Pipeline.AppendInChain(request, position, deadline, callback) })
 }
 
 func openListener(t *testing.T) net.Listener {

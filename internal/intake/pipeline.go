@@ -156,14 +156,14 @@ func (p *Pipeline) Run(ctx context.Context) error {
 // Append implements service.Appender. It fails with problem.NotLeader when the voter does not
 // lead and has not ordered this copy. It may delay its caller by backpressureDelay.
 func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	p.AppendLinked(request, chain.Link{}, deadline, callback)
+	p.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
-// AppendLinked implements chain.Appender.
-func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	err := p.inbox.checkAdmission(link)
+// AppendInChain implements chain.Appender.
+func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	err := p.inbox.checkAdmission(position)
 	if err == nil {
-		err = p.applyFeatureLevel(&request, link)
+		err = p.applyFeatureLevel(&request, position)
 	}
 	if err != nil {
 		callback(event.Receipt{}, err)
@@ -171,12 +171,12 @@ func (p *Pipeline) AppendLinked(request event.Append, link chain.Link, deadline 
 	}
 	p.inbox.applyBackpressure()
 	err = p.inbox.addRequest(&sequencer.Request{
-		Append:       request,
-		ContentHash:  request.HashContent(),
-		Link:         link,
-		Deadline:     clock.FromTime(deadline),
-		AbsentBefore: p.index.Probe(request.RequestID),
-		Callback:     callback,
+		Append:        request,
+		ContentHash:   request.HashContent(),
+		ChainPosition: position,
+		Deadline:      clock.FromTime(deadline),
+		AbsentBefore:  p.index.Probe(request.RequestID),
+		Callback:      callback,
 	})
 	if err != nil {
 		callback(event.Receipt{}, err)

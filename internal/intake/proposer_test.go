@@ -41,14 +41,14 @@ func TestChainLearnsOfAnEndedTermAfterItsAcknowledgements(t *testing.T) {
 	voter := newLeader(t, vfs.NewMemory())
 	deadline, results := time.Now().Add(service.DefaultTimeout), make(chan appendResult, 2)
 	committed, successorSent := make(chan struct{}), make(chan struct{})
-	voter.AppendLinked(newAppend("a", ""), chain.Link{ChainID: 1}, deadline, func(_ event.Receipt, err error) {
+	voter.AppendInChain(newAppend("a", ""), chain.Position{ChainID: 1}, deadline, func(_ event.Receipt, err error) {
 		close(committed)
 		<-successorSent
 		results <- appendResult{err: err}
 	})
 	<-committed
 	voter.ApplyControl(node.Control{Kind: node.ControlStepDown})
-	voter.AppendLinked(newAppend("b", "a"), chain.Link{ChainID: 1, Sequence: 1}, deadline, func(_ event.Receipt, err error) {
+	voter.AppendInChain(newAppend("b", "a"), chain.Position{ChainID: 1, Sequence: 1}, deadline, func(_ event.Receipt, err error) {
 		results <- appendResult{err: err}
 	})
 	close(successorSent)

@@ -17,7 +17,7 @@ func TestRequestQueueReturnsEveryAcceptedRequestInOrder(t *testing.T) {
 	for producer := range uint64(producerCount) {
 		producers.Go(func() {
 			for count := &acceptedCounts[producer]; *count < requestCount; *count++ {
-				if !queue.addRequest(&queuedRequest{request: sequencer.Request{Link: chain.Link{ChainID: producer, Sequence: *count}}}) {
+				if !queue.addRequest(&queuedRequest{request: sequencer.Request{ChainPosition: chain.Position{ChainID: producer, Sequence: *count}}}) {
 					return
 				}
 			}
@@ -33,10 +33,10 @@ func TestRequestQueueReturnsEveryAcceptedRequestInOrder(t *testing.T) {
 	taken = queue.takeLastRequests(taken)
 	producers.Wait()
 	for _, request := range taken {
-		if expected := takenCounts[request.Link.ChainID]; request.Link.Sequence != expected {
-			t.Fatalf("the queue returned %+v, expected sequence %d", request.Link, expected)
+		if expected := takenCounts[request.ChainPosition.ChainID]; request.ChainPosition.Sequence != expected {
+			t.Fatalf("the queue returned %+v, expected sequence %d", request.ChainPosition, expected)
 		}
-		takenCounts[request.Link.ChainID]++
+		takenCounts[request.ChainPosition.ChainID]++
 	}
 	if takenCounts != acceptedCounts {
 		t.Errorf("the queue returned %v requests, expected %v", takenCounts, acceptedCounts)

@@ -89,9 +89,9 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 		run.recordFailure(pending.err)
 		return
 	}
-	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.link.Sequence == 0
+	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.position.Sequence == 0
 	if !pending.isSplit {
-		chain.Append(c.Backend.Appender, pending.appends[0], run.takeLink(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		chain.Append(c.Backend.Appender, pending.appends[0], run.takePosition(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 			pending.recordResult(0, receipt, err)
 		})
 	} else if err := c.startSplitAppends(ctx, pending); err != nil {
@@ -111,9 +111,9 @@ func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatc
 			c.splitWindow.Release(weight)
 			return *err
 		}
-		link := pending.run.takeLink()
-		link.SkipsConflict = true
-		chain.Append(c.Backend.Appender, current, link, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		position := pending.run.takePosition()
+		position.SkipsConflict = true
+		chain.Append(c.Backend.Appender, current, position, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 			pending.recordResult(i, receipt, err)
 			c.splitWindow.Release(weight)
 		})

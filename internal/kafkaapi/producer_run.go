@@ -48,7 +48,7 @@ type producerRun struct {
 	partitionKey string
 
 	// These fields belong to the receiver. The producer's entry has reached storedFloor.
-	link                      chain.Link
+	position                  chain.Position
 	nextSequence, storedFloor kafkastate.Sequence
 	lastBatchTime             time.Time
 	// recordCount includes the records of failed batches.
@@ -70,7 +70,7 @@ type producerRun struct {
 
 // newProducerRun takes the connection's previous run for the partition, or nil.
 func newProducerRun(selected partition, header *kmsg.RecordBatch, previous *producerRun) *producerRun {
-	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, link: chain.Link{ChainID: chain.NewID()}}
+	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, position: chain.Position{ChainID: chain.NewID()}}
 	if !run.isIdempotent() {
 		run.idPrefix = requestIDPrefix + rand.Text() + "/"
 		return run
@@ -139,7 +139,7 @@ func (r *producerRun) assignRequestIDs(appends []event.Append) (isSplit bool) {
 //
 // Clients send a failed batch again only after all earlier ones are answered.
 func (r *producerRun) checkOrder() error {
-	if r.hasSplitBatch && r.link.Sequence == 0 && r.nextSequence > 0 && !r.isRetry {
+	if r.hasSplitBatch && r.position.Sequence == 0 && r.nextSequence > 0 && !r.isRetry {
 		return errOrderUnconfirmed
 	}
 	return nil
@@ -153,10 +153,10 @@ func (r *producerRun) formatRequestID(end kafkastate.Sequence) string {
 	return r.idPrefix + strconv.FormatInt(int64(end-1), 10)
 }
 
-func (r *producerRun) takeLink() chain.Link {
-	r.link.RaiseSettledCount(r.settledCount.Load())
-	taken := r.link
-	r.link.Sequence++
+func (r *producerRun) takePosition() chain.Position {
+	r.position.RaiseSettledCount(r.settledCount.Load())
+	taken := r.position
+	r.position.Sequence++
 	return taken
 }
 

@@ -76,15 +76,15 @@ func (a *Appender) CountAppends() *service.AppendCounts {
 
 // Append implements service.Appender.
 func (a *Appender) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	a.AppendLinked(request, chain.Link{}, deadline, callback)
+	a.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
-// AppendLinked implements chain.Appender.
-func (a *Appender) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
+// AppendInChain implements chain.Appender.
+func (a *Appender) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
 	a.arrivalCount.Add(1)
 	current := a.observations.Get().(*observation)
 	current.startedAt, current.callback = clock.Now(), callback
-	a.next.AppendLinked(request, link, deadline, current.boundFinish)
+	a.next.AppendInChain(request, position, deadline, current.boundFinish)
 }
 
 func (o *observation) finishAppend(receipt event.Receipt, err error) {

@@ -21,7 +21,7 @@ type deferredAppender struct {
 	callback service.AppendCallback
 }
 
-func (a *deferredAppender) AppendLinked(_ event.Append, _ chain.Link, _ time.Time, callback service.AppendCallback) {
+func (a *deferredAppender) AppendInChain(_ event.Append, _ chain.Position, _ time.Time, callback service.AppendCallback) {
 	a.callback = callback
 }
 

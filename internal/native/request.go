@@ -18,7 +18,7 @@ import (
 //
 //	correlation ID uvarint | timeout ms uvarint | body
 //
-//	KindAppend  send time ms uvarint | event.Append | [chain.Link]
+//	KindAppend  send time ms uvarint | event.Append | [chain.Position]
 //	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
 //	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
 //	KindTail    from uvarint | see encodeReadConditions
@@ -36,8 +36,8 @@ type Request struct {
 	// service.DefaultTimeout, and values above service.MaxTimeout are lowered to it.
 	Timeout time.Duration
 
-	Append event.Append
-	Link   chain.Link
+	Append        event.Append
+	ChainPosition chain.Position
 	// SendTime, unless 0, is from any monotonic clock of the client. It lets an overloaded member
 	// refuse an append that has been queued for too long.
 	SendTime clock.Instant
@@ -64,7 +64,7 @@ func (r *Request) Encode(buffer []byte) []byte {
 	case KindAppend:
 		encodeDuration(&encoder, r.SendTime.Sub(0))
 		r.Append.Encode(&encoder)
-		r.Link.Encode(&encoder)
+		r.ChainPosition.Encode(&encoder)
 	case KindRead:
 		encodeRead(&encoder, &r.Read)
 	case KindTail:
@@ -103,7 +103,7 @@ func DecodeRequest(frame transport.Frame) (Request, error) {
 		if request.Append, err = event.DecodeAppend(decoder); err == nil {
 			err = event.CheckUnreserved(request.Append.RequestID)
 		}
-		request.Link = chain.DecodeLink(decoder)
+		request.ChainPosition = chain.DecodePosition(decoder)
 	case KindRead:
 		request.Read, err = decodeRead(decoder).Normalize()
 	case KindTail:

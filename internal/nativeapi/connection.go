@@ -77,7 +77,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	backend := &c.server.backend
 	switch request.Kind {
 	case native.KindAppend:
-		c.startAppend(request.ID, request.Append, request.Link, arrivalTime.Add(request.Timeout))
+		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
 	case native.KindRead, native.KindTail, native.KindFind, native.KindElections, native.KindTransfer,
 		native.KindCreateTopic, native.KindGetTopic, native.KindListTopics,
 		native.KindTicket, native.KindGetCursor, native.KindListCursors, native.KindWriteCursor:
@@ -118,7 +118,7 @@ func (c *connection) answerPing(id native.CorrelationID) {
 	c.sendReply(&native.Reply{Kind: native.KindDone, ID: id})
 }
 
-func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Link, deadline time.Time) {
+func (c *connection) startAppend(id native.CorrelationID, request event.Append, link chain.Position, deadline time.Time) {
 	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
 	c.mutex.Lock()
 	if c.server.isDraining.Load() {

@@ -47,8 +47,8 @@ type Inputs struct {
 	Controls []Control
 	Lookups  []Lookup
 	Requests []*sequencer.Request
-	// RefusedLinks belong to the appends for which the driver had no capacity.
-	RefusedLinks []chain.Link
+	// RefusedPositions belong to the appends for which the driver had no capacity.
+	RefusedPositions []chain.Position
 }
 
 // Reset empties the inputs, and keeps the capacity of the slices that every step uses.
@@ -102,8 +102,8 @@ func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 	}
 	s.startDelivery()
 	s.current.Submit(now, inputs.Requests...)
-	for _, link := range inputs.RefusedLinks {
-		s.current.RefuseSuccessors(link)
+	for _, position := range inputs.RefusedPositions {
+		s.current.RefuseSuccessors(position)
 	}
 }
 

@@ -33,7 +33,7 @@ type attempt struct {
 	// isHeldInChain is true while the attempt is at heapIndex in chain.held.
 	isHeldInChain bool
 	heapIndex     int
-	// chain is the state of Link's chain until the attempt is settled, and otherwise nil.
+	// chain is the state of ChainPosition's chain until the attempt is settled, and otherwise nil.
 	chain *chainState
 	// requiredCommitIndex is valid in Sequencer.awaitingCommit.
 	requiredCommitIndex event.Index

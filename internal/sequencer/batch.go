@@ -73,7 +73,7 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 // holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a
 // slow relay or about to be resent, so an immediate refusal would break a valid chain.
 func (s *Sequencer) holdAttempt(current *attempt) {
-	s.lookups.addIfUnresolved(current.predecessor, current.Link.ChainID)
+	s.lookups.addIfUnresolved(current.predecessor, current.ChainPosition.ChainID)
 	current.predecessor.waiters.pushBack(current)
 	s.markHeld(current)
 }

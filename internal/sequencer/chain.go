@@ -24,20 +24,20 @@ type chainState struct {
 	held sequenceHeap
 }
 
-// getChain returns the state of link's chain, updated with link.SettledCount.
-func (s *Sequencer) getChain(link chain.Link) *chainState {
-	state := s.chains.Get(link.ChainID)
+// getChain returns the state of position's chain, updated with position.SettledCount.
+func (s *Sequencer) getChain(position chain.Position) *chainState {
+	state := s.chains.Get(position.ChainID)
 	if state == nil {
 		state = &chainState{refusedSequence: noRefusal}
-		s.chains.Set(link.ChainID, state)
+		s.chains.Set(position.ChainID, state)
 	}
-	s.advanceChain(state, link.SettledCount)
+	s.advanceChain(state, position.SettledCount)
 	return state
 }
 
 func (s *Sequencer) joinChain(admitted *attempt) {
-	admitted.chain = s.getChain(admitted.Link)
-	if admitted.chain.refusedSequence == admitted.Link.Sequence {
+	admitted.chain = s.getChain(admitted.ChainPosition)
+	if admitted.chain.refusedSequence == admitted.ChainPosition.Sequence {
 		admitted.chain.refusedSequence = noRefusal
 	}
 }
@@ -47,19 +47,19 @@ func (s *Sequencer) advanceChain(state *chainState, settledCount uint64) {
 	if state.refusedSequence < state.settledCount {
 		state.refusedSequence = noRefusal
 	}
-	for len(state.held) > 0 && state.held[0].Link.Sequence <= state.settledCount {
+	for len(state.held) > 0 && state.held[0].ChainPosition.Sequence <= state.settledCount {
 		s.released.pushBack(s.unlinkAttempt(state.held[0]))
 	}
 }
 
-// RefuseSuccessors reports that the append with link was refused. Until it is sent again, the
+// RefuseSuccessors reports that the append at position was refused. Until it is sent again, the
 // later appends of its chain are refused at once, and not at their deadlines.
-func (s *Sequencer) RefuseSuccessors(link chain.Link) {
-	if link.IsZero() {
+func (s *Sequencer) RefuseSuccessors(position chain.Position) {
+	if position.IsZero() {
 		return
 	}
-	if state := s.getChain(link); state.settledCount <= link.Sequence && link.Sequence < state.refusedSequence {
-		state.refusedSequence = link.Sequence
+	if state := s.getChain(position); state.settledCount <= position.Sequence && position.Sequence < state.refusedSequence {
+		state.refusedSequence = position.Sequence
 		for len(state.held) > 0 {
 			s.released.pushBack(s.unlinkAttempt(state.held[0]))
 		}
@@ -80,11 +80,11 @@ func (s *Sequencer) routeReleasedAttempts() {
 }
 
 func (a *attempt) isAheadOfChain() bool {
-	return a.chain != nil && a.Link.Sequence > a.chain.settledCount
+	return a.chain != nil && a.ChainPosition.Sequence > a.chain.settledCount
 }
 
 func (s *Sequencer) holdInChain(current *attempt) {
-	if current.Link.Sequence > current.chain.refusedSequence {
+	if current.ChainPosition.Sequence > current.chain.refusedSequence {
 		s.refuseAttempt(current, errChainIncomplete)
 		return
 	}
@@ -94,7 +94,7 @@ func (s *Sequencer) holdInChain(current *attempt) {
 
 // settleAttempt ends the attempt's part in its chain.
 func (s *Sequencer) settleAttempt(current *attempt) {
-	s.advanceChain(current.chain, current.Link.Sequence+1)
+	s.advanceChain(current.chain, current.ChainPosition.Sequence+1)
 	current.chain = nil
 }
 
@@ -110,9 +110,9 @@ func (s *Sequencer) settleDuplicate(current *attempt) (isRouted bool) {
 		s.holdInChain(current)
 		return true
 	}
-	if !current.Link.SkipsConflict && !hasSameContent(current.Request, current.state.original) {
+	if !current.ChainPosition.SkipsConflict && !hasSameContent(current.Request, current.state.original) {
 		if current.state.status == statusCommitted {
-			s.RefuseSuccessors(current.Link)
+			s.RefuseSuccessors(current.ChainPosition)
 		}
 		return false
 	}
@@ -120,7 +120,7 @@ func (s *Sequencer) settleDuplicate(current *attempt) (isRouted bool) {
 	if current.requiredCommitIndex = s.lastIndex; len(s.batchAppends) > 0 {
 		current.requiredCommitIndex++
 	}
-	if current.Link.SettledCount == current.Link.Sequence || current.requiredCommitIndex <= s.commitIndex {
+	if current.ChainPosition.SettledCount == current.ChainPosition.Sequence || current.requiredCommitIndex <= s.commitIndex {
 		return false
 	}
 	s.awaitingCommit.pushBack(current)
@@ -132,7 +132,9 @@ type sequenceHeap []*attempt
 
 func (h sequenceHeap) Len() int { return len(h) }
 
-func (h sequenceHeap) Less(i, j int) bool { return h[i].Link.Sequence < h[j].Link.Sequence }
+func (h sequenceHeap) Less(i, j int) bool {
+	return h[i].ChainPosition.Sequence < h[j].ChainPosition.Sequence
+}
 
 func (h sequenceHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

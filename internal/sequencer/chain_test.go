@@ -18,7 +18,7 @@ func (h *harness) prepareChain(requestIDs ...string) (calls []*call) {
 	after := ""
 	for sequence, requestID := range requestIDs {
 		prepared := h.prepareCall(newAppend(requestID, after, requestID), testTimeout)
-		prepared.request.Link = chain.Link{ChainID: 1, Sequence: uint64(sequence)}
+		prepared.request.ChainPosition = chain.Position{ChainID: 1, Sequence: uint64(sequence)}
 		calls, after = append(calls, prepared), requestID
 	}
 	return calls
@@ -78,7 +78,7 @@ func TestRandomSchedulesKeepChainOrder(t *testing.T) {
 		var settledCount uint64
 		prepareCopy := func(sequence uint64) *call {
 			prepared := r.prepareChain(requestIDs...)[sequence]
-			prepared.request.Link.RaiseSettledCount(settledCount)
+			prepared.request.ChainPosition.RaiseSettledCount(settledCount)
 			recordReply := prepared.request.Callback
 			prepared.request.Callback = func(receipt event.Receipt, err error) {
 				if recordReply(receipt, err); err == nil {

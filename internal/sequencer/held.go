@@ -56,15 +56,15 @@ func sortByEvictionOrder(now clock.Instant, held []*attempt) {
 	}
 	senderCosts := map[uint64]float64{}
 	for _, current := range held {
-		senderCosts[current.Link.ChainID] += current.getHoldingCost(now)
+		senderCosts[current.ChainPosition.ChainID] += current.getHoldingCost(now)
 	}
 	candidates := make([]candidate, len(held))
 	for i, current := range held {
-		candidates[i] = candidate{current, senderCosts[current.Link.ChainID], current.getHoldingCost(now)}
+		candidates[i] = candidate{current, senderCosts[current.ChainPosition.ChainID], current.getHoldingCost(now)}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.senderCost, a.senderCost), cmp.Compare(b.Link.ChainID, a.Link.ChainID),
-			cmp.Compare(b.Link.Sequence, a.Link.Sequence), cmp.Compare(b.cost, a.cost), cmp.Compare(b.arrivalNumber, a.arrivalNumber))
+		return cmp.Or(cmp.Compare(b.senderCost, a.senderCost), cmp.Compare(b.ChainPosition.ChainID, a.ChainPosition.ChainID),
+			cmp.Compare(b.ChainPosition.Sequence, a.ChainPosition.Sequence), cmp.Compare(b.cost, a.cost), cmp.Compare(b.arrivalNumber, a.arrivalNumber))
 	})
 	for i := range candidates {
 		held[i] = candidates[i].attempt

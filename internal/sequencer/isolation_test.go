@@ -21,7 +21,7 @@ func listRequestIDs(prefix string, count int) (requestIDs []string) {
 func (h *harness) submitUnprobedChain(chainID uint64, requestIDs ...string) []*call {
 	calls := h.prepareChain(requestIDs...)
 	for _, prepared := range calls {
-		prepared.request.Link.ChainID, prepared.request.AbsentBefore = chainID, 0
+		prepared.request.ChainPosition.ChainID, prepared.request.AbsentBefore = chainID, 0
 		h.submitCall(prepared)
 	}
 	return calls

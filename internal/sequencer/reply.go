@@ -81,7 +81,7 @@ func (s *Sequencer) acknowledgeAttempt(current *attempt) {
 // refuseAttempt answers with refusal, unless another copy has committed or still can. A duplicate
 // in a chain is refused too, because its acknowledgement would imply that of the earlier appends.
 func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
-	if current.state.status == statusCommitted && current.Link.IsZero() {
+	if current.state.status == statusCommitted && current.ChainPosition.IsZero() {
 		s.acknowledgeAttempt(current)
 		return
 	}
@@ -98,7 +98,7 @@ func (s *Sequencer) refuseRequest(request *Request, state *idState, refusal erro
 		return
 	}
 	s.addError(request.Callback, refusal)
-	s.RefuseSuccessors(request.Link)
+	s.RefuseSuccessors(request.ChainPosition)
 }
 
 func newPredecessorMissingError(current *attempt) error {

@@ -19,9 +19,9 @@ import (
 type Request struct {
 	Append event.Append
 	// ContentHash is Append.HashContent(). The Sequencer itself reads no payload.
-	ContentHash event.ContentHash
-	Link        chain.Link
-	Deadline    clock.Instant
+	ContentHash   event.ContentHash
+	ChainPosition chain.Position
+	Deadline      clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
 	AbsentBefore event.Offset
 	// Callback is called exactly once, by Replies.Deliver.
@@ -103,7 +103,7 @@ func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint
 	switch {
 	case s.hasSteppedDown:
 		s.addError(request.Callback, ErrNotLeader)
-	case state.status == statusCommitted && request.Link.IsZero():
+	case state.status == statusCommitted && request.ChainPosition.IsZero():
 		s.addDuplicateReply(request, state.original)
 	case request.Deadline <= now:
 		s.refuseRequest(request, state, errExpiredUnordered)
@@ -124,9 +124,9 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	state.attemptCount++
 	if after := request.Append.After; after != "" {
 		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
-		s.lookups.addIfUnresolved(admitted.predecessor, request.Link.ChainID)
+		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)
 	}
-	if !request.Link.IsZero() {
+	if !request.ChainPosition.IsZero() {
 		s.joinChain(admitted)
 	}
 	return admitted
@@ -142,7 +142,7 @@ func (s *Sequencer) routeAttempt(current *attempt) {
 		s.acknowledgeAttempt(current)
 	case state.status != statusAbsent:
 		// A conflict with an uncommitted original waits too, since the original may be lost.
-		s.lookups.addIfUnresolved(state, current.Link.ChainID)
+		s.lookups.addIfUnresolved(state, current.ChainPosition.ChainID)
 		if state.waiters.pushBack(current); state.isLookupDeferred {
 			s.markHeld(current)
 		}

@@ -109,23 +109,23 @@ func (c *Client) hasLostLeaderLocked() bool {
 }
 
 // describeIgnoredAddressLocked returns "" unless only gossip knows another address of a voter that is needed.
-func (c *Client) describeIgnoredAddressLocked(link *voterLink) string {
-	if link.conn != nil || link.gossipAddress == "" || link.gossipAddress == link.address ||
-		link.gossipAddress == c.stated.suggested[link.name] || !c.hasLostLeaderLocked() {
+func (c *Client) describeIgnoredAddressLocked(peer *voterPeer) string {
+	if peer.conn != nil || peer.gossipAddress == "" || peer.gossipAddress == peer.address ||
+		peer.gossipAddress == c.stated.suggested[peer.name] || !c.hasLostLeaderLocked() {
 		return ""
 	}
 	return fmt.Sprintf("gossip lists %s at %s, which no voter and no address in --join confirms; if all voters have moved, restart this member with their new addresses",
-		link.name, link.gossipAddress)
+		peer.name, peer.gossipAddress)
 }
 
 // ListVoters returns the voters at the addresses that this member dials, sorted by name.
 func (c *Client) ListVoters() []service.Endpoint {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	voters := make([]service.Endpoint, 0, len(c.links))
-	for _, link := range c.links {
-		if link.address != "" {
-			voters = append(voters, service.Endpoint{Name: link.name, Address: link.address})
+	voters := make([]service.Endpoint, 0, len(c.peers))
+	for _, peer := range c.peers {
+		if peer.address != "" {
+			voters = append(voters, service.Endpoint{Name: peer.name, Address: peer.address})
 		}
 	}
 	slices.SortFunc(voters, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
@@ -137,11 +137,11 @@ func (c *Client) GetOrigin() *service.Origin {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	leadership := c.forwarder.GetLeadership()
-	link := c.links[leadership.Leader]
-	if link.getAddress() == "" {
+	peer := c.peers[leadership.Leader]
+	if peer.getAddress() == "" {
 		return nil
 	}
-	return &service.Origin{Leader: service.Endpoint{Name: link.name, Address: link.address}, Commit: leadership.Commit}
+	return &service.Origin{Leader: service.Endpoint{Name: peer.name, Address: peer.address}, Commit: leadership.Commit}
 }
 
 // recordAddressesLocked takes the addresses of the newest leader, or of the first voter that reports it.
@@ -155,8 +155,8 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 	if c.stated.term = term; hasChanged {
 		c.stated.replaceAddresses(received.voterAddresses)
 	}
-	for _, link := range c.links {
-		hasChanged, link.usesSuggestion = hasChanged || link.usesSuggestion, false
+	for _, peer := range c.peers {
+		hasChanged, peer.usesSuggestion = hasChanged || peer.usesSuggestion, false
 	}
 	if hasChanged {
 		c.RefreshVoters()
@@ -164,31 +164,31 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 }
 
 // selectAddressLocked returns "" for a voter that only gossip knows, once addresses are stated.
-func (c *Client) selectAddressLocked(link *voterLink) string {
-	stated, suggested := c.stated.byName[link.name], c.stated.suggested[link.name]
+func (c *Client) selectAddressLocked(peer *voterPeer) string {
+	stated, suggested := c.stated.byName[peer.name], c.stated.suggested[peer.name]
 	switch {
 	case len(c.stated.byName) == 0:
-		return cmp.Or(link.gossipAddress, link.address)
-	case link.usesSuggestion:
-		return cmp.Or(suggested, stated, link.address)
+		return cmp.Or(peer.gossipAddress, peer.address)
+	case peer.usesSuggestion:
+		return cmp.Or(suggested, stated, peer.address)
 	}
-	return cmp.Or(stated, suggested, link.address)
+	return cmp.Or(stated, suggested, peer.address)
 }
 
-// alternateAddress follows a failed attempt to use link.
-func (c *Client) alternateAddress(link *voterLink) {
+// alternateAddress follows a failed attempt to use peer.
+func (c *Client) alternateAddress(peer *voterPeer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasLostLeaderLocked() {
-		link.usesSuggestion = !link.usesSuggestion
-		link.address = c.selectAddressLocked(link)
+		peer.usesSuggestion = !peer.usesSuggestion
+		peer.address = c.selectAddressLocked(peer)
 	}
 }
 
 // checkLeaderProcessLocked redials the leader's name if that process keeps denying that it leads.
 // Two processes can share a host name, and the connection may predate the change of its record.
 func (c *Client) checkLeaderProcessLocked(now clock.Instant, voter string, received announcement) {
-	term, leader := received.getLeaderTerm(), c.links[received.Leader]
+	term, leader := received.getLeaderTerm(), c.peers[received.Leader]
 	switch {
 	case term == 0 || term < c.stated.term || leader == nil || leader.conn == nil:
 	case voter == leader.name:

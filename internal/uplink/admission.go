@@ -55,10 +55,10 @@ func (c *Client) getAnchorLocked() event.Tip {
 }
 
 // admitAnnouncementLocked returns the part of received that the member may act on.
-func (c *Client) admitAnnouncementLocked(link *voterLink, received announcement) (announcement, error) {
-	state := &link.admission
+func (c *Client) admitAnnouncementLocked(peer *voterPeer, received announcement) (announcement, error) {
+	state := &peer.admission
 	if state.latest = received; !state.isAdmitted {
-		if err := c.examineVoterLocked(link); err != nil || !state.isAdmitted {
+		if err := c.examineVoterLocked(peer); err != nil || !state.isAdmitted {
 			return announcement{}, err
 		}
 	}
@@ -71,40 +71,40 @@ func (c *Client) admitAnnouncementLocked(link *voterLink, received announcement)
 	return received, nil
 }
 
-func (c *Client) examineVoterLocked(link *voterLink) error {
-	state, anchor := &link.admission, c.getAnchorLocked()
+func (c *Client) examineVoterLocked(peer *voterPeer) error {
+	state, anchor := &peer.admission, c.getAnchorLocked()
 	switch view := state.latest; {
 	case view.clusterID.IsZero():
-	case link.conn.Version() < wire.Version2, anchor.Index == 0 && view.Leader != "", anchor.Index > 0 && view.Commit == anchor:
-		c.admitVoterLocked(link)
-	case view.Leader == link.name && view.HasQuorum && view.Term > anchor.Term && view.Commit.Index < anchor.Index:
+	case peer.conn.Version() < wire.Version2, anchor.Index == 0 && view.Leader != "", anchor.Index > 0 && view.Commit == anchor:
+		c.admitVoterLocked(peer)
+	case view.Leader == peer.name && view.HasQuorum && view.Term > anchor.Term && view.Commit.Index < anchor.Index:
 		return fmt.Errorf("%w: it leads term %d with a log that ends at batch %d, and batch %d was committed in term %d",
 			errForeignHistory, view.Term, view.Commit.Index, anchor.Index, anchor.Term)
 	case anchor.Index > 0 && state.requested.Index == 0:
 		state.requested = anchor
-		queueMessage(link.conn, kindTipRequest, encodeTip, anchor)
-		link.conn.FlushAsync()
+		queueMessage(peer.conn, kindTipRequest, encodeTip, anchor)
+		peer.conn.FlushAsync()
 	}
 	return nil
 }
 
 // admitVoterLocked also sends the receipt key, with which a leader vouches for a relayed receipt.
-func (c *Client) admitVoterLocked(link *voterLink) {
-	link.admission.isAdmitted, link.foreignAddress = true, ""
-	queueMessage(link.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
-	if c.config.ReportSlowness != nil && link.conn.Version() >= wire.Version2 {
-		_ = link.conn.Queue(kindProbeRequest) // The queue is still almost empty.
+func (c *Client) admitVoterLocked(peer *voterPeer) {
+	peer.admission.isAdmitted, peer.foreignAddress = true, ""
+	queueMessage(peer.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
+	if c.config.ReportSlowness != nil && peer.conn.Version() >= wire.Version2 {
+		_ = peer.conn.Queue(kindProbeRequest) // The queue is still almost empty.
 	}
-	link.conn.FlushAsync()
+	peer.conn.FlushAsync()
 }
 
 // checkTipReplyLocked admits the voter if stated is the anchor that it was asked for.
-func (c *Client) checkTipReplyLocked(link *voterLink, stated event.Tip) error {
-	if expected := link.admission.requested; expected.Index == 0 || stated != expected {
+func (c *Client) checkTipReplyLocked(peer *voterPeer, stated event.Tip) error {
+	if expected := peer.admission.requested; expected.Index == 0 || stated != expected {
 		return fmt.Errorf("%w: its batch %d has checksum %016x, expected batch %d with %016x",
 			errForeignHistory, stated.Index, stated.Checksum, expected.Index, expected.Checksum)
 	}
-	c.admitVoterLocked(link)
+	c.admitVoterLocked(peer)
 	return nil
 }
 
@@ -112,10 +112,10 @@ func (c *Client) checkTipReplyLocked(link *voterLink, stated event.Tip) error {
 func (c *Client) ListWarnings() (warnings []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, link := range c.links {
-		if link.foreignAddress != "" {
-			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: link.name, Address: link.foreignAddress}))
-		} else if warning := c.describeIgnoredAddressLocked(link); warning != "" {
+	for _, peer := range c.peers {
+		if peer.foreignAddress != "" {
+			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: peer.name, Address: peer.foreignAddress}))
+		} else if warning := c.describeIgnoredAddressLocked(peer); warning != "" {
 			warnings = append(warnings, warning)
 		}
 	}

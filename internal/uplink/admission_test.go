@@ -68,7 +68,7 @@ func TestStatedAddressesOverrideGossip(t *testing.T) {
 	waitUntil(t, "the gateway has read gossip", func() bool {
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
-		return gateway.links["a"].gossipAddress == duplicate.listVoters()[0].Address
+		return gateway.peers["a"].gossipAddress == duplicate.listVoters()[0].Address
 	})
 	cluster.electLeader("c")
 	waitUntil(t, "the gateway follows c", func() bool { return gateway.GetLeadership().Leader == "c" })
@@ -113,8 +113,8 @@ func TestVoterReturnsToAddressesOfItsOwnReplica(t *testing.T) {
 		client.mutex.Lock()
 		defer client.mutex.Unlock()
 		return !slices.ContainsFunc(voters, func(voter service.Endpoint) bool {
-			link := client.links[voter.Name]
-			return link.conn == nil || link.admission.latest.voterAddresses != encodeVoterAddresses(voters)
+			peer := client.peers[voter.Name]
+			return peer.conn == nil || peer.admission.latest.voterAddresses != encodeVoterAddresses(voters)
 		})
 	})
 	requireOffset(t, startAppend(client, "first"), 0)
@@ -187,7 +187,7 @@ func TestCommitOfVoterWithoutLeaderDoesNotBecomeTheAnchor(t *testing.T) {
 		gateway.mutex.Lock()
 		defer gateway.mutex.Unlock()
 		anchor = gateway.getAnchorLocked()
-		return gateway.links["a"].admission.latest.Commit == forkCommit
+		return gateway.peers["a"].admission.latest.Commit == forkCommit
 	})
 	if anchor == forkCommit {
 		t.Errorf("the anchor is %+v, expected the last commit that had a leader", anchor)

@@ -55,13 +55,13 @@ type Client struct {
 
 	mutex     sync.Mutex
 	forwarder *forward.Forwarder[completion]
-	links     map[string]*voterLink
+	peers     map[string]*voterPeer
 	stated    statedAddresses
 	// seedCommit is the argument of SetOrigin.
 	seedCommit event.Tip
 	// leaderSeenAt is about when a leader was last known, or the start.
 	leaderSeenAt clock.Instant
-	relay        relayLink
+	relay        relayPeer
 	pacer        flushPacer
 	verdict      slowgateway.Verdict
 	// unsupportedCopies is empty outside applyInput.
@@ -95,9 +95,9 @@ func NewClient(config ClientConfig) *Client {
 		receiptKey:    receiptKey,
 		votersChanged: notify.NewSignal(),
 		forwarder:     forward.New[completion](forwarderConfig, clock.Now()),
-		links:         map[string]*voterLink{},
+		peers:         map[string]*voterPeer{},
 		stated:        statedAddresses{suggested: map[string]string{}},
-		relay:         relayLink{targetChanged: notify.NewSignal()},
+		relay:         relayPeer{targetChanged: notify.NewSignal()},
 		leaderSeenAt:  clock.Now(),
 	}
 }
@@ -116,14 +116,14 @@ func (c *Client) Run(ctx context.Context) {
 	defer timer.Close()
 	c.applyInput(func(clock.Instant) { c.timer, c.timerDeadline = timer, clock.Never })
 	timer.Reset(0)
-	var links sync.WaitGroup
-	defer links.Wait()
-	links.Go(func() { c.maintainRelayLink(ctx) })
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	peers.Go(func() { c.maintainRelayConnection(ctx) })
 	c.RefreshVoters()
 	for {
 		select {
 		case <-c.votersChanged:
-			c.updateLinks(ctx, &links)
+			c.updatePeers(ctx, &peers)
 		case <-ctx.Done():
 			c.Close()
 			return
@@ -149,17 +149,17 @@ func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
 // Append implements service.Appender. An append that was resent after a failure can get
 // Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.
 func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	c.AppendLinked(request, chain.Link{}, deadline, callback)
+	c.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
-// AppendLinked implements chain.Appender.
-func (c *Client) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}, deadline, appendCompletion(callback))
+// AppendInChain implements chain.Appender.
+func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}, deadline, appendCompletion(callback))
 }
 
-// AppendAfterLocalCopy is AppendLinked through forward.Forwarder.SubmitAfterLocalCopy.
-func (c *Client) AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback) {
-	operation := forward.Operation{Kind: forward.KindAppend, Append: request, Link: link}
+// AppendAfterLocalCopy is AppendInChain through forward.Forwarder.SubmitAfterLocalCopy.
+func (c *Client) AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback) {
+	operation := forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}
 	c.applyInput(func(now clock.Instant) {
 		c.forwarder.SubmitAfterLocalCopy(now, operation, clock.FromTime(deadline), localErr, appendCompletion(callback))
 	})
@@ -205,9 +205,9 @@ func (c *Client) applyInput(input func(now clock.Instant)) {
 func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 	effects := c.forwarder.TakeEffects()
 	for i := range effects.Sends {
-		link := c.links[effects.Sends[i].Voter]
-		c.queueRequest(link.conn, effects.Sends[i].Request)
-		c.pacer.addRequest(link.conn, work)
+		peer := c.peers[effects.Sends[i].Voter]
+		c.queueRequest(peer.conn, effects.Sends[i].Request)
+		c.pacer.addRequest(peer.conn, work)
 	}
 	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
 	c.queueRelayEffects(now, &effects, work)
@@ -216,12 +216,12 @@ func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
 		pingKind = kindUrgentPing
 	}
 	for _, voter := range effects.Pings {
-		conn := c.links[voter].conn
+		conn := c.peers[voter].conn
 		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
 		work.addFlush(conn)
 	}
 	for _, voter := range effects.Redials {
-		c.links[voter].disconnect(errStalled)
+		c.peers[voter].disconnect(errStalled)
 	}
 	if len(work.flushes) > 0 {
 		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now

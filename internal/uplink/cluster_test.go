@@ -215,7 +215,7 @@ func (v *testVoter) AwaitTip(_ context.Context, index event.Index) (event.Tip, e
 	return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 
-func (v *testVoter) AppendLinked(request event.Append, _ chain.Link, deadline time.Time, callback service.AppendCallback) {
+func (v *testVoter) AppendInChain(request event.Append, _ chain.Position, deadline time.Time, callback service.AppendCallback) {
 	v.Append(request, deadline, callback)
 }
 

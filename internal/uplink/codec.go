@@ -33,7 +33,7 @@ import (
 //	                              receipt, commit tip, problem or document bytes
 //	                marked reply  (the same, from a congested leader; see admission.Marker)
 //
-// The argument is an origin, an append and an optional chain.Link for forward.KindAppend, request ID bytes
+// The argument is an origin, an append and an optional chain.Position for forward.KindAppend, request ID bytes
 // for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
 // An origin is gateway bytes, and then attempt u64 unless those are empty.
 const (
@@ -155,7 +155,7 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 	case forward.KindAppend:
 		encodeOrigin(encoder, request.Origin)
 		request.Append.Encode(encoder)
-		request.Link.Encode(encoder)
+		request.ChainPosition.Encode(encoder)
 	case forward.KindFindRequest:
 		encoder.PutString(request.Append.RequestID)
 	case forward.KindState:
@@ -175,7 +175,7 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 		if request.Append, err = event.DecodeAppend(decoder); err != nil {
 			return request, err
 		}
-		request.Append.Writer, request.Link = writer, chain.DecodeLink(decoder)
+		request.Append.Writer, request.ChainPosition = writer, chain.DecodePosition(decoder)
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
 	case forward.KindState:

@@ -51,7 +51,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, encodeRequest, decodeRequest,
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: withWriter}},
 		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
-		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Link: chain.Link{ChainID: 1, Sequence: 2}}},
+		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), ChainPosition: chain.Position{ChainID: 1, Sequence: 2}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},
 		forward.Request{IsIndirect: true, Operation: forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: "x"}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}})

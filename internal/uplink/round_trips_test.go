@@ -27,7 +27,7 @@ func TestOnlyTheGatewayThatEchoesLateIsReportedSlow(t *testing.T) {
 	cluster.goroutines.Go(func() {
 		for starving.Err() == nil {
 			slow.mutex.Lock()
-			_ = slow.links["a"].conn.Send(kindPing)
+			_ = slow.peers["a"].conn.Send(kindPing)
 			time.Sleep(700 * time.Millisecond)
 			slow.mutex.Unlock()
 			time.Sleep(time.Millisecond)

@@ -170,7 +170,7 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 		arrivedAt := clock.FromTime(arrivalTime)
 		tagger := s.receiptKeys.prepareTagger(&request.Operation)
 		s.marker.ObserveArrival()
-		s.config.Leader.AppendLinked(request.Append, request.Link, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
+		s.config.Leader.AppendInChain(request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
 			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
 			if err != nil {
 				conn.CopyNextFrames()

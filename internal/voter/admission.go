@@ -23,35 +23,35 @@ var (
 )
 
 // admitVoter is the exchange that precedes the Raft messages of a connection. It returns the peer's advertised address.
-func (l *links) admitVoter(conn *transport.Conn) (address string, err error) {
+func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
 	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetReceiveDeadline(time.Time{})
-	payload, err := exchangeFrames(conn, frameVoterSet, []byte(l.voterSet+" "+l.host.Config.AdvertiseAddress))
+	payload, err := exchangeFrames(conn, frameVoterSet, []byte(m.voterSet+" "+m.host.Config.AdvertiseAddress))
 	if err != nil {
 		return "", err
 	}
 	voterSet, address, _ := strings.Cut(string(payload), " ")
-	if voterSet != l.voterSet {
-		return "", fmt.Errorf("%w: it has the names %.400q, and this voter has %q", errVoterSetMismatch, voterSet, l.voterSet)
+	if voterSet != m.voterSet {
+		return "", fmt.Errorf("%w: it has the names %.400q, and this voter has %q", errVoterSetMismatch, voterSet, m.voterSet)
 	}
 	if conn.Version() < wire.Version2 {
 		return address, nil
 	}
-	return address, l.compareHistories(conn)
+	return address, m.compareHistories(conn)
 }
 
 // recordAdmission precedes the first Raft message on conn, whose peer advertises address.
-func (l *links) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
-	l.updateLink(id, laneControl, func(route *link) {
+func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
+	m.updatePeerLane(id, laneControl, func(route *peerLane) {
 		route.statedAddress = address
-		l.consensus.features.observeVoter(id, conn.Version())
+		m.consensus.features.observeVoter(id, conn.Version())
 	})
-	l.consensus.wallClocks.sendReading(conn)
+	m.consensus.wallClocks.sendReading(conn)
 }
 
 // compareHistories returns errDiverged if either side finds that the other's commit position is not in its log.
-func (l *links) compareHistories(conn *transport.Conn) error {
-	own := l.consensus.getSummary().Commit
+func (m *mesh) compareHistories(conn *transport.Conn) error {
+	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
 	own.Encode(&encoder)
 	payload, err := exchangeFrames(conn, frameCommit, encoder.Buffer)
@@ -64,7 +64,7 @@ func (l *links) compareHistories(conn *transport.Conn) error {
 		return err
 	}
 	var verdict []byte
-	if raft.HasDiverged(own, peer, l.consensus.findCommittedTip) {
+	if raft.HasDiverged(own, peer, m.consensus.findCommittedTip) {
 		verdict = []byte{1}
 	}
 	payload, err = exchangeFrames(conn, frameVerdict, verdict)

@@ -130,7 +130,7 @@ func (c *consensus) listPeerRanges(ctx context.Context) []peerRange {
 func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use func(*transport.Conn) error) error {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := c.links.host.Dialer.Dial(dialCtx, c.getPeerEndpoint(id).Address, transport.ChannelCheckpoint)
+	conn, err := c.mesh.host.Dialer.Dial(dialCtx, c.getPeerEndpoint(id).Address, transport.ChannelCheckpoint)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ type consensus struct {
 	pipeline     *intake.Pipeline
 	state        *logstate.Replica
 	features     *featureLevel
-	links        *links
+	mesh         *mesh
 	history      *tieredLog
 	watcher      *witness.Watcher
 	uplinkServer *uplink.Server
@@ -94,8 +94,8 @@ func (c *consensus) applyInput(input func(now clock.Instant)) {
 	input(now)
 	c.adoptClusterID()
 	effects := c.node.TakeEffects(now)
-	conns := c.links.queueMessages(connArray[:0], &effects.Effects)
-	conns = c.links.queueProbes(conns, effects.Probes)
+	conns := c.mesh.queueMessages(connArray[:0], &effects.Effects)
+	conns = c.mesh.queueProbes(conns, effects.Probes)
 	if len(effects.Writes) > 0 {
 		c.writes = append(c.writes, effects.Writes...)
 		c.writesQueued.Notify()
@@ -142,9 +142,9 @@ func (c *consensus) applySummary(effects *node.Effects) {
 	}
 	// Members find voters' addresses through gossip, where a process must not keep another's name.
 	if current.IsDisplaced && !previous.IsDisplaced {
-		c.links.host.LeaveGossip()
+		c.mesh.host.LeaveGossip()
 	} else if previous.IsDisplaced && !current.IsDisplaced {
-		c.links.host.RejoinGossip()
+		c.mesh.host.RejoinGossip()
 	}
 	if current.IsCommitStalled != previous.IsCommitStalled && current.Leader == c.self {
 		c.logger.Warn("commit stall changed", "is_stalled", current.IsCommitStalled, "term", current.Term, "end_offset", current.Commit.EndOffset)
@@ -229,9 +229,9 @@ func (c *consensus) runClock(ctx context.Context) {
 func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
 	c.applyInput(func(now clock.Instant) {
 		isFromLeader := c.node.IsFromLeader(message)
-		c.links.requestConn = conn
+		c.mesh.requestConn = conn
 		if isFromLeader && (message.Kind == raft.KindAppend || message.Kind == raft.KindHeartbeat) {
-			c.links.getLink(message.From, message.Kind).inbound = conn
+			c.mesh.getPeerLane(message.From, message.Kind).inbound = conn
 		}
 		if isFromLeader && message.Kind == raft.KindHeartbeat {
 			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])

@@ -30,13 +30,13 @@ const (
 	fallbackLifetime = 2 * time.Second
 )
 
-func (l *links) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
+func (m *mesh) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, minDialInterval) {
-		if l.isRetired() {
+		if m.isRetired() {
 			continue
 		}
-		if dialed, ok := l.dialUntilConnected(ctx, id, lane); ok {
-			l.useOutbound(ctx, id, lane, dialed)
+		if dialed, ok := m.dialUntilConnected(ctx, id, lane); ok {
+			m.useOutbound(ctx, id, lane, dialed)
 		}
 	}
 }
@@ -47,48 +47,48 @@ type dialedConn struct {
 }
 
 // useOutbound returns when the connection fails, or when the voter turns out to be elsewhere.
-func (l *links) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dialed dialedConn) {
-	c := l.consensus
+func (m *mesh) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dialed dialedConn) {
+	c := m.consensus
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer dialed.conn.Abort()
-	l.updateLink(id, lane, func(route *link) { route.outbound = dialed.conn })
-	defer l.updateLink(id, lane, func(route *link) { route.outbound = nil })
+	m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound = dialed.conn })
+	defer m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound = nil })
 	go func() {
 		defer dialed.conn.Abort()
-		initialAddress := l.getIncarnationAddress(id)
+		initialAddress := m.getIncarnationAddress(id)
 		for start := time.Now(); notify.Sleep(ctx, 4*minDialInterval); {
-			address := l.getIncarnationAddress(id)
+			address := m.getIncarnationAddress(id)
 			hasMoved := initialAddress != "" && address != initialAddress
 			if address != "" && address != dialed.address && (hasMoved || time.Since(start) > fallbackLifetime) {
 				return
 			}
 		}
 	}()
-	err := l.receiveMessages(dialed.conn, id)
+	err := m.receiveMessages(dialed.conn, id)
 	if lane == laneControl && ctx.Err() == nil {
 		c.logger.Info("connection to a voter ended", "voter", c.names[id], "error", err)
 	}
 }
 
-func (l *links) updateLink(id raft.VoterID, lane lane, update func(*link)) {
-	l.consensus.mutex.Lock()
-	defer l.consensus.mutex.Unlock()
-	update(&l.peers[id][lane])
+func (m *mesh) updatePeerLane(id raft.VoterID, lane lane, update func(*peerLane)) {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	update(&m.peers[id][lane])
 }
 
-func (l *links) getIncarnationAddress(id raft.VoterID) string {
-	l.consensus.mutex.Lock()
-	defer l.consensus.mutex.Unlock()
-	return l.getConfirmedAddressLocked(id)
+func (m *mesh) getIncarnationAddress(id raft.VoterID) string {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.getConfirmedAddressLocked(id)
 }
 
 // getConfirmedAddressLocked returns the address of the voter's incarnation. It returns "" for an
 // inherited address, unless --voters has it too or that voter has stated it on a connection.
-func (l *links) getConfirmedAddressLocked(id raft.VoterID) string {
-	address := l.consensus.replica.GetAddress(id)
-	if address != l.inherited[id].Address || address == l.peers[id][laneControl].statedAddress ||
-		slices.Contains(l.host.Config.Voters, service.Endpoint{Name: l.consensus.names[id], Address: address}) {
+func (m *mesh) getConfirmedAddressLocked(id raft.VoterID) string {
+	address := m.consensus.replica.GetAddress(id)
+	if address != m.inherited[id].Address || address == m.peers[id][laneControl].statedAddress ||
+		slices.Contains(m.host.Config.Voters, service.Endpoint{Name: m.consensus.names[id], Address: address}) {
 		return address
 	}
 	return ""
@@ -96,11 +96,11 @@ func (l *links) getConfirmedAddressLocked(id raft.VoterID) string {
 
 // listAddresses puts the address of the voter's incarnation first. It is outdated only while
 // that voter moves, and --voters is outdated after a takeover.
-func (l *links) listAddresses(id raft.VoterID) []string {
+func (m *mesh) listAddresses(id raft.VoterID) []string {
 	var addresses []string
-	name := l.consensus.names[id]
-	incarnation := []service.Endpoint{{Name: name, Address: l.getIncarnationAddress(id)}}
-	for _, voter := range slices.Concat(incarnation, l.host.Config.Voters, l.host.ListEndpoints(service.RoleVoter)) {
+	name := m.consensus.names[id]
+	incarnation := []service.Endpoint{{Name: name, Address: m.getIncarnationAddress(id)}}
+	for _, voter := range slices.Concat(incarnation, m.host.Config.Voters, m.host.ListEndpoints(service.RoleVoter)) {
 		if voter.Name == name && voter.Address != "" && !slices.Contains(addresses, voter.Address) {
 			addresses = append(addresses, voter.Address)
 		}
@@ -108,16 +108,16 @@ func (l *links) listAddresses(id raft.VoterID) []string {
 	return addresses
 }
 
-func (l *links) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lane) (dialedConn, bool) {
+func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lane) (dialedConn, bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connected := make(chan dialedConn)
 	for attempt, start := 0, time.Now(); ; attempt++ {
-		addresses := l.listAddresses(id)
+		addresses := m.listAddresses(id)
 		go func(address string) {
-			conn, err := l.dialVoter(ctx, id, address)
+			conn, err := m.dialVoter(ctx, id, address)
 			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch) {
-				l.updateLink(id, lane, func(route *link) { route.mismatch = err })
+				m.updatePeerLane(id, lane, func(route *peerLane) { route.mismatch = err })
 			}
 			if err == nil {
 				select {
@@ -132,23 +132,23 @@ func (l *links) dialUntilConnected(ctx context.Context, id raft.VoterID, lane la
 			return dialed, true
 		case <-ctx.Done():
 			return dialedConn{}, false
-		case <-l.peers[id][lane].redial:
+		case <-m.peers[id][lane].redial:
 		case <-time.After(min(max(time.Since(start)/40, minDialInterval), maxDialInterval)):
 		}
 	}
 }
 
-func (l *links) dialVoter(ctx context.Context, id raft.VoterID, address string) (*transport.Conn, error) {
+func (m *mesh) dialVoter(ctx context.Context, id raft.VoterID, address string) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := l.host.Dialer.Dial(ctx, address, transport.ChannelRaft)
+	conn, err := m.host.Dialer.Dial(ctx, address, transport.ChannelRaft)
 	if err != nil {
 		return nil, err
 	}
-	if name := conn.Peer().Name; name != l.consensus.names[id] {
+	if name := conn.Peer().Name; name != m.consensus.names[id] {
 		err = fmt.Errorf("%w: the member at %s is %q", errVoterSetMismatch, address, name)
-	} else if address, err = l.admitVoter(conn); err == nil {
-		l.recordAdmission(id, conn, address)
+	} else if address, err = m.admitVoter(conn); err == nil {
+		m.recordAdmission(id, conn, address)
 		err = transport.SetSocketOption(conn.SyscallConn(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	}
 	if err != nil {

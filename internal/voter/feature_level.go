@@ -102,7 +102,7 @@ func (f *featureLevel) isEveryMemberCurrent() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for id := range raft.VoterID(len(c.names)) {
-		if conn := c.links.peers[id][laneControl].outbound; id != c.self && (conn == nil || conn.Version() < wire.CurrentVersion) {
+		if conn := c.mesh.peers[id][laneControl].outbound; id != c.self && (conn == nil || conn.Version() < wire.CurrentVersion) {
 			return false
 		}
 	}

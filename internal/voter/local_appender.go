@@ -15,7 +15,7 @@ import (
 type localAppender struct {
 	pipeline chain.Appender
 	uplink   interface {
-		AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback)
+		AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback)
 	}
 
 	mutex sync.Mutex
@@ -25,37 +25,37 @@ type localAppender struct {
 
 // Append implements service.Appender.
 func (a *localAppender) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
-	a.AppendLinked(request, chain.Link{}, deadline, callback)
+	a.AppendInChain(request, chain.Position{}, deadline, callback)
 }
 
-// AppendLinked implements chain.Appender.
-func (a *localAppender) AppendLinked(request event.Append, link chain.Link, deadline time.Time, callback service.AppendCallback) {
-	a.pipeline.AppendLinked(request, a.updateLink(link), deadline, func(receipt event.Receipt, localErr error) {
+// AppendInChain implements chain.Appender.
+func (a *localAppender) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	a.pipeline.AppendInChain(request, a.updatePosition(position), deadline, func(receipt event.Receipt, localErr error) {
 		if !node.NeedsUplink(localErr) {
-			a.recordOutcome(link, localErr)
+			a.recordOutcome(position, localErr)
 			callback(receipt, localErr)
 			return
 		}
-		a.uplink.AppendAfterLocalCopy(request, a.updateLink(link), deadline, localErr, func(receipt event.Receipt, err error) {
-			a.recordOutcome(link, err)
+		a.uplink.AppendAfterLocalCopy(request, a.updatePosition(position), deadline, localErr, func(receipt event.Receipt, err error) {
+			a.recordOutcome(position, err)
 			callback(receipt, err)
 		})
 	})
 }
 
-func (a *localAppender) updateLink(link chain.Link) chain.Link {
-	if !link.IsZero() {
+func (a *localAppender) updatePosition(position chain.Position) chain.Position {
+	if !position.IsZero() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.settledCounts.UpdateLink(&link)
+		a.settledCounts.UpdatePosition(&position)
 	}
-	return link
+	return position
 }
 
-func (a *localAppender) recordOutcome(link chain.Link, err error) {
-	if !link.IsZero() {
+func (a *localAppender) recordOutcome(position chain.Position, err error) {
+	if !position.IsZero() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		a.settledCounts.RecordOutcome(link, err)
+		a.settledCounts.RecordOutcome(position, err)
 	}
 }

@@ -11,22 +11,22 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// fakeAppender answers every append with err, and records its link.
+// fakeAppender answers every append with err, and records its chain position.
 type fakeAppender struct {
 	service.Appender
-	err      error
-	links    []chain.Link
-	localErr error
+	err       error
+	positions []chain.Position
+	localErr  error
 }
 
-func (f *fakeAppender) AppendLinked(_ event.Append, link chain.Link, _ time.Time, callback service.AppendCallback) {
-	f.links = append(f.links, link)
+func (f *fakeAppender) AppendInChain(_ event.Append, position chain.Position, _ time.Time, callback service.AppendCallback) {
+	f.positions = append(f.positions, position)
 	callback(event.Receipt{}, f.err)
 }
 
-func (f *fakeAppender) AppendAfterLocalCopy(request event.Append, link chain.Link, deadline time.Time, localErr error, callback service.AppendCallback) {
+func (f *fakeAppender) AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback) {
 	f.localErr = localErr
-	f.AppendLinked(request, link, deadline, callback)
+	f.AppendInChain(request, position, deadline, callback)
 }
 
 func TestLocalAppenderGivesTheUplinkTheOutcomeOfTheLocalCopy(t *testing.T) {
@@ -51,9 +51,9 @@ func TestLocalAppenderTellsEachNewLeaderWhereAChainContinues(t *testing.T) {
 	appender := localAppender{pipeline: &pipeline, uplink: &uplink}
 	for sequence, localErr := range []error{nil, problem.NotLeader, nil} {
 		pipeline.err = localErr
-		appender.AppendLinked(event.Append{}, chain.Link{ChainID: 1, Sequence: uint64(sequence)}, time.Time{}, func(event.Receipt, error) {})
+		appender.AppendInChain(event.Append{}, chain.Position{ChainID: 1, Sequence: uint64(sequence)}, time.Time{}, func(event.Receipt, error) {})
 	}
-	if len(uplink.links) != 1 || uplink.links[0].SettledCount != 1 || pipeline.links[2].SettledCount != 2 {
-		t.Errorf("the pipeline got %+v and the uplink %+v, expected each to state its predecessors as settled", pipeline.links, uplink.links)
+	if len(uplink.positions) != 1 || uplink.positions[0].SettledCount != 1 || pipeline.positions[2].SettledCount != 2 {
+		t.Errorf("the pipeline got %+v and the uplink %+v, expected each to state its predecessors as settled", pipeline.positions, uplink.positions)
 	}
 }

@@ -24,19 +24,19 @@ const frameProbe transport.Kind = 17
 var probePadding [slowleader.MaxPaddingBytes]byte
 
 // queueProbes is queueMessages for probes.
-func (l *links) queueProbes(conns []*transport.Conn, probes []slowleader.Probe) []*transport.Conn {
+func (m *mesh) queueProbes(conns []*transport.Conn, probes []slowleader.Probe) []*transport.Conn {
 	for i := range probes {
 		probe := &probes[i]
-		conn := l.peers[probe.To][laneData].outbound
+		conn := m.peers[probe.To][laneData].outbound
 		if probe.IsUrgent {
-			conn = l.peers[probe.To][laneControl].outbound
+			conn = m.peers[probe.To][laneControl].outbound
 		}
 		if conn == nil || conn.Version() < wire.Version2 {
 			continue
 		}
-		l.encoder.Buffer = l.encoder.Buffer[:0]
-		probe.Encode(&l.encoder)
-		if conn.Queue(frameProbe, l.encoder.Buffer, probePadding[:probe.PaddingBytes]) == nil && !slices.Contains(conns, conn) {
+		m.encoder.Buffer = m.encoder.Buffer[:0]
+		probe.Encode(&m.encoder)
+		if conn.Queue(frameProbe, m.encoder.Buffer, probePadding[:probe.PaddingBytes]) == nil && !slices.Contains(conns, conn) {
 			conns = append(conns, conn)
 		}
 	}
@@ -61,7 +61,7 @@ func (c *consensus) reportPackets(ctx context.Context) {
 	var previous map[*transport.Conn]segmentCounts
 	for notify.Sleep(ctx, slowleader.PacketCountInterval) {
 		c.mutex.Lock()
-		peers := c.links.peers
+		peers := c.mesh.peers
 		c.mutex.Unlock()
 		current := map[*transport.Conn]segmentCounts{}
 		var totals [raft.MaxVoters]slowleader.PacketCounts

@@ -36,7 +36,7 @@ func (c *consensus) addSlowVotersLocked(status *service.Status) {
 // reportSlowVoters gossips the leader's verdicts until ctx ends. A report keeps its first evidence,
 // so that changing figures cause no gossip.
 func (c *consensus) reportSlowVoters(ctx context.Context) {
-	members, checkCounts := c.links.host.Membership, make([]int, len(c.names))
+	members, checkCounts := c.mesh.host.Membership, make([]int, len(c.names))
 	for notify.Sleep(ctx, slowCheckInterval) {
 		var slowVoters []service.SlowVoter
 		c.mutex.Lock()

@@ -32,7 +32,7 @@ func (c *consensus) getCatchUpTarget() event.Tip {
 
 // getPeerEndpoint returns where the voter id serves checkpoints.
 func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
-	return service.Endpoint{Name: c.names[id], Address: c.links.listAddresses(id)[0]}
+	return service.Endpoint{Name: c.names[id], Address: c.mesh.listAddresses(id)[0]}
 }
 
 // verifyPeer returns nil if all that the voter id has committed is this cluster's. Its index, its
@@ -59,7 +59,7 @@ func (l leaderService) ListVoters() []service.Endpoint {
 	defer c.mutex.Unlock()
 	voters := make([]service.Endpoint, len(c.names))
 	for id, name := range c.names {
-		voters[id] = service.Endpoint{Name: name, Address: c.links.getConfirmedAddressLocked(raft.VoterID(id))}
+		voters[id] = service.Endpoint{Name: name, Address: c.mesh.getConfirmedAddressLocked(raft.VoterID(id))}
 	}
 	return voters
 }

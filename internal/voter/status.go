@@ -80,7 +80,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	waitReason, missing := c.replica.FindWaitReason()
 	var absentNames []string
 	for _, id := range missing {
-		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.links.peers[id][laneControl].mismatch == nil {
+		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.mesh.peers[id][laneControl].mismatch == nil {
 			absentNames = append(absentNames, c.names[id])
 		}
 	}
@@ -93,8 +93,8 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	c.addSlowVotersLocked(status)
 	for id, name := range c.names {
 		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
-		listed.Address = cmp.Or(c.links.peers[id][laneControl].statedAddress, listed.Address)
-		if mismatch := c.links.peers[id][laneControl].mismatch; mismatch != nil {
+		listed.Address = cmp.Or(c.mesh.peers[id][laneControl].statedAddress, listed.Address)
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
 		}
 	}

@@ -100,7 +100,7 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		s.isFull.Store(!hasFreeSpace)
 		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
 		c.applyInput(func(clock.Instant) {
-			health.HasDivergedPeer = c.links.hasDivergedPeerLocked()
+			health.HasDivergedPeer = c.mesh.hasDivergedPeerLocked()
 			c.replica.SetHealth(health)
 		})
 	}

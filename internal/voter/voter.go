@@ -77,7 +77,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
 	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
 	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
-	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.links.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
 	go c.history.runArchiver(serving, stopServing)
@@ -89,7 +89,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
 		KeyIndex: keyindex.NewClient(c.log),
 		Handlers: transport.Handlers{
-			transport.ChannelRaft:        c.links.serveConn,
+			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: witness.ServeConn,
 			transport.ChannelUplink:      c.uplinkServer.ServeConn,
 			transport.ChannelTokens:      serveTokens,
@@ -150,7 +150,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	})
 	c.state = openState(host, c.log)
 	c.features = newFeatureLevel(c, image.Committed.Index)
-	c.links = newLinks(host, c, image.State.Vector)
+	c.mesh = newMesh(host, c, image.State.Vector)
 	c.watcher = witness.New(witness.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = election.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{

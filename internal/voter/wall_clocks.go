@@ -100,7 +100,7 @@ func (c *consensus) exchangeReadings(ctx context.Context) {
 	for hadWarnings := false; notify.Sleep(ctx, logclock.ReadingInterval); {
 		for id := range c.names {
 			c.mutex.Lock()
-			conn := c.links.peers[id][laneControl].outbound
+			conn := c.mesh.peers[id][laneControl].outbound
 			c.mutex.Unlock()
 			if conn != nil {
 				c.wallClocks.sendReading(conn)

@@ -49,8 +49,8 @@ func (m *RelayMode) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// relayLink is the client's state for its relay. Client.mutex guards the mutable fields.
-type relayLink struct {
+// relayPeer is the client's state for its relay. Client.mutex guards the mutable fields.
+type relayPeer struct {
 	targetChanged notify.Signal
 
 	// target is the relay that was selected from gateways without avoidedNames, or the zero value.
@@ -93,7 +93,7 @@ func (c *Client) updateRelay(now clock.Instant) {
 	c.forwarder.SetRelay(relay.target.Name)
 }
 
-func (c *Client) maintainRelayLink(ctx context.Context) {
+func (c *Client) maintainRelayConnection(ctx context.Context) {
 	for ctx.Err() == nil {
 		c.mutex.Lock()
 		target := c.relay.target
@@ -172,7 +172,7 @@ func (c *Client) getLeaderHashLocked() uint64 {
 	if !leadership.HasQuorum {
 		return 0
 	}
-	return xxh3.HashStringSeed(leadership.Leader+"="+c.links[leadership.Leader].getAddress(), uint64(leadership.Term))
+	return xxh3.HashStringSeed(leadership.Leader+"="+c.peers[leadership.Leader].getAddress(), uint64(leadership.Term))
 }
 
 func (c *Client) queueRelayEffects(now clock.Instant, effects *forward.Effects[completion], work *deferredWork) {

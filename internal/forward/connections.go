@@ -48,22 +48,22 @@ func (f *Forwarder[Token]) getBusyPingDelay() time.Duration {
 // expected to send an announcement without being asked.
 func (f *Forwarder[Token]) Connect(now clock.Instant, voter string) {
 	f.Disconnect(now, voter)
-	f.router.links = append(f.router.links, &link{voter: voter, lastMessageAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
+	f.router.conns = append(f.router.conns, &voterConn{voter: voter, lastMessageAt: now, stallAt: now.Add(stallTimeout), probeAt: clock.Never})
 }
 
 // Disconnect reports that the connection to voter has ended.
 func (f *Forwarder[Token]) Disconnect(now clock.Instant, voter string) {
-	f.router.removeLink(voter, now)
+	f.router.removeConn(voter, now)
 	f.updateRoute(now, now)
 }
 
 // ReceiveAnnouncement handles voter's statement of who leads. It is ignored unless voter is connected.
 func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, view Announcement) {
-	l := f.router.findLink(voter)
-	if l == nil {
+	conn := f.router.findConn(voter)
+	if conn == nil {
 		return
 	}
-	f.router.setView(now, l, view)
+	f.router.setView(now, conn, view)
 	f.observeCommit(view.Commit)
 	if view.IsBusy {
 		f.leaderBusyUntil = now.Add(busyDuration)
@@ -80,8 +80,8 @@ func (f *Forwarder[Token]) ReceiveAnnouncement(now clock.Instant, voter string, 
 }
 
 func (f *Forwarder[Token]) recordContact(now clock.Instant, voter string) {
-	if l := f.router.findLink(voter); l != nil {
-		l.lastMessageAt, l.stallAt, l.probeAt = now, clock.Never, clock.Never
+	if conn := f.router.findConn(voter); conn != nil {
+		conn.lastMessageAt, conn.stallAt, conn.probeAt = now, clock.Never, clock.Never
 	}
 	if voter != f.route.voter {
 		return
@@ -115,15 +115,15 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 
 // isCommitStalled returns IsCommitStalled of the latest announcement on the route.
 func (f *Forwarder[Token]) isCommitStalled() bool {
-	l := f.router.findLink(f.route.voter)
-	return l != nil && l.view.IsCommitStalled
+	conn := f.router.findConn(f.route.voter)
+	return conn != nil && conn.view.IsCommitStalled
 }
 
 // isLeaderServing reports whether the route's voter answers pings and announces no stall. It is
 // valid only while attempts are in flight, because an idle route is pinged less often.
 func (f *Forwarder[Token]) isLeaderServing(now clock.Instant) bool {
-	l := f.router.findLink(f.route.voter)
-	return l != nil && !l.view.IsCommitStalled && now.Sub(l.lastMessageAt) < 2*f.getBusyPingDelay()
+	conn := f.router.findConn(f.route.voter)
+	return conn != nil && !conn.view.IsCommitStalled && now.Sub(conn.lastMessageAt) < 2*f.getBusyPingDelay()
 }
 
 // isUrgent reports whether this member is one of the few that carry a busy leader's load. A new
@@ -140,16 +140,16 @@ type KernelProbe func(voter string, sincePing time.Duration) time.Duration
 // ProbeKernels examines the connections with an unanswered ping that are due. The driver calls it
 // before each Tick, which then redials the silent ones.
 func (f *Forwarder[Token]) ProbeKernels(now clock.Instant, getSilence KernelProbe) {
-	for _, l := range f.router.links {
-		if now >= l.probeAt && getSilence(l.voter, now.Sub(l.pingedAt)) >= kernelSilenceTimeout {
-			l.stallAt = now
+	for _, conn := range f.router.conns {
+		if now >= conn.probeAt && getSilence(conn.voter, now.Sub(conn.pingedAt)) >= kernelSilenceTimeout {
+			conn.stallAt = now
 		}
 	}
 }
 
-func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
+func (f *Forwarder[Token]) tickConns(now clock.Instant) {
 	if now >= f.router.getDeadline() {
-		f.updateRoute(now, f.removeStalledLinks(now))
+		f.updateRoute(now, f.removeStalledConns(now))
 	}
 	if now >= f.pingAt {
 		if f.pingAt = now.Add(idlePingDelay); !f.route.exists() && f.pending.hasUnrelayed() {
@@ -160,38 +160,38 @@ func (f *Forwarder[Token]) tickLinks(now clock.Instant) {
 	}
 }
 
-// pingVoters pings all voters together. If this member is partitioned, all links then stall together,
-// and an old announcement on a dead link never becomes an indirect route.
+// pingVoters pings all voters together. If this member is partitioned, all connections then stall together,
+// and an old announcement on a dead connection never becomes an indirect route.
 func (f *Forwarder[Token]) pingVoters(now clock.Instant) {
 	f.effects.ArePingsUrgent = f.isUrgent(now)
-	for _, l := range f.router.links {
-		l.stallAt = min(l.stallAt, now.Add(stallTimeout))
-		if l.probeAt == clock.Never {
-			l.pingedAt, l.probeAt = now, now.Add(2*probeInterval)
+	for _, conn := range f.router.conns {
+		conn.stallAt = min(conn.stallAt, now.Add(stallTimeout))
+		if conn.probeAt == clock.Never {
+			conn.pingedAt, conn.probeAt = now, now.Add(2*probeInterval)
 		}
-		f.effects.Pings = append(f.effects.Pings, l.voter)
+		f.effects.Pings = append(f.effects.Pings, conn.voter)
 	}
 }
 
-// removeStalledLinks returns when the route last worked, which is now unless its link stalled.
-func (f *Forwarder[Token]) removeStalledLinks(now clock.Instant) (failedAt clock.Instant) {
+// removeStalledConns returns when the route last worked, which is now unless its connection stalled.
+func (f *Forwarder[Token]) removeStalledConns(now clock.Instant) (failedAt clock.Instant) {
 	failedAt = now
-	for _, l := range slices.Clone(f.router.links) {
-		if now >= l.probeAt {
-			l.probeAt = now.Add(probeInterval)
+	for _, conn := range slices.Clone(f.router.conns) {
+		if now >= conn.probeAt {
+			conn.probeAt = now.Add(probeInterval)
 		}
 		switch {
-		case now < l.stallAt:
-		case clock.MeasurePause(now, l.stallAt) > 0:
-			l.stallAt = now.Add(resumeDelay)
+		case now < conn.stallAt:
+		case clock.MeasurePause(now, conn.stallAt) > 0:
+			conn.stallAt = now.Add(resumeDelay)
 		default:
-			if l.voter == f.route.voter {
-				if failedAt = l.lastMessageAt; failedAt < f.routeStart {
+			if conn.voter == f.route.voter {
+				if failedAt = conn.lastMessageAt; failedAt < f.routeStart {
 					failedAt = f.previousRouteFailedAt
 				}
 			}
-			f.router.removeLink(l.voter, l.lastMessageAt)
-			f.effects.Redials = append(f.effects.Redials, l.voter)
+			f.router.removeConn(conn.voter, conn.lastMessageAt)
+			f.effects.Redials = append(f.effects.Redials, conn.voter)
 		}
 	}
 	return failedAt

@@ -40,8 +40,8 @@ var (
 	errAddressChanged = errors.New("the voter has a new address")
 )
 
-// voterLink is the client's state for one voter. Client.mutex guards the mutable fields.
-type voterLink struct {
+// voterPeer is the client's state for one voter. Client.mutex guards the mutable fields.
+type voterPeer struct {
 	name string
 	// redialNow interrupts the delay between dials.
 	redialNow notify.Signal
@@ -64,68 +64,68 @@ type voterLink struct {
 }
 
 // getAddress returns "" if l is nil.
-func (l *voterLink) getAddress() string {
+func (l *voterPeer) getAddress() string {
 	if l == nil {
 		return ""
 	}
 	return l.address
 }
 
-func (c *Client) updateLinks(ctx context.Context, group *sync.WaitGroup) {
+func (c *Client) updatePeers(ctx context.Context, group *sync.WaitGroup) {
 	voters := c.config.ListVoters()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	ensureLink := func(name string) *voterLink {
-		if c.links[name] == nil {
-			c.links[name] = &voterLink{name: name, redialNow: notify.NewSignal()}
+	ensurePeer := func(name string) *voterPeer {
+		if c.peers[name] == nil {
+			c.peers[name] = &voterPeer{name: name, redialNow: notify.NewSignal()}
 		}
-		return c.links[name]
+		return c.peers[name]
 	}
 	for _, voter := range voters {
-		ensureLink(voter.Name).gossipAddress = voter.Address
+		ensurePeer(voter.Name).gossipAddress = voter.Address
 	}
 	for name := range c.stated.byName {
-		ensureLink(name)
+		ensurePeer(name)
 	}
 	for name := range c.stated.suggested {
-		ensureLink(name)
+		ensurePeer(name)
 	}
-	for _, link := range c.links {
-		previous := link.address
-		switch link.address = c.selectAddressLocked(link); {
-		case link.disconnect == nil && link.address != "":
-			link.disconnect = func(error) {}
-			group.Go(func() { c.maintainLink(ctx, link) })
-		case link.disconnect == nil:
-		case link.address != previous:
-			link.disconnect(errAddressChanged)
-			link.redialNow.Notify()
-		case link.conn == nil:
-			link.redialNow.Notify()
+	for _, peer := range c.peers {
+		previous := peer.address
+		switch peer.address = c.selectAddressLocked(peer); {
+		case peer.disconnect == nil && peer.address != "":
+			peer.disconnect = func(error) {}
+			group.Go(func() { c.maintainConnection(ctx, peer) })
+		case peer.disconnect == nil:
+		case peer.address != previous:
+			peer.disconnect(errAddressChanged)
+			peer.redialNow.Notify()
+		case peer.conn == nil:
+			peer.redialNow.Notify()
 		}
 	}
 }
 
-func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
+func (c *Client) maintainConnection(ctx context.Context, peer *voterPeer) {
 	delay, connectTimeout := redialBackoff.Min, dialTimeout
 	wasMismatched := false
 	for {
-		wasConnected, err := c.runConnection(ctx, link, connectTimeout)
+		wasConnected, err := c.runConnection(ctx, peer, connectTimeout)
 		if ctx.Err() != nil {
 			return
 		}
 		leadership := c.GetLeadership()
-		isNeeded := !leadership.HasQuorum || leadership.Leader == link.name
+		isNeeded := !leadership.HasQuorum || leadership.Leader == peer.name
 		hasReplicaClosed := wasConnected && !isNeeded && !errors.Is(err, errStalled)
 		isMismatched := isOtherHistory(err)
 		if isMismatched || !wasConnected {
-			c.alternateAddress(link)
+			c.alternateAddress(peer)
 		}
 		if isMismatched && !wasMismatched {
 			c.config.Logger.Error("a voter belongs to another cluster or to a copy of this one; check its data directory, or restart this member if the cluster was recreated",
-				"voter", link.name, "error", err)
+				"voter", peer.name, "error", err)
 		} else if wasConnected && !hasReplicaClosed {
-			c.config.Logger.Info("uplink connection ended", "voter", link.name, "error", err)
+			c.config.Logger.Info("uplink connection ended", "voter", peer.name, "error", err)
 		}
 		wasMismatched = isMismatched
 		switch {
@@ -144,7 +144,7 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 		select {
 		case <-time.After(backoff.AddJitter(delay, rand.Float64())):
 			delay = redialBackoff.GetDelay(delay)
-		case <-link.redialNow:
+		case <-peer.redialNow:
 		case <-ctx.Done():
 			return
 		}
@@ -152,18 +152,18 @@ func (c *Client) maintainLink(ctx context.Context, link *voterLink) {
 }
 
 // runConnection dials the voter once, and receives from it until the connection ends.
-func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTimeout time.Duration) (wasConnected bool, err error) {
+func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTimeout time.Duration) (wasConnected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.mutex.Lock()
-	voter := service.Endpoint{Name: link.name, Address: link.address}
-	link.disconnect = cancel
+	voter := service.Endpoint{Name: peer.name, Address: peer.address}
+	peer.disconnect = cancel
 	c.mutex.Unlock()
 	defer func() {
 		if isOtherHistory(err) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			link.foreignAddress = voter.Address
+			peer.foreignAddress = voter.Address
 		}
 	}()
 
@@ -175,20 +175,20 @@ func (c *Client) runConnection(ctx context.Context, link *voterLink, connectTime
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		link.conn, link.admission = conn, voterAdmission{}
+		peer.conn, peer.admission = conn, voterAdmission{}
 		select {
-		case <-link.redialNow: // A leftover signal would skip the delay after this connection.
+		case <-peer.redialNow: // A leftover signal would skip the delay after this connection.
 		default:
 		}
-		c.forwarder.Connect(now, link.name)
+		c.forwarder.Connect(now, peer.name)
 	})
-	cancel(c.receiveFrames(conn, link.name))
+	cancel(c.receiveFrames(conn, peer.name))
 	c.applyInput(func(now clock.Instant) {
-		link.conn = nil
+		peer.conn = nil
 		if c.forwarder.GetLeadership().HasQuorum {
 			c.leaderSeenAt = now
 		}
-		c.forwarder.Disconnect(now, link.name)
+		c.forwarder.Disconnect(now, peer.name)
 	})
 	return true, context.Cause(ctx)
 }
@@ -212,5 +212,5 @@ func (c *Client) dialMember(ctx context.Context, member service.Endpoint, channe
 }
 
 func (c *Client) getKernelSilence(voter string, sincePing time.Duration) time.Duration {
-	return c.links[voter].conn.GetKernelSilence(sincePing)
+	return c.peers[voter].conn.GetKernelSilence(sincePing)
 }

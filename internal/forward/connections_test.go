@@ -28,7 +28,7 @@ func TestSilentKernelIsRedialedAndOnlyVoterThatHearsLeaderIsUsed(t *testing.T) {
 	}
 }
 
-func TestLinkThatStallsLaterInAPartitionDoesNotDelayRefusals(t *testing.T) {
+func TestConnectionThatStallsLaterInAPartitionDoesNotDelayRefusals(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.advanceTime(AnnouncementInterval)
 	h.announceView("b", makeView(1, "a"))

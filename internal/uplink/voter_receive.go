@@ -61,8 +61,8 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)
-				if err = c.checkTipReplyLocked(c.links[voter], stated); err == nil {
-					err = c.deliverAnnouncement(now, voter, c.links[voter].admission.latest)
+				if err = c.checkTipReplyLocked(c.peers[voter], stated); err == nil {
+					err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
 				}
 			})
 			if err != nil {
@@ -95,7 +95,7 @@ func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
 }
 
 func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received announcement) error {
-	admitted, err := c.admitAnnouncementLocked(c.links[voter], received)
+	admitted, err := c.admitAnnouncementLocked(c.peers[voter], received)
 	if err != nil {
 		return err
 	}
@@ -107,14 +107,14 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	c.recordAddressesLocked(voter, admitted)
 	c.checkLeaderProcessLocked(now, voter, admitted)
 	if voter == view.Leader {
-		c.relay.isLeaderRemote = !c.links[voter].conn.IsLocal()
+		c.relay.isLeaderRemote = !c.peers[voter].conn.IsLocal()
 		c.forwarder.TrimQueues() // An idle member has no other periodic input.
 	}
 	c.updateRelay(now)
 	c.reportVerdictLocked(now)
 	// Each announcement of the leader postpones the timer, so that it never fires on an idle member.
 	c.timerDeadline = clock.Never
-	if leader := c.links[view.Leader]; leader != nil && leader.conn == nil {
+	if leader := c.peers[view.Leader]; leader != nil && leader.conn == nil {
 		// A dial that began while that host was silent would repeat its SYN only after a second.
 		if previousTerm > 0 && c.stated.term > previousTerm && leader.disconnect != nil {
 			leader.disconnect(errElected)

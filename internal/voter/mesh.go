@@ -38,16 +38,16 @@ const (
 	laneCount
 )
 
-// links holds the connections to the other voters. The consensus mutex guards its mutable fields.
+// mesh holds the connections to the other voters. The consensus mutex guards its mutable fields.
 // A message that has no connection is dropped; the protocol repeats what matters.
-type links struct {
+type mesh struct {
 	host      *member.Host
 	consensus *consensus
 	voterSet  string
 	// inherited has the incarnations of a data directory that was last used at another address. It may
 	// be a copy, whose voters must not contact the original's.
 	inherited raft.Vector
-	peers     [raft.MaxVoters][laneCount]link
+	peers     [raft.MaxVoters][laneCount]peerLane
 
 	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn
@@ -55,8 +55,8 @@ type links struct {
 	parts       [][]byte
 }
 
-// link is one lane to one voter.
-type link struct {
+// peerLane is one lane to one voter.
+type peerLane struct {
 	redial notify.Signal
 
 	outbound *transport.Conn
@@ -69,119 +69,119 @@ type link struct {
 	mismatch error
 }
 
-func newLinks(host *member.Host, c *consensus, stored raft.Vector) *links {
-	l := &links{host: host, consensus: c, voterSet: strings.Join(c.names, ",")}
+func newMesh(host *member.Host, c *consensus, stored raft.Vector) *mesh {
+	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ",")}
 	if stored[c.self].Address != host.Config.AdvertiseAddress {
-		l.inherited = stored
+		m.inherited = stored
 	}
-	for id := range l.peers {
+	for id := range m.peers {
 		for lane := range laneCount {
-			l.peers[id][lane].redial = notify.NewSignal()
+			m.peers[id][lane].redial = notify.NewSignal()
 		}
 	}
-	return l
+	return m
 }
 
-func (l *links) run(ctx context.Context) {
+func (m *mesh) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for id := range raft.VoterID(len(l.consensus.names)) {
+	for id := range raft.VoterID(len(m.consensus.names)) {
 		for lane := range laneCount {
-			if id != l.consensus.self {
-				group.Go(func() { l.maintainOutbound(ctx, id, lane) })
+			if id != m.consensus.self {
+				group.Go(func() { m.maintainOutbound(ctx, id, lane) })
 			}
 		}
 	}
 }
 
-func (l *links) getLink(id raft.VoterID, kind raft.MessageKind) *link {
+func (m *mesh) getPeerLane(id raft.VoterID, kind raft.MessageKind) *peerLane {
 	if kind.IsBulk() {
-		return &l.peers[id][laneData]
+		return &m.peers[id][laneData]
 	}
-	return &l.peers[id][laneControl]
+	return &m.peers[id][laneControl]
 }
 
 // queueMessages queues each message on its connection, and appends those to conns for flushing.
-func (l *links) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*transport.Conn {
+func (m *mesh) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*transport.Conn {
 	for i := range effects.Replies {
-		conns = l.queueMessage(conns, l.requestConn, &effects.Replies[i])
+		conns = m.queueMessage(conns, m.requestConn, &effects.Replies[i])
 	}
 	for i := range effects.Messages {
 		message := &effects.Messages[i]
-		route := l.getLink(message.To, message.Kind)
+		route := m.getPeerLane(message.To, message.Kind)
 		conn := route.outbound
 		isReplyToLeader := message.Kind == raft.KindAppendReply || message.Kind == raft.KindAppendRejection || message.Kind == raft.KindHeartbeatReply
 		if isReplyToLeader && route.inbound != nil && route.inbound.Context().Err() == nil {
 			conn = route.inbound
 		}
-		conns = l.queueMessage(conns, conn, message)
+		conns = m.queueMessage(conns, conn, message)
 	}
 	return conns
 }
 
-func (l *links) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
+func (m *mesh) queueMessage(conns []*transport.Conn, conn *transport.Conn, message *raft.Message) []*transport.Conn {
 	if conn == nil || message.Kind.IsForwarding() && conn.Version() < wire.Version2 {
 		return conns
 	}
-	l.encoder.Buffer = l.encoder.Buffer[:0]
-	message.Encode(&l.encoder)
-	l.parts = append(l.parts[:0], l.encoder.Buffer)
-	if !transport.IsCopied(l.encoder.Buffer) {
-		l.encoder.Buffer = nil
+	m.encoder.Buffer = m.encoder.Buffer[:0]
+	message.Encode(&m.encoder)
+	m.parts = append(m.parts[:0], m.encoder.Buffer)
+	if !transport.IsCopied(m.encoder.Buffer) {
+		m.encoder.Buffer = nil
 	}
 	for _, batch := range message.Batches {
-		l.parts = append(l.parts, batch)
+		m.parts = append(m.parts, batch)
 	}
-	defer clear(l.parts)
-	if conn.Queue(frameMessage, l.parts...) != nil || slices.Contains(conns, conn) {
+	defer clear(m.parts)
+	if conn.Queue(frameMessage, m.parts...) != nil || slices.Contains(conns, conn) {
 		return conns
 	}
 	return append(conns, conn)
 }
 
 // serveConn is the handler of transport.ChannelRaft.
-func (l *links) serveConn(conn *transport.Conn) {
-	if l.isRetired() {
+func (m *mesh) serveConn(conn *transport.Conn) {
+	if m.isRetired() {
 		return
 	}
 	// The dialing side reports errors, and redials. It gets the voter set even if its name is not in it.
-	address, err := l.admitVoter(conn)
-	id := raft.VoterID(slices.Index(l.consensus.names, conn.Peer().Name))
+	address, err := m.admitVoter(conn)
+	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
 	if err != nil || id == raft.NoVoter {
 		return
 	}
 	for lane := range laneCount {
-		l.peers[id][lane].redial.Notify()
+		m.peers[id][lane].redial.Notify()
 	}
-	l.recordAdmission(id, conn, address)
-	_ = l.receiveMessages(conn, id)
+	m.recordAdmission(id, conn, address)
+	_ = m.receiveMessages(conn, id)
 }
 
 // isRetired is true for a process that keeps no connection, so that the others reach the owner of its name.
-func (l *links) isRetired() bool { return l.consensus.getSummary().Phase == raft.PhaseRetired }
+func (m *mesh) isRetired() bool { return m.consensus.getSummary().Phase == raft.PhaseRetired }
 
 // hasDivergedPeerLocked reports whether the last attempt to connect to some voter found another history.
-func (l *links) hasDivergedPeerLocked() bool {
-	return slices.ContainsFunc(l.peers[:], func(lanes [laneCount]link) bool { return errors.Is(lanes[laneControl].mismatch, errDiverged) })
+func (m *mesh) hasDivergedPeerLocked() bool {
+	return slices.ContainsFunc(m.peers[:], func(lanes [laneCount]peerLane) bool { return errors.Is(lanes[laneControl].mismatch, errDiverged) })
 }
 
 // receiveMessages receives from voter id until the connection fails.
-func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
+func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 	var nonce raft.Nonce
-	defer l.consensus.applyInput(func(now clock.Instant) { l.consensus.node.ReportDisconnect(now, id, nonce) })
+	defer m.consensus.applyInput(func(now clock.Instant) { m.consensus.node.ReportDisconnect(now, id, nonce) })
 	for {
 		frame, err := conn.Receive()
 		if err != nil {
 			return err
 		}
 		if frame.Kind == frameWallTime {
-			if err := l.consensus.wallClocks.receiveReading(id, frame.Payload); err != nil {
+			if err := m.consensus.wallClocks.receiveReading(id, frame.Payload); err != nil {
 				return err
 			}
 			continue
 		}
 		if frame.Kind == frameProbe {
-			if err := l.consensus.receiveProbe(id, frame.Payload); err != nil {
+			if err := m.consensus.receiveProbe(id, frame.Payload); err != nil {
 				return err
 			}
 			continue
@@ -196,7 +196,7 @@ func (l *links) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		if message.From == id {
 			nonce = message.Nonce
 		}
-		if l.consensus.handleMessage(conn, &message); message.Kind == raft.KindPresence && l.isRetired() {
+		if m.consensus.handleMessage(conn, &message); message.Kind == raft.KindPresence && m.isRetired() {
 			return errors.New("this voter has retired")
 		}
 	}
