@@ -81,7 +81,7 @@ type Histories struct {
 }
 
 // FindHistories separates forks from the unused objects that competing or stopping uploaders leave.
-// Both have the number of another object, but an unused one ends on the longest history's chain.
+// Both have the number of another object, but an unused one ends on the longest history.
 func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Histories, _ error) {
 	objects := slices.SortedFunc(slices.Values(listing.objects), func(a, b Reference) int {
 		return cmp.Or(cmp.Compare(b.End.Index, a.End.Index), cmp.Compare(b.Number, a.Number), cmp.Compare(b.IndexHash, a.IndexHash))

@@ -26,7 +26,7 @@ type Writer struct {
 // AddObject stores and verifies the committed batches that follow catalog, and returns the
 // Catalog that ends with them.
 func (w Writer) AddObject(ctx context.Context, catalog Catalog, batches []event.Batch) (Catalog, error) {
-	if err := segment.CheckChain(catalog.GetLast().End, batches); err != nil {
+	if err := segment.CheckContinuity(catalog.GetLast().End, batches); err != nil {
 		return Catalog{}, err
 	}
 	if err := w.checkStoreIdentity(ctx, catalog); err != nil {

@@ -25,7 +25,7 @@ func expectBlockers(cause raft.BlockerCause, voters selector) step {
 // expectCommitStall expects an outage of appends, which members report, and in which the leader serves reads.
 func expectCommitStall(r *run) error {
 	reportsStall := statusCondition{"not ready, with stalled commits", func(s service.Status) bool { return s.IsCommitStalled && !s.HasQuorum && !s.IsReady }}
-	return chainSteps(
+	return composeSteps(
 		expectStatus(reportsStall, selectVoters("AB")), expectStatus(reportsStall, selectFirst(service.RoleGateway, 1)),
 		expectStatus(needsOperator, firstLeader), expectStatus(isRecovered, firstFollower),
 		expectRefusal(client.ErrNoQuorum), replayLog(firstLeader), expectOutage,

@@ -11,7 +11,7 @@ var isLeader = statusCondition{"leading", func(s service.Status) bool { return s
 
 // expectCompleteIndex makes the voter the leader, because only the leader's index answers clients.
 func expectCompleteIndex(voter selector) step {
-	return chainSteps(transferLeadership(voter), expectOldDuplicates, expectLaterRequestIDs, expectStatus(isLeader, voter))
+	return composeSteps(transferLeadership(voter), expectOldDuplicates, expectLaterRequestIDs, expectStatus(isLeader, voter))
 }
 
 func transferLeadership(successor selector) step {

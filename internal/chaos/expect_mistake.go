@@ -63,7 +63,7 @@ func expectOneNameHolder(voters selector) step {
 
 // expectSecondNameHolder is expectOneNameHolder, and requires that the ready machine is the second.
 func expectSecondNameHolder(voters selector) step {
-	return chainSteps(expectOneNameHolder(voters), expectEach(voters, func(r *run, original localcluster.Member) error {
+	return composeSteps(expectOneNameHolder(voters), expectEach(voters, func(r *run, original localcluster.Member) error {
 		if err := isRecovered.checkMember(r.ctx, r.secondMachines[original.Name].Member); err != nil {
 			return fmt.Errorf("the second machine of %s has lost the name: %w", original.Name, err)
 		}

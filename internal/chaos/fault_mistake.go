@@ -24,7 +24,7 @@ var (
 	// swapDirectories needs two or more members, which must be healed together.
 	swapDirectories = fault{
 		name: "swap directories", endsProcess: true,
-		start: chainActions(markMistakes, kill.start, func(r *run, names []string) error {
+		start: composeActions(markMistakes, kill.start, func(r *run, names []string) error {
 			return applyToEach(func(r *run, member localcluster.Member) error {
 				return r.restartOnWrongDirectory(member.Name, r.cluster.GetMember(findPreviousName(names, member.Name)).DataDirectory)
 			})(r, names)
@@ -47,12 +47,12 @@ var (
 	// moveDirectory attaches the data directory to a second machine. The first keeps its freshness marker.
 	moveDirectory = fault{
 		name: "move directory", endsProcess: true,
-		start: chainActions(markMistakes, kill.start, applyToEach(func(r *run, original localcluster.Member) error {
+		start: composeActions(markMistakes, kill.start, applyToEach(func(r *run, original localcluster.Member) error {
 			machine := r.planSecondMachine(original)
 			machine.DataDirectory = original.DataDirectory
 			return r.startSecondMachine(original.Name, machine)
 		})),
-		stop: chainActions(discardSecondMachines, startStoppedMembers),
+		stop: composeActions(discardSecondMachines, startStoppedMembers),
 	}
 	// changeRuntimeDirectory is such a move for a voter that keeps its address. Healing returns it to its stale marker.
 	changeRuntimeDirectory = fault{
@@ -69,7 +69,7 @@ var (
 		r.disks[member.Name].isLost, r.disks[member.Name].hasMistake = true, true
 		return nil
 	})
-	restartOnOwnDirectories = chainActions(kill.start, applyToEach(func(r *run, member localcluster.Member) error {
+	restartOnOwnDirectories = composeActions(kill.start, applyToEach(func(r *run, member localcluster.Member) error {
 		flags := []string{"--data-dir", member.DataDirectory, "--runtime-dir", member.RuntimeDirectory}
 		return errors.Join(os.RemoveAll(r.getScratchDirectory(member.Name)), r.cluster.RestartWithFlags(flags, member.Name))
 	}))
@@ -85,7 +85,7 @@ func findPreviousName(names []string, name string) string {
 }
 
 func newDuplicateFault(name string, prepare func(r *run, original localcluster.Member, machine *secondMachine) error) fault {
-	return fault{name: name, stop: discardSecondMachines, start: chainActions(markMistakes, applyToEach(func(r *run, original localcluster.Member) error {
+	return fault{name: name, stop: discardSecondMachines, start: composeActions(markMistakes, applyToEach(func(r *run, original localcluster.Member) error {
 		machine := r.planSecondMachine(original)
 		if err := prepare(r, original, machine); err != nil {
 			return err
@@ -98,7 +98,7 @@ func newDuplicateFault(name string, prepare func(r *run, original localcluster.M
 func newWrongDirectoryFault(name string, getSource func(r *run, name string) string) fault {
 	return fault{
 		name: name, endsProcess: true, stop: restartOnOwnDirectories,
-		start: chainActions(markMistakes, applyToEach(func(r *run, member localcluster.Member) error {
+		start: composeActions(markMistakes, applyToEach(func(r *run, member localcluster.Member) error {
 			directory := r.getScratchDirectory(member.Name)
 			if err := copyDirectory(directory, getSource(r, member.Name)); err != nil {
 				return err

@@ -48,7 +48,7 @@ func keepMembersAlive(original fault) fault {
 
 // vanishMembers stops members whose kernel can no longer report that, as when their hosts lose power.
 func vanishMembers(members selector) step {
-	return chainSteps(injectFault(disconnect, members), injectFault(halt, members))
+	return composeSteps(injectFault(disconnect, members), injectFault(halt, members))
 }
 
 // delayOutgoing holds each packet that a member sends to another host or to a client.

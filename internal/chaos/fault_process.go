@@ -31,8 +31,8 @@ var (
 	// failFsync permits the member to exit. Healing restarts it in any case, as an operator would.
 	failFsync = fault{
 		name:        "fail fsync",
-		start:       chainActions(permitExits, setFsyncMode(fsyncfault.Fail)),
-		stop:        chainActions(kill.start, setFsyncMode(fsyncfault.Pass), startStoppedMembers),
+		start:       composeActions(permitExits, setFsyncMode(fsyncfault.Fail)),
+		stop:        composeActions(kill.start, setFsyncMode(fsyncfault.Pass), startStoppedMembers),
 		isDisabling: true,
 		endsProcess: true,
 	}
@@ -40,14 +40,14 @@ var (
 
 // newCrashFault returns a fault that kills members, and then calls damage on each.
 func newCrashFault(name string, damage func(*run, localcluster.Member) error) fault {
-	return fault{name: name, start: chainActions(kill.start, applyToEach(damage)), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
+	return fault{name: name, start: composeActions(kill.start, applyToEach(damage)), stop: startStoppedMembers, isDisabling: true, endsProcess: true}
 }
 
 func callCluster(method func(*localcluster.Cluster, ...string) error) memberAction {
 	return func(r *run, names []string) error { return method(r.cluster, names...) }
 }
 
-func chainActions(actions ...memberAction) memberAction {
+func composeActions(actions ...memberAction) memberAction {
 	return func(r *run, names []string) error {
 		for _, action := range actions {
 			if err := action(r, names); err != nil {

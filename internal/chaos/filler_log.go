@@ -102,7 +102,7 @@ func (l *PrebuiltLog) writeFiller(ctx context.Context, endOffset event.Offset) e
 
 // generateFiller returns the next fillerWriteBatches batches, or fewer at endOffset.
 func (l *PrebuiltLog) generateFiller(template event.Append, endOffset event.Offset) (batches []event.Batch) {
-	encoded := make([]event.UnchainedBatch, min(fillerWriteBatches, (endOffset-l.tip.EndOffset+fillerBatchAppends-1)/fillerBatchAppends))
+	encoded := make([]event.DetachedBatch, min(fillerWriteBatches, (endOffset-l.tip.EndOffset+fillerBatchAppends-1)/fillerBatchAppends))
 	var encoders sync.WaitGroup
 	for i := range encoded {
 		encoders.Go(func() {
@@ -121,8 +121,8 @@ func (l *PrebuiltLog) generateFiller(template event.Append, endOffset event.Offs
 		})
 	}
 	encoders.Wait()
-	for _, unchained := range encoded {
-		batches = append(batches, l.chainBatch(unchained))
+	for _, detached := range encoded {
+		batches = append(batches, l.chainBatch(detached))
 	}
 	return batches
 }

@@ -61,7 +61,7 @@ func buildForeignDirectories(r *run) error {
 	otherArchive := archive.Options{
 		Config: objectstore.Config{Location: r.getArchivePath()}, WindowBytes: smallWindowBytes, Interval: time.Second,
 	}
-	return chainSteps(
+	return composeSteps(
 		runSourceCluster(sourceOther, otherArchive, appendNumberedEvents(foreignIDPrefix, foreignEventCount), waitUntilArchived(foreignEventCount)),
 		func(r *run) error {
 			return r.runQuorlog(nil, "restore", "--archive", otherArchive.Location, "--data-dir", r.getSourceDirectory(sourceRestored, ""))

@@ -50,6 +50,6 @@ func compareLatency(roundCount int, controlDuration time.Duration, trial step, r
 			r.result.Figures["p50_ratio"] = Figure(measured.P50 / control.P50)
 			r.result.Figures[figureP99Ratio] = Figure(measured.P99 / control.P99)
 		})
-		return repeatSteps(roundCount, controls.recordStep(sleepFor(controlDuration)), trials.recordStep(trial), chainSteps(resetSteps...))(r)
+		return repeatSteps(roundCount, controls.recordStep(sleepFor(controlDuration)), trials.recordStep(trial), composeSteps(resetSteps...))(r)
 	}
 }

@@ -41,7 +41,7 @@ func addPhaseMeasurement(phase step, measure func(*run, *observations, window)) 
 
 // measurePhase compares the appends that arrive during steps with those of the control window.
 func measurePhase(prefix string, steps ...step) step {
-	return addPhaseMeasurement(chainSteps(steps...), func(r *run, observed *observations, phase window) {
+	return addPhaseMeasurement(composeSteps(steps...), func(r *run, observed *observations, phase window) {
 		figures := r.result.Figures
 		control, measured := observed.timeline.MeasureLatency(r.controlWindow.start, r.controlWindow.end), observed.timeline.MeasureLatency(phase.start, phase.end)
 		figures[controlPrefix+"p99_ms"] = Figure(control.P99)
@@ -66,7 +66,7 @@ func startClientTail(follower selector) step {
 // measureLag adds figureAddedLag for the followers outside faultyMembers, and figureTailLag if
 // the scenario has a startClientTail.
 func measureLag(prefix string, faultyMembers selector, steps ...step) step {
-	return addPhaseMeasurement(chainSteps(steps...), func(r *run, observed *observations, phase window) {
+	return addPhaseMeasurement(composeSteps(steps...), func(r *run, observed *observations, phase window) {
 		var addresses []string
 		for _, name := range faultyMembers(r) {
 			addresses = append(addresses, r.cluster.GetMember(name).Address)

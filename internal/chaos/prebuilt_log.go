@@ -100,7 +100,7 @@ func (l *PrebuiltLog) generateBatches(ctx context.Context, payload loadgen.Paylo
 func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []event.Batch) {
 	// A batch holds about a millisecond of peak load.
 	const appendsPerBatch, batchesPerWrite = 64, 2048
-	var encoded [batchesPerWrite]event.UnchainedBatch
+	var encoded [batchesPerWrite]event.DetachedBatch
 	var eventBytes [batchesPerWrite]int64
 	var takenCount atomic.Uint64
 	var encoders sync.WaitGroup
@@ -124,8 +124,8 @@ func (l *PrebuiltLog) generateWrite(source *loadgen.AppendSource) (batches []eve
 	return batches
 }
 
-func (l *PrebuiltLog) chainBatch(unchained event.UnchainedBatch) event.Batch {
-	l.lastBatch = unchained.ChainTo(l.tip)
+func (l *PrebuiltLog) chainBatch(detached event.DetachedBatch) event.Batch {
+	l.lastBatch = detached.AttachTo(l.tip)
 	l.previousTip, l.tip, l.batchBytes = l.tip, l.lastBatch.Tip(), l.batchBytes+int64(len(l.lastBatch))
 	return l.lastBatch
 }

@@ -47,7 +47,7 @@ func injectRandomFaults(r *run) error {
 
 // injectRandomRound injects faults for duration, heals them all, and expects progress.
 func injectRandomRound(roundIndex uint64, duration time.Duration) step {
-	return chainSteps(func(r *run) error {
+	return composeSteps(func(r *run) error {
 		round := randomRound{run: r, schedule: rand.New(rand.NewPCG(r.config.Seed, roundIndex)), end: time.Now().Add(duration)}
 		return round.injectFaults()
 	}, healMembers(selectAllMembers), expectUndoneMistakes(allVoters), expectProgress)

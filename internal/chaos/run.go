@@ -143,7 +143,7 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 	}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	err := chainSteps(startCluster, startLoad)(r)
+	err := composeSteps(startCluster, startLoad)(r)
 	r.addFailure(err)
 	if err == nil {
 		r.executeScenario(ctx)
@@ -162,10 +162,10 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 
 // executeScenario checks the record also after a failed step, but not after an interruption.
 func (r *run) executeScenario(interruption context.Context) {
-	err := chainSteps(warmUp, expectProgress, assignVoterLetters, chainSteps(r.scenario.setupSteps...), recordControlWindow, assignVoterLetters)(r)
+	err := composeSteps(warmUp, expectProgress, assignVoterLetters, composeSteps(r.scenario.setupSteps...), recordControlWindow, assignVoterLetters)(r)
 	stepsStart := time.Now()
 	if err == nil {
-		err = countClientActions(chainSteps(r.scenario.steps...))(r)
+		err = countClientActions(composeSteps(r.scenario.steps...))(r)
 	}
 	stepsEnd := time.Now()
 	r.addStepFailure(err)
@@ -177,7 +177,7 @@ func (r *run) executeScenario(interruption context.Context) {
 	}
 	r.addFailure(healMembers(selectRemainingMembers)(r))
 	if err == nil && !r.scenario.losesLog {
-		r.addStepFailure(chainSteps(expectRecovery, chainSteps(r.scenario.finalSteps...))(r))
+		r.addStepFailure(composeSteps(expectRecovery, composeSteps(r.scenario.finalSteps...))(r))
 	}
 	for _, permanent := range r.activeFaults {
 		r.recordFault(permanent, permanent.names)
@@ -235,7 +235,7 @@ func selectRemainingVoters(r *run) []string { return subtractNames(r.voterNames,
 // expectRecovery requires that the healed cluster commits under load, and that its members
 // serve the whole log.
 func expectRecovery(r *run) error {
-	recovery := chainSteps(expectProgress, expectReadyCluster, expectProgress)
+	recovery := composeSteps(expectProgress, expectReadyCluster, expectProgress)
 	if r.config.HealsWithoutLoad {
 		recovery = expectReadyCluster
 	}
@@ -244,7 +244,7 @@ func expectRecovery(r *run) error {
 	}
 	r.load.StopLoad()
 	followers := subtractNames(selectFirst(service.RoleFollower, replayedFollowerCount)(r), r.removedNames)
-	return chainSteps(replayLog(selectNames(append(followers, selectRemainingVoters(r)...)...)), expectRepair(selectRemainingVoters))(r)
+	return composeSteps(replayLog(selectNames(append(followers, selectRemainingVoters(r)...)...)), expectRepair(selectRemainingVoters))(r)
 }
 
 func (r *run) addFailure(err error) {

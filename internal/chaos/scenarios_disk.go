@@ -15,7 +15,7 @@ func loseTwoOfThreeCopies(lost, paused selector, losses ...fault) step {
 	for _, loss := range losses {
 		steps = append(steps, injectFault(loss, lost))
 	}
-	return chainSteps(append(steps,
+	return composeSteps(append(steps,
 		healMembers(lost), healMembers(selectVoters("DE")),
 		expectOutage, expectStatus(isWaiting, lost),
 		healMembers(paused), expectProgress,
@@ -139,7 +139,7 @@ var diskScenarios = []Scenario{{
 	Name:        "wipe-follower",
 	Description: "A follower is cut off, rolled back and wiped. No reader's view moves backward.",
 	Targets:     []Target{noFailedAppend, noElection, unchangedP99},
-	steps: []step{compareLatency(1, baselineDuration, chainSteps(
+	steps: []step{compareLatency(1, baselineDuration, composeSteps(
 		saveImages(firstFollower), injectFault(isolate, firstFollower), sleepFor(3*time.Second),
 		injectFor(0, rollBackDisk, firstFollower), sleepFor(2*time.Second),
 		healMembers(firstFollower), expectStatus(isRecovered, firstFollower),

@@ -86,7 +86,7 @@ var failoverScenarios = []Scenario{
 		Description: "Each voter in turn gets SIGTERM and restarts.",
 		Targets:     []Target{noFailedAppend, targetAtMost(figureGap, 50)},
 		steps: []step{repeatForEach(allVoters, func(voter selector) step {
-			return chainSteps(injectFor(0, terminate, voter), expectStatus(isRecovered, voter), sleepFor(500*time.Millisecond))
+			return composeSteps(injectFor(0, terminate, voter), expectStatus(isRecovered, voter), sleepFor(500*time.Millisecond))
 		})},
 	},
 }

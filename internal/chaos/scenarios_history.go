@@ -115,7 +115,7 @@ func capVoterLinks(firstSourceRatePercent int) step {
 // rare stalls, which a short window would lack.
 func runCatchUp(r *run) error {
 	controlDuration := max(minControlDuration, time.Duration(r.config.History.MinBytes/megabyte)*time.Millisecond)
-	return compareLatency(1, controlDuration, chainSteps(startDeferredMembers, measureCatchUp))(r)
+	return compareLatency(1, controlDuration, composeSteps(startDeferredMembers, measureCatchUp))(r)
 }
 
 // measureCatchUp waits until the lagging voter is ready, and adds the figures of its copy.

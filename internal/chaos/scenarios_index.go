@@ -124,9 +124,9 @@ func measureSteadyLoad(r *run) error {
 
 // measureRestart times from the start of the processes until they are ready and an append commits.
 func measureRestart(figureName string, voters selector) step {
-	return chainSteps(injectFault(kill, voters), func(r *run) error {
+	return composeSteps(injectFault(kill, voters), func(r *run) error {
 		start := time.Now()
-		err := chainSteps(healMembers(voters), expectStatus(isRecovered, voters), expectProgress)(r)
+		err := composeSteps(healMembers(voters), expectStatus(isRecovered, voters), expectProgress)(r)
 		r.result.Figures[figureName] = convertToMilliseconds(time.Since(start))
 		return err
 	})

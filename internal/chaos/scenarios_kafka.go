@@ -72,7 +72,7 @@ func runUnderKafkaLoad(buildSteps func(*kafkaload.Load) []step) step {
 			return err
 		}
 		defer load.Close()
-		if err := chainSteps(buildSteps(load)...)(r); err != nil {
+		if err := composeSteps(buildSteps(load)...)(r); err != nil {
 			return err
 		}
 		r.logf("check  the Kafka clients' record")
@@ -98,7 +98,7 @@ func expectKafkaProgress(load *kafkaload.Load) step {
 func measureKafkaRecovery(load *kafkaload.Load) step {
 	return func(r *run) error {
 		start := time.Now()
-		err := chainSteps(sleepFor(pause.onsetDelay), expectKafkaProgress(load))(r)
+		err := composeSteps(sleepFor(pause.onsetDelay), expectKafkaProgress(load))(r)
 		r.result.Figures[figureKafkaRecovery] = max(r.result.Figures[figureKafkaRecovery], convertToMilliseconds(time.Since(start)))
 		return err
 	}

@@ -17,5 +17,5 @@ var smallLinksScenario = Scenario{
 }
 
 func pauseVoter(letter string) step {
-	return chainSteps(injectFor(toleratedPause, pause, selectVoters(letter)), sleepFor(adaptationDuration))
+	return composeSteps(injectFor(toleratedPause, pause, selectVoters(letter)), sleepFor(adaptationDuration))
 }

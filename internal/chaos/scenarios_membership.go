@@ -68,7 +68,7 @@ var membershipScenarios = slices.Concat(
 
 func listMemberFailureScenarios(role service.Role, member selector) []Scenario {
 	repeatFault := func(roundCount int, duration time.Duration, injected fault) step {
-		return compareLatency(roundCount, duration, chainSteps(measureDetection(member), injectFault(injected, member), sleepFor(duration)),
+		return compareLatency(roundCount, duration, composeSteps(measureDetection(member), injectFault(injected, member), sleepFor(duration)),
 			healMembers(member), expectReadyCluster, sleepFor(settlingDuration))
 	}
 	targets := []Target{noElection, unchangedP99}
@@ -119,7 +119,7 @@ func starveMembers(members selector) step {
 		for index, name := range names {
 			stopMember := func(r *run) error { return r.cluster.Pause(name) }
 			resumeMember := func(r *run) error { return r.cluster.Resume(name) }
-			schedule := chainSteps(
+			schedule := composeSteps(
 				sleepFor(cycleDuration*time.Duration(index)/time.Duration(len(names))),
 				repeatSteps(max(1, int(r.config.Duration/cycleDuration)), stopMember, sleepFor(cycleDuration-runDuration), resumeMember, sleepFor(runDuration)),
 			)

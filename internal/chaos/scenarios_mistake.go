@@ -14,7 +14,7 @@ var mistakeScenarios = []Scenario{
 	newMistakeScenario("mistake-moved-directories", "Two data directories move to new machines, where every majority needs them, and then back.",
 		injectFault(moveDirectory, selectVoters("AB")), expectOneNameHolder(selectVoters("AB")), expectProgressWithout(selectVoters("CD"))),
 	newMistakeScenario("mistake-stale-markers", "Three voters run with other runtime directories, and return to their old freshness markers. Then all reboot.",
-		injectDuring(chainSteps(expectReadyCluster, expectProgress), changeRuntimeDirectory, selectVoters("ABC")), expectReadyCluster, expectProgress,
+		injectDuring(composeSteps(expectReadyCluster, expectProgress), changeRuntimeDirectory, selectVoters("ABC")), expectReadyCluster, expectProgress,
 		injectFor(0, reboot, allVoters), expectReadyCluster),
 
 	newForeignDirectoryScenario("mistake-foreign-directory", "another cluster's", useOtherDirectory),
@@ -38,11 +38,11 @@ var mistakeScenarios = []Scenario{
 		// The pause makes the three takeovers simultaneous.
 		injectFault(pause, allVoters), injectFault(duplicateWithEmptyDisk, selectVoters("ABC")), sleepFor(500*time.Millisecond), healFault(pause),
 		expectOneNameHolder(selectVoters("ABC")), expectProgress,
-		repeatForEach(selectVoters("ABC"), func(voter selector) step { return chainSteps(healMembers(voter), expectUndoneMistakes(voter)) })),
+		repeatForEach(selectVoters("ABC"), func(voter selector) step { return composeSteps(healMembers(voter), expectUndoneMistakes(voter)) })),
 
 	newMistakeScenario("mistake-clock-steps", "The leader's wall clock steps a year ahead, and a year back. Another voter's is ahead during an election.",
-		injectDuring(chainSteps(sleepFor(2*time.Second), expectProgress), stepClock(year), selectLeader), expectProgress,
-		injectDuring(chainSteps(sleepFor(2*time.Second), expectProgress), stepClock(-year), selectLeader), expectProgress,
+		injectDuring(composeSteps(sleepFor(2*time.Second), expectProgress), stepClock(year), selectLeader), expectProgress,
+		injectDuring(composeSteps(sleepFor(2*time.Second), expectProgress), stepClock(-year), selectLeader), expectProgress,
 		injectFault(stepClock(time.Hour), selectVoters("B")), expectProgressWithout(selectVoters("AC")), sleepFor(time.Second)),
 }
 

@@ -86,7 +86,7 @@ var slowLeaderScenarios = []Scenario{
 	newSlowLeaderScenario("leader-late", "The leader sends 50 ms late.", injectFault(voterDelay, firstLeader), sleepFor),
 	newSlowLeaderScenario("leader-lossy", "The leader loses 3% of the packets that it sends.", injectFault(loseThreePercent, firstLeader), sleepFor),
 	newSlowLeaderScenario("leader-small-link", "The leader's link carries only the load's event bytes, once.", injectFault(smallLink, firstLeader), sleepFor),
-	newSlowLeaderScenario("leader-runs-half-time", "The leader runs for 250 ms in every 500 ms.", chainSteps(), func(duration time.Duration) step {
+	newSlowLeaderScenario("leader-runs-half-time", "The leader runs for 250 ms in every 500 ms.", composeSteps(), func(duration time.Duration) step {
 		const halfCycle = 250 * time.Millisecond
 		return repeatSteps(int(duration/halfCycle/2), injectFor(halfCycle, pause, firstLeader), sleepFor(halfCycle))
 	}),
@@ -161,12 +161,12 @@ var delayFollowerLinks = fault{name: "delay links", keepsMembersAlive: true, get
 }}
 
 var (
-	pauseFirstLeader  = chainSteps(injectFor(toleratedPause, pause, firstLeader), sleepFor(adaptationDuration))
+	pauseFirstLeader  = composeSteps(injectFor(toleratedPause, pause, firstLeader), sleepFor(adaptationDuration))
 	slowProducerLinks = degradeClientLinks(netfault.Latency{Minimum: 100 * time.Millisecond, Jitter: 40 * time.Millisecond}, 1)
 )
 
 func delayGateways(members selector) step {
-	return chainSteps(injectFault(delayOutgoing(gatewayDelay), members), measureRecovery(members, gatewayDelay, sleepFor(observationDuration)))
+	return composeSteps(injectFault(delayOutgoing(gatewayDelay), members), measureRecovery(members, gatewayDelay, sleepFor(observationDuration)))
 }
 
 func newHostScenario(name, description string, target Target, steps ...step) Scenario {
@@ -217,7 +217,7 @@ func followLeader(injected fault) step {
 		for deadline := time.Now().Add(r.config.Duration); time.Now().Before(deadline); {
 			next := sleepFor(pollInterval)
 			if leader := selectLeader(r); !slices.Equal(leader, affected) {
-				next = chainSteps(injectFault(injected, selectNames(leader...)), healMembers(selectNames(affected...)))
+				next = composeSteps(injectFault(injected, selectNames(leader...)), healMembers(selectNames(affected...)))
 				affected = leader
 			}
 			if err := next(r); err != nil {

@@ -35,9 +35,9 @@ var (
 
 	// isolateBeyondCaches makes B miss more than a member's tail (64 MiB), a follower's cache (32 MiB) and
 	// the leader's send window (16 MiB) hold together. B would otherwise need no checkpoint in some runs.
-	isolateBeyondCaches = chainSteps(injectFault(isolate, selectVoters("B")), appendFiller(112<<20))
+	isolateBeyondCaches = composeSteps(injectFault(isolate, selectVoters("B")), appendFiller(112<<20))
 	// killDuringCopy ends the isolation of B. An outage of the archive keeps B from replaying its gap, whatever that is estimated at.
-	killDuringCopy = chainSteps(
+	killDuringCopy = composeSteps(
 		injectFault(unmountArchive, selectNames(clientsName)), healFault(isolate),
 		interruptCopy(selectVoters("B"), injectFault(kill, selectVoters("B"))), healFault(unmountArchive),
 	)
@@ -75,7 +75,7 @@ var smallDiskScenarios = []Scenario{
 	newSmallDiskScenario("archive-small-disk-interrupted",
 		"A lagging voter is killed during its copy, and then the source of a replaced voter's copy is.",
 		injectFault(limitFreeSpace(smallDiskFreeBytes), selectVoters("BC")), isolateBeyondCaches, expectRemoval(selectVoters("ACDE")),
-		killDuringCopy, appendBulkDuring(chainSteps(
+		killDuringCopy, appendBulkDuring(composeSteps(
 			expectCopyAfter(healNewestFault, selectVoters("B")), expectStatus(isRecovered, selectVoters("B")),
 			injectFor(0, wipeDisk, selectVoters("C")), interruptCopy(selectVoters("C"), injectFault(kill, selectCopySource(selectVoters("C")))),
 			expectStatus(isRecovered, selectVoters("C")), healNewestFault, expectReadyCluster,
@@ -100,7 +100,7 @@ func newSmallDiskScenario(name, description string, faultSteps ...step) Scenario
 		memberFlags: map[service.Role][]string{service.RoleFollower: {"--cache-size", "32MiB"}},
 		setupSteps:  []step{expectRemoval(allVoters)},
 		steps: append(faultSteps,
-			appendBulkDuring(chainSteps(expectCatchUp, expectStatus(isHealthy, selectVoters("BC")))),
+			appendBulkDuring(composeSteps(expectCatchUp, expectStatus(isHealthy, selectVoters("BC")))),
 			injectFault(kill, selectVoters("AD")), expectProgress, repeatForEach(selectVoters("BC"), expectCompleteIndex),
 		),
 	}

@@ -48,7 +48,7 @@ func runSoak(r *run) error {
 	for roundIndex := uint64(0); time.Since(start) < r.config.Duration; roundIndex++ {
 		faults := runUnderAbandonedRequests(s.getEndOffset(), injectRandomRound(roundIndex, roundDuration))
 		underAllLoads := runUnderHTTPLoad(runUnderKafkaLoad(func(*kafkaload.Load) []step { return []step{faults, expectReadyCluster} }))
-		if err := chainSteps(underAllLoads, finishLoad, s.saveLastRecord, sampleResources, replaceLoad(roundIndex+1))(r); err != nil {
+		if err := composeSteps(underAllLoads, finishLoad, s.saveLastRecord, sampleResources, replaceLoad(roundIndex+1))(r); err != nil {
 			return fmt.Errorf("round %d: %w", roundIndex, err)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // step is one part of a scenario. An error fails the run and skips the remaining steps.
 type step func(r *run) error
 
-func chainSteps(steps ...step) step {
+func composeSteps(steps ...step) step {
 	return func(r *run) error {
 		for _, current := range steps {
 			if err := context.Cause(r.ctx); err != nil {
@@ -28,7 +28,7 @@ func repeatSteps(count int, steps ...step) step {
 	for range count {
 		repeated = append(repeated, steps...)
 	}
-	return chainSteps(repeated...)
+	return composeSteps(repeated...)
 }
 
 // repeatForEach runs a step for one member after the other.
@@ -38,7 +38,7 @@ func repeatForEach(members selector, buildStep func(member selector) step) step 
 		for _, name := range members(r) {
 			steps = append(steps, buildStep(selectNames(name)))
 		}
-		return chainSteps(steps...)(r)
+		return composeSteps(steps...)(r)
 	}
 }
 
@@ -64,7 +64,7 @@ func injectFor(duration time.Duration, injected fault, members selector) step {
 
 // injectDuring starts a fault, and heals it after action, which must start no fault.
 func injectDuring(action step, injected fault, members selector) step {
-	return chainSteps(injectFault(injected, members), action, healNewestFault)
+	return composeSteps(injectFault(injected, members), action, healNewestFault)
 }
 
 func healNewestFault(r *run) error {

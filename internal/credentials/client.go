@@ -33,10 +33,10 @@ func NewDirectorySource(directory string) ClientSource {
 type Client struct {
 	source ClientSource
 
-	mutex    sync.Mutex
-	chains   *chainCache
-	token    string
-	loadTime time.Time
+	mutex              sync.Mutex
+	serverCertificates *certificateCache
+	token              string
+	loadTime           time.Time
 }
 
 // LoadClient checks that source is readable. It returns nil for the zero source.
@@ -60,7 +60,7 @@ func (c *Client) PrepareDial() (config *tls.Config, token string) {
 	if time.Since(c.loadTime) > clientCacheLifetime {
 		_ = c.readSource() // A file that is being replaced is unreadable for a moment, and its last content applies.
 	}
-	return newDialConfig(c.chains.verifyServer), c.token
+	return newDialConfig(c.serverCertificates.verifyServer), c.token
 }
 
 func (c *Client) readSource() error {
@@ -77,8 +77,8 @@ func (c *Client) readSource() error {
 	if err != nil {
 		return err
 	}
-	if c.token = token; c.chains == nil || !c.chains.hasSameTrust(authorities, claims.Cluster) {
-		c.chains = newChainCache(authorities, claims.Cluster)
+	if c.token = token; c.serverCertificates == nil || !c.serverCertificates.hasSameTrust(authorities, claims.Cluster) {
+		c.serverCertificates = newCertificateCache(authorities, claims.Cluster)
 	}
 	return nil
 }

@@ -99,7 +99,7 @@ func TestOwnCASignsHereOrElsewhereAndSeparatesClusters(t *testing.T) {
 	writePEM(filepath.Join(directory, credentials.CertificateFileName), "CERTIFICATE", signed)
 	external := requireValue(credentials.LoadMember(directory, service.RoleVoter, "a"))
 
-	if chain := requireValue(x509.ParseCertificates(signed)); !external.IsStillTrusted(chain, time.Now()) || local.IsStillTrusted(chain, time.Now()) {
+	if certificates := requireValue(x509.ParseCertificates(signed)); !external.IsStillTrusted(certificates, time.Now()) || local.IsStillTrusted(certificates, time.Now()) {
 		t.Error("expected only the certificate's own cluster to trust it")
 	}
 	if warnings := local.ListWarnings(time.Now()); len(warnings) != 1 || !strings.Contains(warnings[0], `CA certificate "company" expires`) {

@@ -23,11 +23,11 @@ type Member struct {
 // memberFiles is one consistent reading of the directory.
 type memberFiles struct {
 	verifier
-	loadTime    time.Time
-	subject     Subject
-	authorities []*x509.Certificate
-	chain       []*x509.Certificate
-	certificate tls.Certificate
+	loadTime     time.Time
+	subject      Subject
+	authorities  []*x509.Certificate
+	certificates []*x509.Certificate
+	certificate  tls.Certificate
 	// gossipKeys are all accepted, and the first is used for sending.
 	gossipKeys []gossipKey
 	tokenKeys  []ed25519.PublicKey
@@ -68,10 +68,10 @@ func (m *Member) replaceFiles() error {
 func readMemberFiles(directory string, role service.Role, name string) (files *memberFiles, err error) {
 	files = &memberFiles{}
 	certificatePath, keyPath := filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)
-	if files.certificate, files.chain, err = ReadKeyPair(certificatePath, keyPath); err != nil {
+	if files.certificate, files.certificates, err = ReadKeyPair(certificatePath, keyPath); err != nil {
 		return nil, err
 	}
-	if files.subject, err = ReadSubject(files.chain[0]); err != nil {
+	if files.subject, err = ReadSubject(files.certificates[0]); err != nil {
 		return nil, fmt.Errorf("%s: %w", certificatePath, err)
 	}
 	if files.subject.Role != role || files.subject.Name != name {
@@ -82,7 +82,7 @@ func readMemberFiles(directory string, role service.Role, name string) (files *m
 	}
 	files.verifier = verifier{roots: newCertificatePool(files.authorities), cluster: files.subject.Cluster}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if err := files.verifyChain(files.chain, usage, time.Now()); err != nil {
+		if err := files.verifyCertificates(files.certificates, usage, time.Now()); err != nil {
 			return nil, fmt.Errorf("%s: %w", certificatePath, err)
 		}
 	}
@@ -95,17 +95,17 @@ func readMemberFiles(directory string, role service.Role, name string) (files *m
 }
 
 // ReadKeyPair reads a chain of certificates, and the private key of the first.
-func ReadKeyPair(certificatePath, keyPath string) (pair tls.Certificate, chain []*x509.Certificate, err error) {
+func ReadKeyPair(certificatePath, keyPath string) (pair tls.Certificate, certificates []*x509.Certificate, err error) {
 	certificatePEM, certificateError := ReadTextFile(certificatePath)
 	keyPEM, keyError := ReadTextFile(keyPath)
-	chain, err = parsePEM(certificatePath, certificatePEM, CertificateBlock, x509.ParseCertificate)
+	certificates, err = parsePEM(certificatePath, certificatePEM, CertificateBlock, x509.ParseCertificate)
 	if err = cmp.Or(certificateError, keyError, err); err != nil {
 		return pair, nil, err
 	}
 	if pair, err = tls.X509KeyPair(certificatePEM, keyPEM); err != nil {
 		return pair, nil, fmt.Errorf("%s is not the unencrypted private key of %s: %w", keyPath, certificatePath, err)
 	}
-	return pair, chain, nil
+	return pair, certificates, nil
 }
 
 func parseTokenVerifier(encoded []byte) (ed25519.PublicKey, error) {

@@ -12,7 +12,7 @@ import (
 // GetStatus names the loaded certificates and keys. It holds no secret.
 func (m *Member) GetStatus() *service.CredentialsStatus {
 	files := m.current.Load()
-	status := &service.CredentialsStatus{CertificateID: auth.ComputeKeyID(files.chain[0].Raw), CertificateExpiresAt: files.chain[0].NotAfter}
+	status := &service.CredentialsStatus{CertificateID: auth.ComputeKeyID(files.certificates[0].Raw), CertificateExpiresAt: files.certificates[0].NotAfter}
 	for _, authority := range files.authorities {
 		status.CAIDs = append(status.CAIDs, auth.ComputeKeyID(authority.Raw))
 	}
@@ -28,7 +28,7 @@ func (m *Member) GetStatus() *service.CredentialsStatus {
 // ListWarnings describes a failed reload, and the loaded certificates that expire within ExpiryWarningPeriod of now.
 func (m *Member) ListWarnings(now time.Time) (warnings []string) {
 	files := m.current.Load()
-	for index, certificate := range slices.Concat(files.chain, files.authorities) {
+	for index, certificate := range slices.Concat(files.certificates, files.authorities) {
 		kind, remedy := "CA certificate", "quorlog credentials rotate"
 		if index == 0 {
 			kind, remedy = "certificate", "quorlog credentials renew"

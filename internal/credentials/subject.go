@@ -44,19 +44,19 @@ type verifier struct {
 	cluster string
 }
 
-// verifyChain checks chain, which starts with the member's certificate, as of now.
-func (v verifier) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage, now time.Time) error {
-	options := x509.VerifyOptions{Roots: v.roots, Intermediates: newCertificatePool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: now}
-	if _, err := chain[0].Verify(options); err != nil {
-		return fmt.Errorf("the certificate of %q is not valid under the trusted CA certificates: %w", chain[0].Subject.CommonName, err)
+// verifyCertificates checks certificates, of which the first is the member's, as of now.
+func (v verifier) verifyCertificates(certificates []*x509.Certificate, usage x509.ExtKeyUsage, now time.Time) error {
+	options := x509.VerifyOptions{Roots: v.roots, Intermediates: newCertificatePool(certificates[1:]), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: now}
+	if _, err := certificates[0].Verify(options); err != nil {
+		return fmt.Errorf("the certificate of %q is not valid under the trusted CA certificates: %w", certificates[0].Subject.CommonName, err)
 	}
-	subject, err := ReadSubject(chain[0])
+	subject, err := ReadSubject(certificates[0])
 	if err == nil && subject.Cluster != v.cluster {
 		return fmt.Errorf("the certificate of %q belongs to the cluster %q, expected %q", subject.Name, subject.Cluster, v.cluster)
 	}
 	return err
 }
 
-func (v verifier) verifyServer(chain []*x509.Certificate, now time.Time) error {
-	return v.verifyChain(chain, x509.ExtKeyUsageServerAuth, now)
+func (v verifier) verifyServer(certificates []*x509.Certificate, now time.Time) error {
+	return v.verifyCertificates(certificates, x509.ExtKeyUsageServerAuth, now)
 }

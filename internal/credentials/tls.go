@@ -12,7 +12,7 @@ func newNativeConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
 }
 
-func newDialConfig(verifyServer func(chain []*x509.Certificate, now time.Time) error) *tls.Config {
+func newDialConfig(verifyServer func(certificates []*x509.Certificate, now time.Time) error) *tls.Config {
 	config := newNativeConfig()
 	// P-256 is Go's cheapest key exchange, and the default adds ML-KEM to X25519; see journal/tls-storm.md.
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
@@ -37,7 +37,7 @@ func (m *Member) NewMemberAcceptConfig() *tls.Config {
 	files, config := m.current.Load(), m.NewClientAcceptConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return files.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth, time.Now())
+		return files.verifyCertificates(state.PeerCertificates, x509.ExtKeyUsageClientAuth, time.Now())
 	}
 	return config
 }
@@ -49,8 +49,8 @@ func (m *Member) NewClientAcceptConfig() *tls.Config {
 	return config
 }
 
-// IsStillTrusted reports whether a chain that was verified at handshakeTime leads to a current
+// IsStillTrusted reports whether a certificate chain that was verified at handshakeTime leads to a current
 // CA certificate. Expiry alone does not end a connection.
-func (m *Member) IsStillTrusted(chain []*x509.Certificate, handshakeTime time.Time) bool {
-	return m.current.Load().verifyChain(chain, x509.ExtKeyUsageAny, handshakeTime) == nil
+func (m *Member) IsStillTrusted(certificates []*x509.Certificate, handshakeTime time.Time) bool {
+	return m.current.Load().verifyCertificates(certificates, x509.ExtKeyUsageAny, handshakeTime) == nil
 }

@@ -4,8 +4,8 @@ import "time"
 
 // Caches.
 const (
-	// maxCachedChains exceeds the members of a large cluster, and takes under 1 MB.
-	maxCachedChains = 4096
+	// maxCachedCertificates exceeds the members of a large cluster, and takes under 1 MB.
+	maxCachedCertificates = 4096
 	// clientCacheLifetime keeps a burst of connections from reading the files once each.
 	clientCacheLifetime = 100 * time.Millisecond
 )

@@ -11,7 +11,7 @@ import (
 )
 
 // Batch is one Raft entry in its only encoding, used on disk and on every connection.
-// It is immutable, and valid if it came from UnchainedBatch.ChainTo or ParseBatch.
+// It is immutable, and valid if it came from DetachedBatch.AttachTo or ParseBatch.
 //
 //	 0 version u8 | Codec u8 | flags u16 (see appendControlRecords) | total length u32
 //	 8 index u64
@@ -103,7 +103,7 @@ func ParseBatch(buffer []byte) (Batch, error) {
 	return batch, nil
 }
 
-// ParseBatches verifies a concatenation of consecutive batches, and the chain between them.
+// ParseBatches verifies a concatenation of consecutive batches, and the checksum chain between them.
 func ParseBatches(buffer []byte) ([]Batch, error) {
 	var batches []Batch
 	for len(buffer) > 0 {

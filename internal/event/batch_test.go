@@ -50,7 +50,7 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 			}
 		}
 		draft := Draft{Term: 2, CommitIndex: 3, Timestamp: previous.Timestamp - 1, Appends: appends}
-		batch, err := ParseBatch(draft.Encode(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))).ChainTo(previous))
+		batch, err := ParseBatch(draft.Encode(Codec(rapid.IntRange(0, 2).Draw(t, "codec"))).AttachTo(previous))
 		if err != nil || !batch.Follows(previous) || batch.EndOffset() != offset || batch.CommitIndex() != 3 || !previous.IsBehind(batch.Tip()) {
 			t.Fatalf("batch %x has an unexpected header, error %v", batch, err)
 		}
@@ -73,7 +73,7 @@ func TestParseBatchDetectsEveryBitFlipAndTruncation(t *testing.T) {
 	}
 }
 
-func TestParseBatchesVerifiesTheChain(t *testing.T) {
+func TestParseBatchesVerifiesTheChecksumChain(t *testing.T) {
 	first := BuildBatch(Tip{}, 1, 0, 1, nil)
 	second := BuildBatch(first.Tip(), 1, 0, 1, nil)
 	if batches, err := ParseBatches(slices.Concat(first, second)); err != nil || len(batches) != 2 {

@@ -16,7 +16,7 @@ func encodeData(t testing.TB, previous Tip, codec Codec, data []byte) Batch {
 		t.Fatal(err)
 	}
 	draft := Draft{Term: 1, Appends: []Append{request}}
-	return draft.Encode(codec).ChainTo(previous)
+	return draft.Encode(codec).AttachTo(previous)
 }
 
 func TestOnlyCompressiblePayloadsAreCompressed(t *testing.T) {

@@ -84,7 +84,7 @@ func DecodeControlRecord(decoder *wire.Decoder) ControlRecord {
 // BuildControlBatch is BuildBatch for control records.
 func BuildControlBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, records []ControlRecord) Batch {
 	draft := Draft{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, ControlRecords: records}
-	return draft.Encode(CodecNone).ChainTo(previous)
+	return draft.Encode(CodecNone).AttachTo(previous)
 }
 
 // appendControlRecords turns a bare header into a control batch, unless records is empty. That has

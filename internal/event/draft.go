@@ -25,8 +25,8 @@ type Draft struct {
 	ControlRecords []ControlRecord
 }
 
-// UnchainedBatch is an encoded batch that lacks the header fields which depend on its predecessor.
-type UnchainedBatch []byte
+// DetachedBatch is an encoded batch that lacks the header fields which depend on its predecessor.
+type DetachedBatch []byte
 
 // encodeBuffers is the reusable memory of Draft.Encode.
 type encodeBuffers struct {
@@ -41,13 +41,13 @@ var encodeBufferPool = sync.Pool{New: func() any { return new(encodeBuffers) }}
 // BuildBatch encodes the uncompressed batch that follows previous.
 func BuildBatch(previous Tip, term Term, commitIndex Index, timestamp Timestamp, appends []Append) Batch {
 	draft := Draft{Term: term, CommitIndex: commitIndex, Timestamp: timestamp, Appends: appends}
-	return draft.Encode(CodecNone).ChainTo(previous)
+	return draft.Encode(CodecNone).AttachTo(previous)
 }
 
 // Encode does all the work that is proportional to the batch's size. It needs no other batch,
 // so consecutive drafts can be encoded in parallel. Payloads that codec does not shrink are
 // stored uncompressed.
-func (d *Draft) Encode(codec Codec) UnchainedBatch {
+func (d *Draft) Encode(codec Codec) DetachedBatch {
 	maxLength, payloadBytes, eventCount := BatchHeaderBytes, 0, 0
 	for i := range d.Appends {
 		maxLength += d.Appends[i].Size()
@@ -98,10 +98,10 @@ func (b *encodeBuffers) compressPayloads(codec Codec, appends []Append) bool {
 	return len(b.block) <= len(b.payloads)-len(b.payloads)/minSavingDivisor
 }
 
-// ChainTo completes the header in place, so that the batch follows previous. The timestamp is
+// AttachTo completes the header in place, so that the batch follows previous. The timestamp is
 // raised to previous's if it is lower.
-func (u UnchainedBatch) ChainTo(previous Tip) Batch {
-	batch, order := Batch(u), binary.LittleEndian
+func (detached DetachedBatch) AttachTo(previous Tip) Batch {
+	batch, order := Batch(detached), binary.LittleEndian
 	order.PutUint64(batch[indexField:], uint64(previous.Index+1))
 	order.PutUint64(batch[firstOffsetField:], uint64(previous.EndOffset))
 	order.PutUint64(batch[timestampField:], uint64(max(batch.Timestamp(), previous.Timestamp)))

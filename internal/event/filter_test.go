@@ -80,7 +80,7 @@ func TestScansOfASharedDecodingEqualPrivateOnes(t *testing.T) {
 			request.Writer = topics.Draw(t, "writer")
 			draft.Appends = append(draft.Appends, request)
 		}
-		batch := draft.Encode(rapid.SampledFrom([]Codec{CodecNone, CodecZstd}).Draw(t, "codec")).ChainTo(Tip{EndOffset: 3})
+		batch := draft.Encode(rapid.SampledFrom([]Codec{CodecNone, CodecZstd}).Draw(t, "codec")).AttachTo(Tip{EndOffset: 3})
 		decodings := map[Index]*SharedDecoding{batch.Index(): {}}
 		for _, filter := range []Filter{
 			{},

@@ -31,11 +31,11 @@ var errSourcesFailed = errors.New("no source is available")
 // after must be committed. A former leader's log may end with batches that never committed;
 // a copy that started above them would leave them in place.
 //
-// getTarget returns a tip that the cluster committed, and only batches whose chain leads to it are
+// getTarget returns a tip that the cluster committed, and only batches whose checksum chain leads to it are
 // installed. The copy is paced unless isUrgent returns true. isUrgent is called concurrently.
 //
 // CatchUp returns nil on reaching the target, and waits while no source supplies the batches. Its
-// errors are install's, ctx's and feedplan.ErrChainMismatch. Only one call may run at a time.
+// errors are install's, ctx's and feedplan.ErrHistoryMismatch. Only one call may run at a time.
 func (l *Log) CatchUp(ctx context.Context, after event.Tip, getTarget func() event.Tip, isUrgent func() bool, install func([]event.Batch) error) error {
 	defer l.catchUpProgress.Store(nil)
 	c := &catchUp{log: l, getTarget: getTarget, isUrgent: isUrgent, install: install, tip: after, startTime: time.Now(), startOffset: after.EndOffset}
@@ -52,7 +52,7 @@ func (l *Log) CatchUp(ctx context.Context, after event.Tip, getTarget func() eve
 			retryDelay = retryBackoff.GetDelay(retryDelay)
 			notify.Sleep(ctx, retryDelay)
 		case isDone || err != nil:
-			l.logChainMismatch(err)
+			l.logHistoryMismatch(err)
 			return err
 		}
 	}

@@ -121,7 +121,7 @@ func TestFormerLeaderNeverServesUncommittedBatches(t *testing.T) {
 	}
 	// The Store keeps the stale batches, as it does until the disk has caught up.
 	publish := func(batches []event.Batch) error { formerLeader.Publish(batches); return nil }
-	if err := formerLeader.CatchUp(c.ctx, storedTip, c.getTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrChainMismatch) {
+	if err := formerLeader.CatchUp(c.ctx, storedTip, c.getTip, isNeverUrgent, publish); !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		t.Fatalf("a catch-up from an uncommitted tip returned %v", err)
 	}
 	requireNoError(t, formerLeader.CatchUp(c.ctx, formerLeader.Tip(), c.getTip, isNeverUrgent, publish))

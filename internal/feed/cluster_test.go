@@ -256,7 +256,7 @@ func (c *testCluster) commitBatch(batch event.Batch) {
 }
 
 func (m *testMember) installBatches(batches []event.Batch) error {
-	if err := feedplan.CheckChain(m.Tip(), batches[0]); err != nil {
+	if err := feedplan.CheckContinuity(m.Tip(), batches[0]); err != nil {
 		return err
 	}
 	m.store.appendBatches(batches)

@@ -64,7 +64,7 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
 		part, err := l.readForReader(ctx, query, span.from)
 		if err == nil && batches != nil {
-			err = feedplan.CheckChain(feedplan.GetLastTip(batches), part[0])
+			err = feedplan.CheckContinuity(feedplan.GetLastTip(batches), part[0])
 		}
 		if err != nil {
 			return nil, err

@@ -39,7 +39,7 @@ func dialSource(ctx context.Context, dialer transport.Dialer, address string, ch
 
 // logSourceError logs wrong data as an error. An unreachable source is routine.
 func logSourceError(logger *slog.Logger, source service.Endpoint, err error) {
-	for _, severe := range []error{feedplan.ErrChainMismatch, transport.ErrClusterMismatch, event.ErrCorruptBatch, wire.ErrMalformed} {
+	for _, severe := range []error{feedplan.ErrHistoryMismatch, transport.ErrClusterMismatch, event.ErrCorruptBatch, wire.ErrMalformed} {
 		if errors.Is(err, severe) {
 			logger.Error("rejected the data of another member", "source", source.Name, "address", source.Address, "error", err)
 			return

@@ -152,12 +152,12 @@ func (r *pendingRead) newConfirmationError(cause error) error {
 }
 
 func (l *Log) convertHistoryError(err error) error {
-	l.logChainMismatch(err)
+	l.logHistoryMismatch(err)
 	return problem.Errorf(problem.Lagging, "this member cannot obtain the events (%s); retry, or use another member", problem.Convert(err, problem.Lagging).Detail)
 }
 
-func (l *Log) logChainMismatch(err error) {
-	if errors.Is(err, feedplan.ErrChainMismatch) {
+func (l *Log) logHistoryMismatch(err error) {
+	if errors.Is(err, feedplan.ErrHistoryMismatch) {
 		l.config.Logger.Error("members hold different histories", "error", err)
 	}
 }

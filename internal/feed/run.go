@@ -34,7 +34,7 @@ func (l *Log) Run(ctx context.Context) {
 }
 
 // followLog confirms the end of the log periodically, which reveals a lagging parent, a partition from
-// the leader and a diverged chain. Other than on voters, the first success starts the subscription.
+// the leader and a diverged history. Other than on voters, the first success starts the subscription.
 func (l *Log) followLog(ctx context.Context) {
 	var subscriber sync.WaitGroup
 	defer subscriber.Wait()

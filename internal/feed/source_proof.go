@@ -29,7 +29,7 @@ type sourceConn struct {
 	provenIndex event.Index
 }
 
-// proveReply returns nil if the batches of result are in the chain that leads to request.anchor.
+// proveReply returns nil if the batches of result are in the checksum chain that leads to request.anchor.
 // For a request without batches, that must hold for the source's whole log through the anchor.
 func (f *fetcher) proveReply(ctx context.Context, conn *sourceConn, request historyRequest, result *exchange, onFrame func()) error {
 	last := result.tip
@@ -155,7 +155,7 @@ func (l *Log) verifyParent(ctx context.Context, source service.Endpoint, sourceT
 		}()
 		err = l.proveTip(ctx, source, sourceTip, l.confirmIndex)
 	}
-	if l.Tip().Index >= sourceTip.Index && !errors.Is(err, feedplan.ErrChainMismatch) {
+	if l.Tip().Index >= sourceTip.Index && !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		return l.checkTip(sourceTip)
 	}
 	return err
@@ -208,7 +208,7 @@ func (l *Log) confirmIndex(ctx context.Context, index event.Index) (event.Tip, e
 func (l *Log) confirmAtLeast(ctx context.Context, index event.Index) (event.Tip, error) {
 	confirmed, err := l.confirmCommitBy(ctx, time.Now().Add(service.DefaultTimeout))
 	if err == nil && confirmed.Index < index {
-		err = fmt.Errorf("%w: the source has batch %d, but the leader's log ends at %d", feedplan.ErrChainMismatch, index, confirmed.Index)
+		err = fmt.Errorf("%w: the source has batch %d, but the leader's log ends at %d", feedplan.ErrHistoryMismatch, index, confirmed.Index)
 	}
 	return confirmed, err
 }
@@ -222,7 +222,7 @@ func (l *Log) recordSourceResult(source service.Endpoint, err error) {
 	defer l.mutex.Unlock()
 	if err == nil {
 		l.foreignSources.RemoveSource(source)
-	} else if errors.Is(err, feedplan.ErrChainMismatch) || errors.Is(err, transport.ErrClusterMismatch) {
+	} else if errors.Is(err, feedplan.ErrHistoryMismatch) || errors.Is(err, transport.ErrClusterMismatch) {
 		l.foreignSources.ObserveMismatch(clock.Now(), source)
 	}
 }

@@ -96,13 +96,13 @@ func TestVerifySourceAcceptsOnlyThisHistory(t *testing.T) {
 		getAnchor := func(context.Context, event.Index) (event.Tip, error) { return c.getTip(), nil }
 		requireNoError(t, empty.VerifySource(c.ctx, c.replicas[0].Endpoint, getAnchor))
 		requireNoError(t, empty.VerifySource(c.ctx, lagging.Endpoint, getAnchor))
-		if err := empty.VerifySource(c.ctx, fork.Endpoint, getAnchor); !errors.Is(err, feedplan.ErrChainMismatch) && !errors.Is(err, errUnproven) {
+		if err := empty.VerifySource(c.ctx, fork.Endpoint, getAnchor); !errors.Is(err, feedplan.ErrHistoryMismatch) && !errors.Is(err, errUnproven) {
 			t.Fatalf("the fork gave %v", err)
 		}
 	})
 }
 
-// The fork's batches continue the follower's log, so their chain alone does not reveal it.
+// The fork's batches continue the follower's log, so their checksum chain alone does not reveal it.
 func TestFeedRejectsForkThatExtendsTheLog(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1<<20)

@@ -221,7 +221,7 @@ func (s *subscriber) receiveFeed(ctx context.Context, conn *transport.Conn, subs
 	}
 }
 
-// skipEvicted moves the tip to evictedIndex or later. The chain cannot be verified across the
+// skipEvicted moves the tip to evictedIndex or later. The checksum chain cannot be verified across the
 // gap, so the new tip comes from the leader and not from the parent.
 func (l *Log) skipEvicted(ctx context.Context, evictedIndex event.Index) error {
 	if l.Tip().Index >= evictedIndex {

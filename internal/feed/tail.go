@@ -102,7 +102,7 @@ func (r *tailReader) replayHistory(ctx context.Context, query feedplan.Query, th
 
 func (r *tailReader) deliverBatches(batches []event.Batch) error {
 	if r.last.Index > 0 {
-		if err := feedplan.CheckChain(r.last, batches[0]); err != nil {
+		if err := feedplan.CheckContinuity(r.last, batches[0]); err != nil {
 			return err
 		}
 	}

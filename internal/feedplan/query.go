@@ -11,24 +11,24 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// ErrChainMismatch reports batches or tips that belong to two different histories.
-var ErrChainMismatch = errors.New("checksum chain mismatch")
+// ErrHistoryMismatch reports batches or tips that belong to two different histories.
+var ErrHistoryMismatch = errors.New("checksum chain mismatch")
 
-// CheckChain returns ErrChainMismatch unless batch directly follows previous.
-func CheckChain(previous event.Tip, batch event.Batch) error {
+// CheckContinuity returns ErrHistoryMismatch unless batch directly follows previous.
+func CheckContinuity(previous event.Tip, batch event.Batch) error {
 	if batch.Follows(previous) {
 		return nil
 	}
 	return fmt.Errorf("%w: batch %d with previous checksum %016x does not follow batch %d with checksum %016x",
-		ErrChainMismatch, batch.Index(), batch.PreviousChecksum(), previous.Index, previous.Checksum)
+		ErrHistoryMismatch, batch.Index(), batch.PreviousChecksum(), previous.Index, previous.Checksum)
 }
 
-// CheckTips returns ErrChainMismatch if the tips have the same index and different checksums.
+// CheckTips returns ErrHistoryMismatch if the tips have the same index and different checksums.
 func CheckTips(expected, actual event.Tip) error {
 	if expected.Index != actual.Index || expected.Checksum == actual.Checksum {
 		return nil
 	}
-	return fmt.Errorf("%w: batch %d has checksum %016x, expected %016x", ErrChainMismatch, actual.Index, actual.Checksum, expected.Checksum)
+	return fmt.Errorf("%w: batch %d has checksum %016x, expected %016x", ErrHistoryMismatch, actual.Index, actual.Checksum, expected.Checksum)
 }
 
 // Unit is what a Position counts. Its values are part of the wire format.

@@ -79,7 +79,7 @@ func (r *Reassembler) TakeBatches() (batches []event.Batch, err error) {
 		if byteCount += next.chargedBytes; batches != nil && byteCount > maxJoinedBytes {
 			break
 		}
-		if err := CheckChain(r.tip, next.batches[0]); err != nil {
+		if err := CheckContinuity(r.tip, next.batches[0]); err != nil {
 			return nil, err
 		}
 		r.chargeRange(0, 0)

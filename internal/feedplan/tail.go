@@ -47,7 +47,7 @@ func (t *tail) FindTip(index event.Index) (tip event.Tip, isKnown bool) {
 	return t.base, t.base.Index == index
 }
 
-// CheckTip returns ErrChainMismatch if what is in memory contradicts tip.
+// CheckTip returns ErrHistoryMismatch if what is in memory contradicts tip.
 func (t *tail) CheckTip(tip event.Tip) error {
 	known, _ := t.FindTip(tip.Index)
 	return CheckTips(known, tip)
@@ -76,7 +76,7 @@ func (t *tail) appendBatch(batch event.Batch) error {
 	if batch.Index() <= tip.Index {
 		return t.CheckTip(batch.Tip())
 	}
-	if err := CheckChain(tip, batch); err != nil {
+	if err := CheckContinuity(tip, batch); err != nil {
 		return err
 	}
 	t.batches = append(t.batches, batch)

@@ -7,7 +7,7 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// View is a member's knowledge of the committed log: the chain-checked batches in memory, and
+// View is a member's knowledge of the committed log: the verified batches in memory, and
 // what the leader has confirmed since this process started.
 type View struct {
 	tail
@@ -26,7 +26,7 @@ func NewView(committed event.Tip, tailBytes int64) *View {
 }
 
 // Append adds committed batches, which may overlap what the View has. It stops with
-// ErrChainMismatch at the first batch that is from another history or leaves a gap.
+// ErrHistoryMismatch at the first batch that is from another history or leaves a gap.
 func (v *View) Append(now clock.Instant, batches []event.Batch) error {
 	for _, batch := range batches {
 		previousIndex := v.Tip().Index
@@ -82,7 +82,7 @@ func (v *View) IsStalled(now clock.Instant) bool {
 	return v.confirmed.Index > v.Tip().Index && now.Sub(v.contactTime) >= StallTimeout
 }
 
-// CheckDivergence returns ErrChainMismatch once the member's chain has contradicted a confirmed tip.
+// CheckDivergence returns ErrHistoryMismatch once the member's history has contradicted a confirmed tip.
 // The first wrong batch is unknown, so the error is permanent and nothing may be served.
 func (v *View) CheckDivergence() error { return v.divergence }
 

@@ -68,7 +68,7 @@ func TestViewRejectsGapsAndOtherHistories(t *testing.T) {
 	view := NewView(event.Tip{}, 1<<20)
 	requireEqual(t, view.Append(0, log[:2]), nil)
 	for _, batches := range [][]event.Batch{log[3:], other[1:2], other[2:]} {
-		requireEqual(t, errors.Is(view.Append(0, batches), ErrChainMismatch), true)
+		requireEqual(t, errors.Is(view.Append(0, batches), ErrHistoryMismatch), true)
 	}
 	requireEqual(t, view.Tip(), log[1].Tip())
 	requireEqual(t, view.CheckDivergence(), nil)

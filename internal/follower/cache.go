@@ -54,7 +54,7 @@ func (s *cacheStore) openVerifiedCache(ctx context.Context, log *feed.Log, clust
 	if err == nil {
 		err = checkCacheTip(ctx, log, s.Tip())
 	}
-	if ctx.Err() != nil || !errors.Is(err, segment.ErrForeignCache) && !errors.Is(err, feedplan.ErrChainMismatch) {
+	if ctx.Err() != nil || !errors.Is(err, segment.ErrForeignCache) && !errors.Is(err, feedplan.ErrHistoryMismatch) {
 		return err
 	}
 	s.logger.Warn("discarding a cache that is not part of the cluster's log", "directory", s.directory, "error", err)
@@ -85,7 +85,7 @@ func checkCacheTip(ctx context.Context, log *feed.Log, cacheTip event.Tip) error
 		return nil
 	}
 	if tip := log.Tip(); cacheTip.Index > tip.Index {
-		return fmt.Errorf("%w: the cache has batch %d, but the log ends at %d", feedplan.ErrChainMismatch, cacheTip.Index, tip.Index)
+		return fmt.Errorf("%w: the cache has batch %d, but the log ends at %d", feedplan.ErrHistoryMismatch, cacheTip.Index, tip.Index)
 	}
 	batches, err := log.ReadBatches(ctx, cacheTip.Index, 1)
 	if err != nil {

@@ -30,7 +30,7 @@ func (p *proposer) startProposal(draft *event.Draft) {
 	p.lastTip = ownTip
 	go func() {
 		encoded := draft.Encode(p.config.Codec)
-		batch := encoded.ChainTo(<-previousTip)
+		batch := encoded.AttachTo(<-previousTip)
 		if p.hasRejection() || !p.config.Propose(batch) {
 			p.rejectedCount.Add(1)
 			p.rejected.Notify()

@@ -213,7 +213,7 @@ func (c *testCluster) commitBatch(keys ...string) {
 		requireNoError(c.t, err)
 		draft.Appends = append(draft.Appends, request)
 	}
-	batch := draft.Encode(event.CodecZstd).ChainTo(tip)
+	batch := draft.Encode(event.CodecZstd).AttachTo(tip)
 	c.batches = append(c.batches, batch)
 	for _, m := range c.listMembers() {
 		m.log.Publish([]event.Batch{batch})

@@ -51,7 +51,7 @@ func measureEncoding(b *testing.B, drafts []event.Draft, codec event.Codec) {
 func measureReading(b *testing.B, drafts []event.Draft, codec event.Codec) {
 	var batches []event.Batch
 	for _, draft := range drafts {
-		batches = append(batches, draft.Encode(codec).ChainTo(event.Tip{}))
+		batches = append(batches, draft.Encode(codec).AttachTo(event.Tip{}))
 	}
 	byteCount := 0
 	for b.Loop() {

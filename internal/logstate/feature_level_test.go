@@ -12,7 +12,7 @@ func TestFeatureLevelNeverFallsAndIsTheSnapshotVersion(t *testing.T) {
 	machine := NewMachine(event.Tip{})
 	for _, step := range []struct{ batchLevel, expected wire.FeatureLevel }{{1, 1}, {2, 2}, {1, 2}} {
 		draft := event.Draft{Term: 1, FeatureLevel: step.batchLevel}
-		applyError := machine.Apply(draft.Encode(event.CodecNone).ChainTo(machine.Tip()))
+		applyError := machine.Apply(draft.Encode(event.CodecNone).AttachTo(machine.Tip()))
 		snapshot := machine.Encode()
 		decoded, err := Decode(snapshot)
 		if err = errors.Join(applyError, err); err != nil {

@@ -20,7 +20,7 @@ func buildLevelPage(layout string) (page service.Page) {
 		} else {
 			draft.FeatureLevel = wire.FeatureLevel(letter - '0')
 		}
-		batch := draft.Encode(event.CodecNone).ChainTo(tip)
+		batch := draft.Encode(event.CodecNone).AttachTo(tip)
 		page.Batches, tip = append(page.Batches, batch), batch.Tip()
 	}
 	page.NextOffset = tip.EndOffset

@@ -85,7 +85,7 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 }
 
 // DecodeReply decodes a frame, which the result aliases. For a page it verifies the checksums,
-// their chain, and that the batches cover the page's offsets.
+// their checksum chain, and that the batches cover the page's offsets.
 func DecodeReply(frame transport.Frame) (Reply, error) {
 	decoder := wire.NewDecoder(frame.Payload)
 	reply := Reply{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}

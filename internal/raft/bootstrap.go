@@ -113,7 +113,7 @@ func (r *Replica) mayJoin(clusterID event.ClusterID) bool {
 }
 
 // isForeignTo reports whether this directory is the result of a restore from which clusterID did not start.
-// A restored log has left its source's chain too, so a surviving voter must not draw it back.
+// A restored log has left its source's history too, so a surviving voter must not draw it back.
 func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
 	source := r.bootstrap.restoredFrom
 	if source.IsZero() || clusterID.IsZero() {

@@ -51,14 +51,14 @@ func (r *Replica) becomeLeader() {
 }
 
 // buildFirstBatch returns the empty batch that starts a term. Its timestamp has bits of the nonce, so that the checksum
-// chains of two clusters differ, and so do those of a cluster and its copy from their next elections on.
+// histories of two clusters differ, and so do those of a cluster and its copy from their next elections on.
 func (r *Replica) buildFirstBatch() event.Batch {
 	last := r.log.getLast()
 	first := event.Draft{Term: r.state.Term, CommitIndex: r.log.commitIndex, Timestamp: last.Timestamp + event.Timestamp(r.nonce%maxFirstBatchNanoseconds)}
 	if last.Index == 0 {
 		first.Timestamp, first.FeatureLevel = event.Timestamp(uint32(r.nonce)), r.initialFeatureLevel
 	}
-	return first.Encode(event.CodecNone).ChainTo(last)
+	return first.Encode(event.CodecNone).AttachTo(last)
 }
 
 // SetInitialFeatureLevel sets the level of the log's first batch, in case this voter builds it.

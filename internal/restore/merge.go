@@ -16,12 +16,12 @@ var errFork = errors.New("the copies fork")
 
 // merger combines copies of a log into one checksum chain, a batch at a time.
 type merger struct {
-	// sources agree with the chain so far.
+	// sources agree with the merged log so far.
 	sources []*source
-	// tip is the end of the chain, and holders had that batch.
+	// tip is the end of the merged log, and holders had that batch.
 	tip     event.Tip
 	holders branch
-	// provenIndex is an index through which the chain is proven committed.
+	// provenIndex is an index through which the merged log is proven committed.
 	provenIndex event.Index
 	// discarded lists the copies, or their ends, that lost against another branch.
 	discarded []DiscardedBranch
@@ -84,7 +84,7 @@ func (b branch) isQuorum(term event.Term) bool {
 	return voterCount > 0 && (len(names) == voterCount || 2*len(namesInTerm) > voterCount)
 }
 
-// peekBatch returns the batch that extends the chain and the sources that have it, or nil if none does.
+// peekBatch returns the batch that extends the merged log and the sources that have it, or nil if none does.
 func (m *merger) peekBatch() (event.Batch, branch, error) {
 	var branches []branch
 	var detached branch
@@ -106,7 +106,7 @@ func (m *merger) peekBatch() (event.Batch, branch, error) {
 		}
 	}
 	if len(detached) > 0 {
-		// These sources left the chain where they have no batches, so their branch cannot be built.
+		// These sources left the merged log where they have no batches, so their branch cannot be built.
 		if detached.isPreferred() {
 			return nil, nil, fmt.Errorf("%s forks from %s before offset %d, and no copy has the start of that fork; add one that does, or change --prefer",
 				detached[0].name, m.holders[0].name, m.tip.EndOffset)
@@ -180,7 +180,7 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 	}
 }
 
-// findGap returns an error if a source shows that the log continued after the chain's end.
+// findGap returns an error if a source shows that the log continued after the merged log's end.
 func (m *merger) findGap() error {
 	var details []string
 	for _, current := range m.sources {

@@ -20,7 +20,7 @@ type source struct {
 	// survivor is nil for the archive.
 	survivor *voterstore.Survivor
 	last     event.Tip
-	// The copy's chain is committed through commitIndex, and was once stored through syncedIndex.
+	// The copy's log is committed through commitIndex, and was once stored through syncedIndex.
 	commitIndex, syncedIndex event.Index
 
 	// head is the next batch, or nil at the end.

@@ -21,7 +21,7 @@ func (l *Log) Append(batches []event.Batch) error {
 		return nil
 	}
 	tip := l.lastIndex.end.tip
-	if err := CheckChain(tip, batches); err != nil {
+	if err := CheckContinuity(tip, batches); err != nil {
 		return err
 	}
 	if err := l.trimFiles(); err != nil {

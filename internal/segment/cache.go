@@ -143,7 +143,7 @@ func (c *Cache) Append(batches []event.Batch) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	if err := CheckChain(c.getTipBefore(batches[0]), batches); err != nil {
+	if err := CheckContinuity(c.getTipBefore(batches[0]), batches); err != nil {
 		return err
 	}
 	for len(batches) > 0 {

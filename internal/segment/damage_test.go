@@ -172,7 +172,7 @@ func TestMissingSegmentsAreRecreatedDespiteCrashes(t *testing.T) {
 	}
 }
 
-func TestRepairRejectsAnotherChain(t *testing.T) {
+func TestRepairRejectsAnotherHistory(t *testing.T) {
 	batches := ExtendLog(nil, 1, 20, 0)
 	diverged := ExtendLog(batches[:4], 2, 16, 0)
 	memory, log := writeTestLog(t, 1<<16, batches)

@@ -22,7 +22,7 @@ type LogConfig struct {
 	// TruncateFrom is the argument of a Truncate that a crash may have interrupted, or 0.
 	TruncateFrom event.Index
 	// Base is a committed tip through which the log needs no batch, or zero. A stored batch at
-	// its index is on its chain.
+	// its index is in its history.
 	Base event.Tip
 }
 

@@ -64,7 +64,7 @@ func (c *catalog) runQuery(request query) (first record, batches []event.Batch, 
 		if !isCurrent {
 			continue
 		}
-		// A listed batch can pass its own checksums and still be off the chain.
+		// A listed batch can pass its own checksums and still be off the checksum chain.
 		for _, damaged := range damage {
 			if len(batches) > 0 && damaged.Last >= first.batch.Index() && damaged.First <= batches[len(batches)-1].Index() {
 				batches, gap = batches[:max(damaged.First, first.batch.Index())-first.batch.Index()], damaged

@@ -41,7 +41,7 @@ func (l *Log) Repair(batches []event.Batch) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	if err := CheckChain(batches[0].Tip(), batches[1:]); err != nil {
+	if err := CheckContinuity(batches[0].Tip(), batches[1:]); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -191,10 +191,10 @@ func (l *Log) rebuildIndex(segment descriptor) error {
 	return err
 }
 
-// findRepairStart returns the boundary in owner before a batch that is known to be on the chain.
+// findRepairStart returns the boundary in owner before a batch that is known to be on the checksum chain.
 func (l *Log) findRepairStart(owner *view, batch event.Batch) (boundary, error) {
 	if batch.Index() == owner.getFirstIndex() {
-		return boundary{tip: owner.previous, position: headerBytes}, CheckChain(owner.previous, []event.Batch{batch})
+		return boundary{tip: owner.previous, position: headerBytes}, CheckContinuity(owner.previous, []event.Batch{batch})
 	}
 	predecessor, err := l.readRecordAt(batch.Index() - 1)
 	if err != nil {

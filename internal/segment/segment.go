@@ -47,8 +47,8 @@ func findGap(found, expected event.Tip) Range {
 	return Range{First: min(found.Index+1, expected.Index), Last: expected.Index}
 }
 
-// CheckChain returns an error unless batches directly extend the log that ends at previous.
-func CheckChain(previous event.Tip, batches []event.Batch) error {
+// CheckContinuity returns an error unless batches directly extend the log that ends at previous.
+func CheckContinuity(previous event.Tip, batches []event.Batch) error {
 	for _, batch := range batches {
 		if !batch.Follows(previous) {
 			return fmt.Errorf("%w: batch %d with previous checksum %#x does not follow batch %d with checksum %#x",

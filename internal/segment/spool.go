@@ -24,7 +24,7 @@ func (d directory) getSpoolPath(first event.Index) string {
 func (d directory) extendSpool(first event.Index, current spool, batches []event.Batch) (spool, error) {
 	openFile := d.fileSystem.Create
 	if current.size > 0 {
-		if err := CheckChain(current.tip, batches[:1]); err != nil {
+		if err := CheckContinuity(current.tip, batches[:1]); err != nil {
 			return spool{}, err
 		}
 		openFile = d.fileSystem.OpenReadWrite

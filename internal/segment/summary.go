@@ -64,7 +64,7 @@ func (s *summary) findTornGap(durableIndex event.Index) int {
 func (s *summary) checkEnd(segment descriptor, expected event.Tip) {
 	gap := findGap(s.index.end.tip, expected)
 	if !gap.isEmpty() && s.index.end.tip.Index >= expected.Index {
-		// The file belongs to another chain, which may diverge at any of its batches.
+		// The file belongs to another history, which may diverge at any of its batches.
 		gap.First, s.index = segment.getFirstIndex(), newSparseIndex(segment)
 	}
 	s.addGap(gap)

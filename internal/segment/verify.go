@@ -30,7 +30,7 @@ type Report struct {
 	HasTornTail bool
 }
 
-// Verify checks every checksum and the chain of the log or cache in path, and writes nothing.
+// Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
 // base and truncateFrom are as in LogConfig, and zero for a cache.
 func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
 	names, err := fileSystem.List(path)

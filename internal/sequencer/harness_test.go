@@ -101,7 +101,7 @@ func (h *harness) submitAppend(requestID, after string) *call {
 func (h *harness) drainOutputs() {
 	h.SetIndexedOffset(h.indexedOffset)
 	for draft := h.NextBatch(h.now, 0); draft != nil; draft = h.NextBatch(h.now, 0) {
-		batch := draft.Encode(event.CodecNone).ChainTo(h.getLogTip())
+		batch := draft.Encode(event.CodecNone).AttachTo(h.getLogTip())
 		if batch.Index() != h.lastIndex || batch.EndOffset() != h.endOffset || batch.Term() != h.committed.Term || batch.CommitIndex() != h.committed.Index {
 			h.t.Fatalf("batch %+v does not extend %+v with commit index %d", batch.Tip(), h.getLogTip(), h.committed.Index)
 		}

@@ -78,7 +78,7 @@ func (l *Log) CommitBatch(appends ...event.Append) {
 func (l *Log) commitLocked(appends []event.Append) {
 	timestamp := StartTime.Add(time.Duration(len(l.batches)) * time.Second)
 	draft := event.Draft{Term: 1, CommitIndex: l.tip.Index, Timestamp: event.Timestamp(timestamp.UnixNano()), Appends: appends}
-	batch := draft.Encode(l.Codec).ChainTo(l.tip)
+	batch := draft.Encode(l.Codec).AttachTo(l.tip)
 	for entry := range batch.Directory() {
 		l.requests[string(entry.RequestID)] = storedRequest{event.Receipt{Offset: entry.Offset, Count: entry.EventCount}, entry.ContentHash}
 	}

@@ -116,7 +116,7 @@ func (in *intake) proposeDrafts() {
 	drafts := in.encoding
 	in.encoding = nil
 	for _, draft := range drafts {
-		batch := draft.Encode(event.CodecNone).ChainTo(in.tip)
+		batch := draft.Encode(event.CodecNone).AttachTo(in.tip)
 		in.tip, in.proposalTimes = batch.Tip(), append(in.proposalTimes, in.voter.getTime())
 		in.voter.applyReplicaInput(func(now clock.Instant) {
 			if in.HasRejection() || !in.voter.replica.Propose(now, batch) {

@@ -38,7 +38,7 @@ func TestListHoldsTwoLimitedTokensForEachOf9000Depots(t *testing.T) {
 		})
 	}
 	machine, draft := logstate.NewMachine(event.Tip{}), event.Draft{Term: 1, FeatureLevel: wire.FeatureLevel2, ControlRecords: writes}
-	if err := machine.Apply(draft.Encode(event.CodecNone).ChainTo(event.Tip{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
+	if err := machine.Apply(draft.Encode(event.CodecNone).AttachTo(event.Tip{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
 		t.Errorf("the list has %d of %d tokens, with the error %v", len(machine.List(keyPrefix)), len(writes), err)
 	}
 }

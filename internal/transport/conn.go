@@ -22,10 +22,10 @@ type Conn struct {
 
 	version wire.Version
 
-	// tls is nil without TLS. peerChain holds the verified certificates of a member.
-	tls       *tlsStream
-	peerChain []*x509.Certificate
-	grant     *auth.Grant
+	// tls is nil without TLS. peerCertificates holds the verified certificates of a member.
+	tls              *tlsStream
+	peerCertificates []*x509.Certificate
+	grant            *auth.Grant
 
 	receiver receiver
 	sender   sender

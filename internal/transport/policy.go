@@ -50,11 +50,11 @@ func checkRoles(channel Channel, dialer, server service.Role) error {
 
 // identifyPeer sets the peer's role from its verified certificate, which must have the name that it stated.
 func (c *Conn) identifyPeer() error {
-	if len(c.peerChain) == 0 {
+	if len(c.peerCertificates) == 0 {
 		c.peer.Name, c.peer.Role = "", RoleClient
 		return nil
 	}
-	subject, err := credentials.ReadSubject(c.peerChain[0])
+	subject, err := credentials.ReadSubject(c.peerCertificates[0])
 	if err == nil && subject.Name != c.peer.Name {
 		return problem.Errorf(problem.Forbidden, "the peer states the name %.64q, and its certificate has %q", c.peer.Name, subject.Name)
 	}

@@ -60,14 +60,14 @@ func (s *Security) dialTLS(conn *Conn) (token string, err error) {
 
 // trackMember records a connection whose peer was verified at handshakeTime.
 func (s *Security) trackMember(conn *Conn, handshakeTime time.Time) {
-	s.peerExpiries.addConnection(conn.peer.Name, conn.peerChain[0].NotAfter)
+	s.peerExpiries.addConnection(conn.peer.Name, conn.peerCertificates[0].NotAfter)
 	s.handshakeTimes.Store(conn, handshakeTime)
 	context.AfterFunc(conn.ctx, func() {
 		s.handshakeTimes.Delete(conn)
 		s.peerExpiries.removeConnection(conn.peer.Name)
 	})
 	// CloseUntrusted misses a handshake that spans the reload.
-	if s.Member.GetLoadTime().After(handshakeTime) && !s.Member.IsStillTrusted(conn.peerChain, handshakeTime) {
+	if s.Member.GetLoadTime().After(handshakeTime) && !s.Member.IsStillTrusted(conn.peerCertificates, handshakeTime) {
 		conn.Abort()
 	}
 }
@@ -75,7 +75,7 @@ func (s *Security) trackMember(conn *Conn, handshakeTime time.Time) {
 // CloseUntrusted ends the connections to members whose CA is no longer trusted. Call it after a reload.
 func (s *Security) CloseUntrusted() {
 	for key, handshakeTime := range s.handshakeTimes.Range {
-		if conn := key.(*Conn); !s.Member.IsStillTrusted(conn.peerChain, handshakeTime.(time.Time)) {
+		if conn := key.(*Conn); !s.Member.IsStillTrusted(conn.peerCertificates, handshakeTime.(time.Time)) {
 			time.AfterFunc(rand.N(UntrustedClosePeriod), conn.Abort)
 		}
 	}

@@ -93,7 +93,7 @@ func (c *Conn) startTLS(socket net.Conn, newSession func(net.Conn, *tls.Config) 
 		return err
 	}
 	stream.pipe.isEstablished = true
-	c.tls, c.peerChain = stream, stream.session.ConnectionState().PeerCertificates
+	c.tls, c.peerCertificates = stream, stream.session.ConnectionState().PeerCertificates
 	return nil
 }
 

@@ -164,7 +164,7 @@ func (s *Store) beginTruncation(from event.Index, replacements []event.Batch) er
 	if err != nil {
 		return err
 	}
-	if err := segment.CheckChain(kept, replacements); err != nil {
+	if err := segment.CheckContinuity(kept, replacements); err != nil {
 		return err
 	}
 	if err := s.relaxMarker(func(relaxed *marker) { relaxed.tipIndex, relaxed.tipChecksum = kept.Index, kept.Checksum }); err != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-func TestClientRejectsACachedChainOnceItIsInvalid(t *testing.T) {
+func TestClientRejectsCachedCertificatesOnceTheyAreInvalid(t *testing.T) {
 	for cause, invalidate := range map[string]func(*authoritytest.Cluster){
 		"its expiry": func(*authoritytest.Cluster) { time.Sleep(authority.DefaultValidity) },
 		"the removal of its CA": func(cluster *authoritytest.Cluster) {
@@ -29,8 +29,8 @@ func TestClientRejectsACachedChainOnceItIsInvalid(t *testing.T) {
 			client := requireValue(credentials.LoadClient(cluster.GetAdminSource()))
 			isAccepted := func(member *credentials.Member) bool {
 				config, _ := client.PrepareDial()
-				chain := []*x509.Certificate{member.NewClientAcceptConfig().Certificates[0].Leaf}
-				return config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) == nil
+				certificates := []*x509.Certificate{member.NewClientAcceptConfig().Certificates[0].Leaf}
+				return config.VerifyConnection(tls.ConnectionState{PeerCertificates: certificates}) == nil
 			}
 			for range 2 {
 				if !isAccepted(server) || isAccepted(foreign) {
