@@ -37,7 +37,7 @@ func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (er
 	}
 	if o.indexedIDCount > 0 {
 		fmt.Fprintf(os.Stderr, "building a log of %d request IDs\n", o.indexedIDCount)
-		if o.config.History, err = chaos.BuildFillerLog(command.Context(), o.config.DataParent, o.indexedIDCount); err != nil {
+		if o.config.PrebuiltLog, err = chaos.BuildFillerLog(command.Context(), o.config.DataParent, o.indexedIDCount); err != nil {
 			return err
 		}
 		for i, scenario := range scenarios {
@@ -47,7 +47,9 @@ func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (er
 	loadgen.LimitThreads(loadgen.PeakRate)
 	var allSeries []chaos.Series
 	// An interrupted invocation also summarizes the runs that it completed.
-	defer func() { err = errors.Join(err, chaos.PrintFigures(os.Stdout, allSeries), o.config.History.Remove()) }()
+	defer func() {
+		err = errors.Join(err, chaos.PrintFigures(os.Stdout, allSeries), o.config.PrebuiltLog.Remove())
+	}()
 	failedCount := 0
 	for _, scenario := range scenarios {
 		results, count, err := o.repeatScenario(command.Context(), scenario)

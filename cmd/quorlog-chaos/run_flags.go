@@ -17,17 +17,17 @@ import (
 )
 
 const (
-	peakFollowerCount  = 30
-	peakGatewayCount   = 600
-	defaultHistorySize = "100MB"
-	peakHistorySize    = "30GB"
+	peakFollowerCount      = 30
+	peakGatewayCount       = 600
+	defaultPrebuiltLogSize = "100MB"
+	peakPrebuiltLogSize    = "30GB"
 )
 
 type runOptions struct {
 	config          chaos.Config
 	repeatCount     int
 	indexedIDCount  int
-	historySize     string
+	prebuiltLogSize string
 	windowSize      string
 	voterMemorySize string
 	isPeak          bool
@@ -59,7 +59,7 @@ and a failed one also the members' logs.`,
 	flags.StringVar((*string)(&config.Protocol), "protocol", "", "source of the load: client for Go clients with default settings, or native for the generator's own connections (default: the scenario's choice)")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the first run; repeats count up from it (default random)")
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the scenarios that have no fixed length")
-	flags.StringVar(&options.historySize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
+	flags.StringVar(&options.prebuiltLogSize, "history-size", "", "`SIZE` of the log that the history scenarios start with (default 100MB, or 30GB with --peak)")
 	flags.StringVar(&options.windowSize, "local-window", "", "archive to a directory in every scenario, and keep this `SIZE` on each voter, such as 1MiB")
 	flags.IntVar(&options.indexedIDCount, "indexed-ids", 0, "start every scenario on a log with this many request IDs; each takes 40 bytes of disk, and 24 of memory to build")
 	flags.Uint16Var(&config.VoterLimits.CPUCount, "voter-cpus", 0, "pin each voter to `N` CPUs of its own")
@@ -106,13 +106,13 @@ func (o *runOptions) completeConfig() error {
 	}
 	if o.isPeak {
 		config.FollowerCount, config.GatewayCount, config.Rate = peakFollowerCount, peakGatewayCount, loadgen.PeakRate
-		o.historySize = cmp.Or(o.historySize, peakHistorySize)
+		o.prebuiltLogSize = cmp.Or(o.prebuiltLogSize, peakPrebuiltLogSize)
 	}
-	historyBytes, err := humanize.ParseBytes(cmp.Or(o.historySize, defaultHistorySize))
-	if err != nil || int64(historyBytes) <= 0 {
-		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.historySize)
+	prebuiltLogBytes, err := humanize.ParseBytes(cmp.Or(o.prebuiltLogSize, defaultPrebuiltLogSize))
+	if err != nil || int64(prebuiltLogBytes) <= 0 {
+		return fmt.Errorf("--history-size is %q; use a positive size such as 2GB", o.prebuiltLogSize)
 	}
-	config.History = &chaos.PrebuiltLog{MinBytes: int64(historyBytes)}
+	config.PrebuiltLog = &chaos.PrebuiltLog{MinBytes: int64(prebuiltLogBytes)}
 	if config.WindowBytes, err = parseOptionalSize("local-window", o.windowSize); err != nil {
 		return err
 	}

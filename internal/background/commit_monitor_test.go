@@ -25,11 +25,11 @@ func TestShortLatencySpikeIsNotSlowCommits(t *testing.T) {
 	requireVerdict(t, monitor.IsCommitSlow(0, ToleranceHigh), false)
 }
 
-func TestCommitBaselineFollowsLoadButNotHistory(t *testing.T) {
+func TestCommitBaselineFollowsLoadButNotFetches(t *testing.T) {
 	var monitor CommitMonitor
-	observe := func(latency time.Duration, isHistoryNegligible bool) bool {
+	observe := func(latency time.Duration, isFetchTrafficNegligible bool) bool {
 		for range 5000 {
-			monitor.ObserveLatency(0, latency, isHistoryNegligible)
+			monitor.ObserveLatency(0, latency, isFetchTrafficNegligible)
 		}
 		return monitor.IsCommitSlow(0, ToleranceHigh)
 	}

@@ -34,7 +34,7 @@ type controller struct {
 func (c *controller) isIdle(now clock.Instant) bool { return c.speed == 0 || now >= c.idleTime }
 
 func (c *controller) observeCommit(now clock.Instant, commit Commit) {
-	c.monitor.ObserveLatency(now, commit.Latency, commit.IsHistoryNegligible && now >= c.settleTime)
+	c.monitor.ObserveLatency(now, commit.Latency, commit.IsFetchTrafficNegligible && now >= c.settleTime)
 	if !commit.HasEvents {
 		return
 	}

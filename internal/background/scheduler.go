@@ -27,8 +27,8 @@ var ErrPastDeadline = errors.New("earlier background work lasts beyond the deadl
 type Commit struct {
 	Latency   time.Duration
 	HasEvents bool
-	// IsHistoryNegligible is true if transfers of history between members cannot have delayed the batch.
-	IsHistoryNegligible bool
+	// IsFetchTrafficNegligible is true if fetches between members cannot have delayed the batch.
+	IsFetchTrafficNegligible bool
 }
 
 // Step is a unit of background work that takes about a millisecond or less.

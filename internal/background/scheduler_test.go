@@ -37,7 +37,7 @@ func startFixture(t *testing.T, step Step) *fixture {
 func (f *fixture) measureRate(duration, latency time.Duration) float64 {
 	f.byteCount.Store(0)
 	for range duration / time.Millisecond {
-		f.ObserveCommit(clock.Now(), Commit{Latency: latency, HasEvents: true, IsHistoryNegligible: true})
+		f.ObserveCommit(clock.Now(), Commit{Latency: latency, HasEvents: true, IsFetchTrafficNegligible: true})
 		time.Sleep(time.Millisecond)
 	}
 	return float64(f.byteCount.Load()) / duration.Seconds()

@@ -20,7 +20,7 @@ var (
 	periodNumber atomic.Int64
 )
 
-// ObserveBytes records byteCount of newly allocated history. It is safe for concurrent use.
+// ObserveBytes records byteCount of newly allocated cold batches. It is safe for concurrent use.
 func ObserveBytes(byteCount int) {
 	if number := time.Now().UnixNano() / int64(period); !isHeld.Load() && periodNumber.Swap(number) != number {
 		periodBytes.Store(0)

@@ -34,8 +34,8 @@ func startCluster(r *run) (err error) {
 	r.addCleanup(r.findCrashReports)
 	r.addCleanup(func() error { return r.network.SetConditions(netfault.Conditions{}) })
 
-	if r.scenario.hasHistory {
-		if err := r.config.History.buildOnce(r.ctx, r.config); err != nil {
+	if r.scenario.hasPrebuiltLog {
+		if err := r.config.PrebuiltLog.buildOnce(r.ctx, r.config); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (r *run) planCluster() localcluster.Config {
 		if member.Role == service.RoleGateway {
 			return member.Command
 		}
-		if err := errors.Join(r.prepareDisk(member), r.installCommonHistory(member), r.installHistory(member, config.ListVoterAddresses())); err != nil {
+		if err := errors.Join(r.prepareDisk(member), r.installCommonHistory(member), r.installPrebuiltLog(member, config.ListVoterAddresses())); err != nil {
 			r.abort(err)
 			return member.Command
 		}
@@ -97,14 +97,14 @@ func (r *run) planCluster() localcluster.Config {
 	return config
 }
 
-func (r *run) installHistory(member localcluster.Member, voterAddresses []string) error {
+func (r *run) installPrebuiltLog(member localcluster.Member, voterAddresses []string) error {
 	switch {
-	case !r.scenario.hasHistory || member.Role != service.RoleVoter:
+	case !r.scenario.hasPrebuiltLog || member.Role != service.RoleVoter:
 		return nil
 	case r.scenario.hasLaggingVoter && member.Name == laggingVoterName:
-		return r.config.History.installState(member, voterAddresses)
+		return r.config.PrebuiltLog.installState(member, voterAddresses)
 	default:
-		return r.config.History.installLog(member, voterAddresses)
+		return r.config.PrebuiltLog.installLog(member, voterAddresses)
 	}
 }
 
@@ -188,7 +188,7 @@ func (r *run) saveLogsAfterFailure() error {
 func (r *run) verifyVoterDisks() error {
 	var checks errgroup.Group
 	for _, name := range selectRemainingVoters(r) {
-		if r.scenario.hasHistory && (!r.scenario.hasLaggingVoter || name != laggingVoterName) {
+		if r.scenario.hasPrebuiltLog && (!r.scenario.hasLaggingVoter || name != laggingVoterName) {
 			continue
 		}
 		checks.Go(func() error {

@@ -139,7 +139,7 @@ func waitUntilArchived(endOffset event.Offset) sourceAction {
 
 // installCommonHistory starts a voter of the cluster under test at the point of the fork.
 func (r *run) installCommonHistory(member localcluster.Member) error {
-	if !r.scenario.hasForeignDirectories || r.scenario.hasHistory || member.Role != service.RoleVoter {
+	if !r.scenario.hasForeignDirectories || r.scenario.hasPrebuiltLog || member.Role != service.RoleVoter {
 		return nil
 	}
 	source := r.getSourceDirectory(sourceCommon, member.Name)

@@ -55,11 +55,11 @@ func (l *PrebuiltLog) buildOnce(ctx context.Context, config Config) (err error) 
 		return nil
 	}
 	if l.directory != "" {
-		return errors.New("the history could not be built in an earlier run")
+		return errors.New("the prebuilt log could not be built in an earlier run")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
 	defer debug.FreeOSMemory()
-	fmt.Fprintf(config.Log, "building %d MB of history\n", l.MinBytes/megabyte)
+	fmt.Fprintf(config.Log, "building a log of %d MB\n", l.MinBytes/megabyte)
 	if l.directory, err = os.MkdirTemp(config.DataParent, "quorlog-chaos-history-"); err != nil {
 		return err
 	}

@@ -60,8 +60,8 @@ type Config struct {
 	Seed uint64
 	// Duration is the length of the scenarios that have no fixed length.
 	Duration time.Duration
-	// History is the log that some scenarios start with. The caller removes it after the last run.
-	History *PrebuiltLog
+	// PrebuiltLog is the log that some scenarios start with. The caller removes it after the last run.
+	PrebuiltLog *PrebuiltLog
 	// WindowBytes, unless 0, turns archiving on in every scenario, with this local window.
 	WindowBytes int64
 	// Log receives a line for each fault and each expectation.
@@ -126,12 +126,12 @@ func Run(ctx context.Context, scenario Scenario, config Config) (Result, error) 
 		config.GatewayCount = max(config.GatewayCount, minRelayedGatewayCount)
 	}
 	var cleanups []func() error
-	if scenario.indexedIDCount > 0 && !scenario.hasHistory {
+	if scenario.indexedIDCount > 0 && !scenario.hasPrebuiltLog {
 		filler, err := BuildFillerLog(ctx, config.DataParent, scenario.indexedIDCount)
 		if err != nil {
 			return Result{}, err
 		}
-		scenario, config.History, cleanups = scenario.AddFillerLog(), filler, append(cleanups, filler.Remove)
+		scenario, config.PrebuiltLog, cleanups = scenario.AddFillerLog(), filler, append(cleanups, filler.Remove)
 	}
 	r := &run{
 		cleanups: cleanups, config: config, scenario: scenario, random: rand.New(rand.NewPCG(config.Seed, 0)),

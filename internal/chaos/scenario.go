@@ -40,11 +40,11 @@ type Scenario struct {
 	logsViews bool
 	// joinsGateways leaves five in six gateways to startDeferredMembers.
 	joinsGateways bool
-	// hasHistory starts the voters on Config.History.
-	hasHistory bool
-	// indexedIDCount, unless 0, is the size of the filler log that the scenario builds if it has no history.
+	// hasPrebuiltLog starts the voters on Config.PrebuiltLog.
+	hasPrebuiltLog bool
+	// indexedIDCount, unless 0, is the size of the filler log that the scenario builds if it has no prebuilt log.
 	indexedIDCount int
-	// hasLaggingVoter gives one voter none of that history, and leaves it to startDeferredMembers.
+	// hasLaggingVoter gives one voter none of that log, and leaves it to startDeferredMembers.
 	hasLaggingVoter bool
 	// hasForeignDirectories builds those of other clusters first. Random faults then include operators' mistakes.
 	hasForeignDirectories bool
@@ -90,7 +90,7 @@ func (s Scenario) interceptsFsync() bool {
 
 // ListScenarios returns every scenario.
 func ListScenarios() []Scenario {
-	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, slowScenarios, relayScenarios, membershipScenarios, historyScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
+	return slices.Concat(crashScenarios, diskScenarios, mistakeScenarios, failoverScenarios, slowScenarios, relayScenarios, membershipScenarios, prebuiltLogScenarios, loadScenarios, indexScenarios, archiveScenarios, smallDiskScenarios, kafkaScenarios, randomScenarios, soakScenarios)
 }
 
 // FindScenarios returns the scenarios whose names match a shell pattern.

@@ -46,12 +46,12 @@ var indexScenarios = []Scenario{{
 	},
 }}
 
-// AddFillerLog returns the scenario on a cluster whose Config.History is from BuildFillerLog.
+// AddFillerLog returns the scenario on a cluster whose Config.PrebuiltLog is from BuildFillerLog.
 func (s Scenario) AddFillerLog() Scenario {
 	if s.Name == emptyLogScenarioName {
 		return s
 	}
-	s.hasHistory, s.hasLargeIndex = true, true
+	s.hasPrebuiltLog, s.hasLargeIndex = true, true
 	s.memberFlags = map[service.Role][]string{service.RoleFollower: s.memberFlags[service.RoleFollower]}
 	s.Targets = append(slices.Clip(s.Targets), targetAtMost(figureVoterMemory, 4000))
 	s.setupSteps = append([]step{evictIndexPages}, s.setupSteps...)
@@ -62,7 +62,7 @@ func (s Scenario) AddFillerLog() Scenario {
 // evictIndexPages makes lookups read the disk, as they do when the index is far larger than the
 // memory. It first writes out the hard links, whose writeback would disturb the load later.
 func evictIndexPages(r *run) error {
-	directory, err := os.Open(filepath.Join(r.config.History.getDataDirectory(), dedup.DirectoryName))
+	directory, err := os.Open(filepath.Join(r.config.PrebuiltLog.getDataDirectory(), dedup.DirectoryName))
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func evictIndexPages(r *run) error {
 func expectOldDuplicates(r *run) error {
 	const sampleCount = 200
 	return r.useClient(progressTimeout, func(producer *client.Client) error {
-		for offset, end := event.Offset(0), r.config.History.tip.EndOffset; offset < end; offset += end/sampleCount + 1 {
+		for offset, end := event.Offset(0), r.config.PrebuiltLog.tip.EndOffset; offset < end; offset += end/sampleCount + 1 {
 			receipt, err := producer.Append(r.ctx, string(appendFillerID(nil, offset)), client.Event{})
 			if err != nil {
 				return fmt.Errorf("resend the append at offset %d: %w", offset, err)

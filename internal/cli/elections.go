@@ -16,7 +16,7 @@ func newElectionsCommand() *cobra.Command {
 		Use:   "elections",
 		Short: "Explain each election, and each one that was declined",
 		Long: `Explain each election, each one that was declined, and each tolerated pause of the leader,
-from the recent history in the reachable voters' memory. It works without a quorum.
+from the recent election logs in the reachable voters' memory. It works without a quorum.
 
 GAP is the time from the last commit of the old term to the first of the new one.`,
 		Args: rejectArguments,

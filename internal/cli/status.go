@@ -70,7 +70,7 @@ func printReport(output io.Writer, report clusterReport) error {
 	if err := printTable(output, roleRows); err != nil {
 		return err
 	}
-	printHistory(output, report.Voters)
+	printClusterAndArchive(output, report.Voters)
 	if len(report.Cursors) > 0 {
 		fmt.Fprintln(output)
 		if err := printCursors(output, report.Cursors); err != nil {
@@ -110,8 +110,8 @@ func formatCatchUp(progress *service.CatchUpProgress) string {
 	return text
 }
 
-// printHistory prints the cluster's identity, and the archive as the most current voter knows it.
-func printHistory(output io.Writer, voters []voterReport) {
+// printClusterAndArchive prints the cluster's identity, and the archive as the most current voter knows it.
+func printClusterAndArchive(output io.Writer, voters []voterReport) {
 	var clusterID clusterIDFlag
 	var newest *service.ArchiveStatus
 	for _, voter := range voters {

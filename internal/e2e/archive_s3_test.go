@@ -144,7 +144,7 @@ func TestS3UploadSurvivesTheLossOfTheLeaderAndOfTheUploader(t *testing.T) {
 	killDuringUpload(leader)
 	killDuringUpload(cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).Archive.Uploader)
 	cluster.archiveEvent("after-failover")
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {

@@ -99,7 +99,7 @@ func TestPausedVoterContinuesFromACheckpointUnderLoad(t *testing.T) {
 		return err
 	})
 	cluster.waitForStatus(func(s service.Status) bool { return s.IsReady && s.EndOffset >= endOffset })
-	load.verifyHistory()
+	load.verifyTrace()
 	cluster.requireIntactDisks()
 }
 

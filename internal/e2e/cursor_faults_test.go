@@ -59,14 +59,14 @@ func stepCursorModel(state, input, _ any) []any {
 	return []any{next}
 }
 
-// cursorHistory records the calls on each cursor.
-type cursorHistory struct {
+// cursorTrace records the calls on each cursor.
+type cursorTrace struct {
 	writeCount atomic.Int64
 	mutex      sync.Mutex
 	byName     map[string][]porcupine.Operation
 }
 
-func (h *cursorHistory) runClient(ctx context.Context, connected *client.Client) {
+func (h *cursorTrace) runClient(ctx context.Context, connected *client.Client) {
 	views := map[string]client.Cursor{}
 	for notify.Sleep(ctx, rand.N(5*time.Millisecond)) {
 		name := fmt.Sprint(rand.N(3))
@@ -100,7 +100,7 @@ func (h *cursorHistory) runClient(ctx context.Context, connected *client.Client)
 	}
 }
 
-func (h *cursorHistory) waitForWrites(t *testing.T) {
+func (h *cursorTrace) waitForWrites(t *testing.T) {
 	t.Helper()
 	expected := h.writeCount.Load() + 100
 	waitUntil(t, func() error {
@@ -116,7 +116,7 @@ func TestCursorsAreLinearizableUnderFaults(t *testing.T) {
 	cluster := startCluster(t)
 	_, err := connectToMember(t, cluster.GetMember("gateway-1")).Append(t.Context(), "events", make([]client.Event, client.MaxAppendEvents)...)
 	requireNoError(t, err)
-	load, recorded := cluster.startLoad(), &cursorHistory{byName: map[string][]porcupine.Operation{}}
+	load, recorded := cluster.startLoad(), &cursorTrace{byName: map[string][]porcupine.Operation{}}
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	ctx, stopClients := context.WithCancel(t.Context())
@@ -142,7 +142,7 @@ func TestCursorsAreLinearizableUnderFaults(t *testing.T) {
 		cluster.waitUntilReady()
 		recorded.waitForWrites(t)
 	}
-	load.verifyHistory()
+	load.verifyTrace()
 	stopClients()
 	clients.Wait()
 	model := porcupine.NondeterministicModel{Init: func() []any { return []any{client.Cursor{}} }, Step: stepCursorModel}

@@ -45,7 +45,7 @@ func TestDashboardShowsAnOutageOfItsOwnMember(t *testing.T) {
 		page.waitForElementCount("#outage[hidden]", 1)
 	}
 	page.checkLayout("recovered")
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 func TestDashboardChartsTheWaitBehindAStalledLeader(t *testing.T) {
@@ -71,7 +71,7 @@ func TestDashboardChartsTheWaitBehindAStalledLeader(t *testing.T) {
 	page.waitForText("#voter-names", "slow: voter-1")
 	page.waitForText(`#health [data-key="voter-1"]`, "slow", "a status request")
 	page.checkLayout("stalled-leader")
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 // A real load is not steady on a busy machine, so this test gives the page's functions exact statuses.

@@ -40,7 +40,7 @@ func TestKilledLeaderLosesAndDuplicatesNothing(t *testing.T) {
 		requireNoError(t, cluster.Restart(leader))
 		cluster.waitUntilReady()
 	}
-	if result := load.verifyHistory(); result.LeaderChangeCount < killCount {
+	if result := load.verifyTrace(); result.LeaderChangeCount < killCount {
 		t.Errorf("LeaderChangeCount = %d, expected at least %d", result.LeaderChangeCount, killCount)
 	}
 }
@@ -53,7 +53,7 @@ func TestPausedLeaderIsReplacedAndRejoins(t *testing.T) {
 	requireNoError(t, cluster.Pause(leader))
 	load.waitForProgress()
 	requireNoError(t, cluster.Resume(leader))
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 func TestThreeKilledVotersRefuseAppendsUntilOneRestarts(t *testing.T) {
@@ -74,7 +74,7 @@ func TestThreeKilledVotersRefuseAppendsUntilOneRestarts(t *testing.T) {
 			outage.End = clock.Now()
 
 			requireNoError(t, cluster.Restart(voters[0]))
-			load.verifyHistory(outage)
+			load.verifyTrace(outage)
 			for _, requestID := range refusedIDs {
 				// 201 rather than 200 shows that the refused attempt was not stored.
 				requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-2"), requestID), http.StatusCreated)
@@ -99,7 +99,7 @@ func TestRestartOfEveryMemberKeepsTheLogAndItsRequestIDs(t *testing.T) {
 			if repeat := postEvent(t, gateway, "before-restart"); repeat != expected {
 				t.Errorf("repeat = %+v, expected %+v", repeat, expected)
 			}
-			load.verifyHistory()
+			load.verifyTrace()
 		})
 	}
 }
@@ -113,7 +113,7 @@ func TestWipedVotersCatchUpAndFormAQuorum(t *testing.T) {
 	cluster.waitUntilReady()
 	// Every later commit needs both wiped voters.
 	requireNoError(t, cluster.Kill(replicas[1], replicas[2]))
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 func TestWipedFollowerAndRestartedGatewayServeTheSameLog(t *testing.T) {
@@ -122,7 +122,7 @@ func TestWipedFollowerAndRestartedGatewayServeTheSameLog(t *testing.T) {
 	load := cluster.startLoad()
 	requireNoError(t, cluster.Wipe("follower-1"))
 	requireNoError(t, cluster.Restart("follower-2", "gateway-1"))
-	load.verifyHistory()
+	load.verifyTrace()
 }
 
 func TestRollingRestartFailsNoAppend(t *testing.T) {
@@ -134,5 +134,5 @@ func TestRollingRestartFailsNoAppend(t *testing.T) {
 		requireNoError(t, cluster.Restart(name))
 		cluster.waitUntilReady()
 	}
-	load.verifyHistory()
+	load.verifyTrace()
 }

@@ -38,7 +38,7 @@ func TestInvalidRequestsFailWithoutHarmingOtherClients(t *testing.T) {
 		checkHTTPErrors(t, member)
 		checkNativeErrors(t, member)
 	}
-	load.verifyHistory()
+	load.verifyTrace()
 	closures.Wait()
 	// 201 shows that no invalid append was stored.
 	requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-1"), invalidRequestID), http.StatusCreated)

@@ -58,9 +58,9 @@ func waitForProgressSince(t testing.TB, generator *loadgen.Generator, instant cl
 	})
 }
 
-// verifyHistory ends the load. It requires that no append failed, that no promise was broken,
+// verifyTrace ends the load. It requires that no append failed, that no promise was broken,
 // and that every running member serves the same log from offset 0.
-func (l *testLoad) verifyHistory(outages ...history.Outage) loadgen.Result {
+func (l *testLoad) verifyTrace(outages ...history.Outage) loadgen.Result {
 	t := l.cluster.t
 	t.Helper()
 	l.cluster.waitUntilReady()

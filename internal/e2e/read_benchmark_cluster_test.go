@@ -19,15 +19,15 @@ import (
 
 var fillDuration = flag.Duration("fill", 10*time.Second, "how long BenchmarkRead fills the log, at 70,000 appends a second")
 
-// filledCluster is an idle cluster with a history of the standard workload.
+// filledCluster is an idle cluster with a log of the standard workload.
 type filledCluster struct {
 	directory string
-	// follower has the history in its cache. emptyFollower joined later, and reads it from follower.
+	// follower has the cold events in its cache. emptyFollower joined later, and reads it from follower.
 	voter, gateway, follower, emptyFollower localcluster.Member
-	// The history is the first eventCount events, which have left every member's memory.
+	// The cold events are the first eventCount events, which have left every member's memory.
 	eventCount client.Offset
 	dataBytes  int64
-	// samples are spread over the history, and own their memory.
+	// samples are spread over the cold events, and own their memory.
 	samples []client.Record
 }
 
@@ -57,11 +57,11 @@ func startFilledCluster(b *testing.B, payload string) *filledCluster {
 		voter: cluster.GetMember("voter-2"), gateway: cluster.GetMember("gateway-1"),
 		follower: cluster.GetMember("follower-1"), emptyFollower: cluster.GetMember("follower-2"),
 	}
-	filled.scanHistory(b)
+	filled.scanColdEvents(b)
 	return filled
 }
 
-func (c *filledCluster) scanHistory(b *testing.B) {
+func (c *filledCluster) scanColdEvents(b *testing.B) {
 	const samplePeriod = 1009
 	for record, err := range connectToMember(b, c.voter).Tail(b.Context(), 0) {
 		requireNoError(b, err)

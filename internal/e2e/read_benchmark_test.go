@@ -25,7 +25,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 }
 
-// benchmarkReplays reads the whole history with one reader and a cold page cache.
+// benchmarkReplays reads all cold events with one reader and a cold page cache.
 func (c *filledCluster) benchmarkReplays(b *testing.B) {
 	runReplay := func(name string, member localcluster.Member, replay func(*testing.B, localcluster.Member)) {
 		b.Run(name, func(b *testing.B) {
@@ -109,7 +109,7 @@ func (c *filledCluster) replayHTTPPages(b *testing.B, member localcluster.Member
 	}
 }
 
-// benchmarkSingleReads makes one small request at a time, at random offsets of the history.
+// benchmarkSingleReads makes one small request at a time, at random offsets of the cold events.
 func (c *filledCluster) benchmarkSingleReads(b *testing.B) {
 	for _, member := range []localcluster.Member{c.voter, c.follower, c.gateway} {
 		runRequests := func(name string, isAnswerCorrect func(*testing.B, client.Record) bool) {

@@ -92,7 +92,7 @@ func (c mixedCluster) upgradeUnderLoad(names []string) {
 	restartMember(c.currentBinary, lastName)
 	c.waitForStatus(hasMaxFeatureLevel, names...)
 	c.startReleasedLoad().waitForExit(0, "events read back")
-	load.verifyHistory()
+	load.verifyTrace()
 	c.requireReleasedReadersGetTheLog(releasedTail)
 	c.startReleasedCommand("append", "--request-id", "before", "data").waitForExit(0, "offset 0")
 	c.startReleasedCommand("status").waitForExit(0, "billing")

@@ -15,7 +15,7 @@ import (
 
 func TestEventsMergeIntoEpisodes(t *testing.T) {
 	// Each line is: milliseconds, voter, term, kind, peer. The clock of c is wrong for its vote in term 2.
-	const history = `0 a 1 elected -
+	const electionLog = `0 a 1 elected -
 		1000 b 1 pause_tolerated a
 		1001 c 1 pause_tolerated a
 		2000 b 1 leader_suspected a
@@ -31,7 +31,7 @@ func TestEventsMergeIntoEpisodes(t *testing.T) {
 		9001 a 4 pre_vote_declined_leader_alive b
 		9002 a 4 leader_suspected c`
 	var events []service.ElectionEvent
-	for line := range strings.Lines(history) {
+	for line := range strings.Lines(electionLog) {
 		var parsed service.ElectionEvent
 		var milliseconds int64
 		if _, err := fmt.Sscan(line, &milliseconds, &parsed.Voter, &parsed.Term, &parsed.Kind, &parsed.Peer); err != nil {
@@ -50,7 +50,7 @@ func TestEventsMergeIntoEpisodes(t *testing.T) {
 	}
 }
 
-func TestHistoryIsBoundedAndOmitsOwnPauses(t *testing.T) {
+func TestElectionLogIsBoundedAndOmitsOwnPauses(t *testing.T) {
 	for kernel, expected := range map[failover.KernelState]int{failover.KernelAcknowledging: maxEventCount + maxPauseCount, failover.KernelUnknown: maxEventCount} {
 		recorder := NewRecorder("b", func() failover.Evidence {
 			return failover.Evidence{Leader: "a", SilenceMilliseconds: 1000, Kernel: kernel}

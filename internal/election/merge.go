@@ -65,7 +65,7 @@ func MergeEvents(events []service.ElectionEvent) []service.Election {
 	return elections
 }
 
-// isRejoin reports whether the first events of a history only show restarted voters that found a
+// isRejoin reports whether the first events of an election log only show restarted voters that found a
 // leader. Its election was earlier, and no voter remembers it.
 func isRejoin(events []service.ElectionEvent) bool {
 	return containsKind(events, raft.NoticeLeaderRecognized) && !containsKind(events, raft.NoticeCampaignStarted, raft.NoticeVoteGranted, raft.NoticeElected)

@@ -20,7 +20,7 @@ const (
 	kindFirstCommit      raft.NoticeKind = "first_commit"
 )
 
-// Recorder is the bounded history of one voter. It is not safe for concurrent use.
+// Recorder is the bounded election log of one voter. It is not safe for concurrent use.
 type Recorder struct {
 	voter          string
 	getEvidence    func() failover.Evidence
@@ -34,7 +34,7 @@ type Recorder struct {
 	commitAt   clock.Instant
 }
 
-// NewRecorder returns an empty history. getEvidence returns the voter's observation of the leader.
+// NewRecorder returns an empty election log. getEvidence returns the voter's observation of the leader.
 func NewRecorder(voter string, getEvidence func() failover.Evidence) *Recorder {
 	return &Recorder{voter: voter, getEvidence: getEvidence, heartbeatAt: clock.Never}
 }
@@ -86,7 +86,7 @@ func (r *Recorder) RecordCommit(now clock.Instant, batchTerm, currentTerm event.
 	r.commitTerm, r.commitAt = batchTerm, now
 }
 
-// ListEvents returns a copy of the history.
+// ListEvents returns a copy of the election log.
 func (r *Recorder) ListEvents() []service.ElectionEvent { return slices.Concat(r.events, r.pauses) }
 
 func (r *Recorder) newEvent(kind raft.NoticeKind, term event.Term, peer string) service.ElectionEvent {

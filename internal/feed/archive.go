@@ -33,7 +33,7 @@ func (l *Log) IsArchived(offset event.Offset) bool {
 
 // readArchive asks other members after a failure: a follower may have cached the batches, and
 // another voter may still store them or reach the archive.
-func (l *Log) readArchive(ctx context.Context, archive Archive, request historyRequest) ([]event.Batch, error) {
+func (l *Log) readArchive(ctx context.Context, archive Archive, request fetchRequest) ([]event.Batch, error) {
 	batches, archiveError := archive.ReadArchive(ctx, request.Query)
 	if archiveError == nil {
 		return batches, nil

@@ -31,7 +31,7 @@ func (l *Log) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error
 	if tip, isKnown := l.findRecentTip(index); isKnown {
 		return tip, nil
 	}
-	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent}, noTimeout)
+	batches, err := l.readQuery(ctx, fetchRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent}, noTimeout)
 	if err != nil {
 		return event.Tip{}, err
 	}
@@ -41,13 +41,13 @@ func (l *Log) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error
 // ReadBatches waits until index from is committed, and returns consecutive batches from it: at
 // least one, and more within maxBytes. While no member can supply them it retries until ctx ends.
 func (l *Log) ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error) {
-	return l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(from), maxBytes)}, noTimeout)
+	return l.readQuery(ctx, fetchRequest{Query: feedplan.NewQuery(feedplan.AtIndex(from), maxBytes)}, noTimeout)
 }
 
 // ReadBatchAt is ReadBatches for the one batch that holds the event at offset. Other members do
 // not pace it, because appends wait for it.
 func (l *Log) ReadBatchAt(ctx context.Context, offset event.Offset) (event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, noTimeout)
+	batches, err := l.readQuery(ctx, fetchRequest{Query: feedplan.NewQuery(feedplan.AtOffset(offset), 1), priority: feedplan.PriorityUrgent}, noTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (l *Log) ReadForLookup(ctx context.Context, from, end event.Offset) (batche
 		query.MaxBytes = min(query.MaxBytes, int(end-from)*compressedEventBytes)
 	}
 	buffer := new(readBuffer)
-	batches, err = l.readQuery(ctx, historyRequest{Query: query, priority: feedplan.PriorityUrgent, buffer: buffer}, retryTimeout)
+	batches, err = l.readQuery(ctx, fetchRequest{Query: query, priority: feedplan.PriorityUrgent, buffer: buffer}, retryTimeout)
 	return batches, buffer.release, err
 }
 
@@ -87,12 +87,12 @@ func (l *Log) ReadRecentBatches(ctx context.Context, from event.Index, maxBytes 
 func (l *Log) FetchBatches(ctx context.Context, from, through event.Index) ([]event.Batch, error) {
 	query := feedplan.NewQuery(feedplan.AtIndex(from), feedplan.ChunkBytes)
 	query.Through = through
-	return l.fetchUnshared(ctx, historyRequest{Query: query, anchor: l.Tip()})
+	return l.fetchUnshared(ctx, fetchRequest{Query: query, anchor: l.Tip()})
 }
 
 // readQuery waits until the request's start is committed, and returns at least one batch.
 // It starts no further attempt after retryTimeout.
-func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeout time.Duration) ([]event.Batch, error) {
+func (l *Log) readQuery(ctx context.Context, request fetchRequest, retryTimeout time.Duration) ([]event.Batch, error) {
 	memory, err := l.awaitMemory(ctx, request.Query)
 	if err != nil || memory.batches != nil {
 		return memory.batches, err
@@ -100,7 +100,7 @@ func (l *Log) readQuery(ctx context.Context, request historyRequest, retryTimeou
 	request.Through, request.anchor = min(request.Through, memory.tip.Index), memory.tip
 	startTime := time.Now()
 	for delay := retryBackoff.Min; ; delay = retryBackoff.GetDelay(delay) {
-		batches, err := l.readHistory(ctx, request)
+		batches, err := l.readColdBatches(ctx, request)
 		if err == nil || time.Since(startTime) >= retryTimeout {
 			return batches, err
 		}
@@ -115,9 +115,9 @@ type readResult struct {
 	err     error
 }
 
-// readHistory reads the Store, and other members if the Store fails or stalls. A stalled read
+// readColdBatches reads the Store, and other members if the Store fails or stalls. A stalled read
 // stays open beside them, because a slow disk may hold the only copy.
-func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+func (l *Log) readColdBatches(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 	if archive := l.findArchive(request.Start); archive != nil {
 		return l.readArchive(ctx, archive, request)
 	}
@@ -161,7 +161,7 @@ func (l *Log) readHistory(ctx context.Context, request historyRequest) ([]event.
 	return result.batches, result.err
 }
 
-func (l *Log) readRemote(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+func (l *Log) readRemote(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 	// An urgent request must not wait for a paced one.
 	if request.priority == feedplan.PriorityUrgent {
 		return l.fetchUnshared(ctx, request)
@@ -169,7 +169,7 @@ func (l *Log) readRemote(ctx context.Context, request historyRequest) ([]event.B
 	return l.sharedFetcher.readBatches(ctx, request)
 }
 
-func (l *Log) fetchUnshared(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+func (l *Log) fetchUnshared(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 	result, err := l.fetcher.fetchChunk(ctx, request)
 	return result.batches, err
 }

@@ -92,7 +92,7 @@ func (c *catchUp) runPass(ctx context.Context) (isDone bool, err error) {
 	}
 	c.publishProgress()
 	passStartTime, previousBytes := time.Now(), c.copiedBytes
-	if err := streamBatches(ctx, feedplan.NewReassembler(c.tip, c.target.Index, historyBytes), c.fetchQuery, c.installBatches); err != nil {
+	if err := streamBatches(ctx, feedplan.NewReassembler(c.tip, c.target.Index, coldBatchBytes), c.fetchQuery, c.installBatches); err != nil {
 		return false, err
 	}
 	return time.Since(passStartTime) < finalPassDuration || c.copiedBytes-previousBytes <= feedplan.ChunkBytes, nil
@@ -110,7 +110,7 @@ func (c *catchUp) getPriority() feedplan.Priority {
 }
 
 func (c *catchUp) fetchQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	result, err := c.log.fetcher.fetchChunk(ctx, historyRequest{Query: query, priority: c.getPriority(), anchor: *c.anchor.Load()})
+	result, err := c.log.fetcher.fetchChunk(ctx, fetchRequest{Query: query, priority: c.getPriority(), anchor: *c.anchor.Load()})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSourcesFailed, err)
 	}

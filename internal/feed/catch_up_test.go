@@ -62,8 +62,8 @@ func TestProofCostsAtMostOneReadForEachConnection(t *testing.T) {
 		_, err := receiver.fetchUnshared(c.ctx, newTipRequest(index+1, anchor))
 		requireNoError(t, err)
 	}
-	if proofCount := source.store.readCount.Load() - int64(anchor.Index-1); proofCount != 1 || source.historyConnCount.Load() != 1 {
-		t.Errorf("proofCount is %d on %d connections, expected 1 on 1", proofCount, source.historyConnCount.Load())
+	if proofCount := source.store.readCount.Load() - int64(anchor.Index-1); proofCount != 1 || source.fetchConnCount.Load() != 1 {
+		t.Errorf("proofCount is %d on %d connections, expected 1 on 1", proofCount, source.fetchConnCount.Load())
 	}
 }
 

@@ -97,10 +97,10 @@ type testMember struct {
 	store *memoryStore
 	stop  func()
 	// isCutOff makes confirmations fail, and isSilent makes new connections get no answer.
-	isCutOff, isSilent                  atomic.Bool
-	confirmationCount, historyConnCount atomic.Int32
-	errorCount                          lineCounter
-	leaderHash                          atomic.Uint64
+	isCutOff, isSilent                atomic.Bool
+	confirmationCount, fetchConnCount atomic.Int32
+	errorCount                        lineCounter
+	leaderHash                        atomic.Uint64
 }
 
 type lineCounter struct{ atomic.Int32 }
@@ -152,9 +152,9 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 		}
 	}
 	handlers := transport.Handlers{
-		transport.ChannelHistory: injectFaults(func(conn *transport.Conn) {
-			m.historyConnCount.Add(1)
-			m.ServeHistory(conn)
+		transport.ChannelFetch: injectFaults(func(conn *transport.Conn) {
+			m.fetchConnCount.Add(1)
+			m.ServeFetches(conn)
 		}),
 		transport.ChannelFeed: injectFaults(m.ServeFeed),
 	}

@@ -20,7 +20,7 @@ var (
 	errSourcesSilent = fmt.Errorf("no source answered for %s", feedplan.IsolationTimeout)
 )
 
-// fetcher requests history from other members.
+// fetcher requests cold batches from other members.
 type fetcher struct {
 	log  *Log
 	pool connectionPool
@@ -34,7 +34,7 @@ type fetcher struct {
 
 // exchange is the result of one request to one source.
 type exchange struct {
-	historyReply
+	fetchReply
 	source    feedplan.Source
 	roundTrip time.Duration
 	wasQueued bool
@@ -66,7 +66,7 @@ func (f *fetcher) beginRequest(source feedplan.Source, priority feedplan.Priorit
 }
 
 // fetchChunk returns at least one batch, or an error after it has tried each source once.
-func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (exchange, error) {
+func (f *fetcher) fetchChunk(ctx context.Context, request fetchRequest) (exchange, error) {
 	request.MaxBytes = min(max(request.MaxBytes, 1), feedplan.ChunkBytes)
 	if request.priority != feedplan.PriorityUrgent {
 		// A reply has a whole batch, however small MaxBytes is.
@@ -91,7 +91,7 @@ func (f *fetcher) fetchChunk(ctx context.Context, request historyRequest) (excha
 
 // askSources asks one source after another until one returns batches. A silent source's request
 // stays open beside the next, so a short delay is safe even when every source is slow.
-func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, request historyRequest) (exchange, error) {
+func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, request fetchRequest) (exchange, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -111,7 +111,7 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 		case openCount == 0 || hasNewFailure && !sources[0].IsLeader:
 			timeout = 0
 		default:
-			wait := feedplan.HistoryWait{Priority: request.priority, Silence: now.Sub(lastTime), HasAnswered: lastTime > startTime}
+			wait := feedplan.FetchWait{Priority: request.priority, Silence: now.Sub(lastTime), HasAnswered: lastTime > startTime}
 			timeout = f.decideHedge(latest, sources[0], wait)
 		}
 		if len(sources) > 0 && timeout <= 0 {
@@ -148,15 +148,15 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 	return exchange{}, lastError
 }
 
-func (f *fetcher) decideHedge(silent, next feedplan.Source, wait feedplan.HistoryWait) time.Duration {
+func (f *fetcher) decideHedge(silent, next feedplan.Source, wait feedplan.FetchWait) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.hedger.DecideHedge(wait, f.selector.HasFailed(clock.Now(), silent.Name), next.IsLeader)
 }
 
 // askForBatches is askSource that requires the selected batches and records the source's health.
-func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
-	frameTime, wait := time.Now(), feedplan.HistoryWait{Priority: request.priority}
+func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, request fetchRequest, onFrame func()) exchange {
+	frameTime, wait := time.Now(), feedplan.FetchWait{Priority: request.priority}
 	var answerTime, longestGap time.Duration
 	result := f.askSource(ctx, source, request, func() {
 		if gap := time.Since(frameTime); wait.HasAnswered {
@@ -186,7 +186,7 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 }
 
 // askSource performs one exchange, verifies it against request.anchor, and calls onFrame for each frame that arrives.
-func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request historyRequest, onFrame func()) exchange {
+func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request fetchRequest, onFrame func()) exchange {
 	useConn := func(conn *sourceConn) exchange {
 		stopCancellation := context.AfterFunc(ctx, conn.Abort)
 		result := exchange{source: source}
@@ -207,14 +207,14 @@ func (f *fetcher) askSource(ctx context.Context, source feedplan.Source, request
 			return result
 		}
 	}
-	conn, err := dialSource(ctx, f.pool.dialer, source.Address, transport.ChannelHistory)
+	conn, err := dialSource(ctx, f.pool.dialer, source.Address, transport.ChannelFetch)
 	if err != nil {
 		return exchange{source: source, err: err}
 	}
 	return useConn(&sourceConn{Conn: conn})
 }
 
-func (e *exchange) runRequest(conn *transport.Conn, request historyRequest, onFrame func()) (err error) {
+func (e *exchange) runRequest(conn *transport.Conn, request fetchRequest, onFrame func()) (err error) {
 	startTime, isPaced := time.Now(), false
 	for err = conn.Send(kindRequest, request.encode()); err == nil; {
 		var frame transport.Frame
@@ -236,7 +236,7 @@ func (e *exchange) runRequest(conn *transport.Conn, request historyRequest, onFr
 			e.wasQueued = true
 		case kindPending, kindProbe:
 		case kindReply:
-			e.historyReply, err = decodeHistoryReply(frame.Payload)
+			e.fetchReply, err = decodeFetchReply(frame.Payload)
 			return err
 		default:
 			err = newKindError(frame.Kind)

@@ -24,7 +24,7 @@ type gate struct {
 // permit is a reservation at a gate. Its holder must call release, also if it was never granted.
 type permit struct {
 	gate    *gate
-	request historyRequest
+	request fetchRequest
 	granted chan struct{}
 	// These are guarded by the gate's mutex. element is nil once the permit has left the queue.
 	byteCount int
@@ -33,7 +33,7 @@ type permit struct {
 
 func newGate(maxWindowBytes int) *gate { return &gate{pacer: feedplan.NewPacer(maxWindowBytes)} }
 
-func (g *gate) requestPermit(request historyRequest, byteCount int) *permit {
+func (g *gate) requestPermit(request fetchRequest, byteCount int) *permit {
 	requested := &permit{gate: g, request: request, granted: make(chan struct{}), byteCount: byteCount}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -1,5 +1,5 @@
 // Package feed gives every member a view of the committed log, and moves committed batches
-// between members: new ones down a tree of subscriptions, and history in paced requests.
+// between members: new ones down a tree of subscriptions, and cold ones in paced fetches.
 // Package feedplan makes its decisions.
 package feed
 
@@ -23,10 +23,10 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// These bound, separately, the history that is being sent, being received, read ahead and kept for other readers.
+// These bound, separately, the cold batches that are being sent, being received, read ahead and kept for other readers.
 const (
-	historyBytes        = 32 << 20
-	gatewayHistoryBytes = 2 << 20
+	coldBatchBytes        = 32 << 20
+	gatewayColdBatchBytes = 2 << 20
 )
 
 // Config configures a Log.
@@ -38,8 +38,8 @@ type Config struct {
 	Committed event.Tip
 	// TailBytes bounds the newest batches that are kept in memory.
 	TailBytes int64
-	// HistoryBytes bounds each use of history in memory. Zero selects the most that the role uses.
-	HistoryBytes int
+	// ColdBatchBytes bounds each use of cold batches in memory. Zero selects the most that the role uses.
+	ColdBatchBytes int
 	// Dialer's Identity names this member. Sources must have its cluster ID.
 	Dialer    transport.Dialer
 	Confirmer service.CommitConfirmer
@@ -47,7 +47,7 @@ type Config struct {
 	GetLeadership func() service.Leadership
 	GetLeaderHash func() uint64
 	ListEndpoints func(service.Role) []service.Endpoint
-	// Scheduler receives the latency of each commit, and tells when history must yield.
+	// Scheduler receives the latency of each commit, and tells when fetches must yield.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
 }
@@ -60,7 +60,7 @@ type Log struct {
 	store       *storeReader
 	fetcher     *fetcher
 	sendGate    *gate
-	// pageSlots bounds the pages that are being assembled from history. No slot waits for a reader.
+	// pageSlots bounds the pages that are being assembled from cold batches. No slot waits for a reader.
 	pageSlots *semaphore.Weighted
 	// readAheadBudget is only ever tried, so a slow reader that holds a part of it blocks nobody.
 	readAheadBudget *semaphore.Weighted
@@ -95,11 +95,11 @@ type Log struct {
 
 // New returns a Log. Readers that wait for new events need Run.
 func New(config Config) *Log {
-	budgetBytes := historyBytes
+	budgetBytes := coldBatchBytes
 	if config.Role == service.RoleGateway {
-		budgetBytes = gatewayHistoryBytes
+		budgetBytes = gatewayColdBatchBytes
 	}
-	budgetBytes = cmp.Or(config.HistoryBytes, budgetBytes)
+	budgetBytes = cmp.Or(config.ColdBatchBytes, budgetBytes)
 	l := &Log{
 		config:          config,
 		store:           newStoreReader(config.Store, config.Logger),
@@ -166,14 +166,14 @@ func (l *Log) CheckDivergence() error {
 
 func (l *Log) appendBatches(batches []event.Batch) (err error) {
 	l.sendGate.observeCommit(feedplan.CountBytes(batches))
-	isHistoryNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
+	isFetchTrafficNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
 	l.updateView(func(now clock.Instant) {
 		if err = l.view.Append(now, batches); err != nil {
 			return
 		}
 		for _, batch := range batches {
 			l.config.Scheduler.ObserveCommit(now, background.Commit{
-				Latency: l.view.MeasureCommitLatency(batch), HasEvents: batch.EventCount() > 0, IsHistoryNegligible: isHistoryNegligible,
+				Latency: l.view.MeasureCommitLatency(batch), HasEvents: batch.EventCount() > 0, IsFetchTrafficNegligible: isFetchTrafficNegligible,
 			})
 		}
 	})

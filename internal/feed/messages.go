@@ -31,7 +31,7 @@ const (
 	kindLeader
 )
 
-// transport.ChannelHistory carries one exchange at a time:
+// transport.ChannelFetch carries one exchange at a time:
 //
 //	receiver                     source
 //	kindRequest      ->
@@ -92,8 +92,8 @@ func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
 	return feedplan.GetLastTip(batches), batches, nil
 }
 
-// historyRequest with MaxBytes 0 asks only for the source's tip.
-type historyRequest struct {
+// fetchRequest with MaxBytes 0 asks only for the source's tip.
+type fetchRequest struct {
 	feedplan.Query
 	priority feedplan.Priority
 	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
@@ -107,7 +107,7 @@ type historyRequest struct {
 	buffer *readBuffer
 }
 
-func (r historyRequest) encode() []byte {
+func (r fetchRequest) encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(uint8(r.Start.Unit))
 	encoder.PutUvarint(r.Start.Value)
@@ -119,9 +119,9 @@ func (r historyRequest) encode() []byte {
 	return encoder.Buffer
 }
 
-func decodeHistoryRequest(payload []byte) (historyRequest, error) {
+func decodeFetchRequest(payload []byte) (fetchRequest, error) {
 	decoder := wire.NewDecoder(payload)
-	request := historyRequest{
+	request := fetchRequest{
 		Query: feedplan.Query{
 			Start:     feedplan.Position{Unit: feedplan.Unit(decoder.ReadUint8()), Value: decoder.ReadUvarint()},
 			Through:   event.Index(decoder.ReadUvarint()),
@@ -140,21 +140,21 @@ func decodeHistoryRequest(payload []byte) (historyRequest, error) {
 	return request, decoder.Finish()
 }
 
-// historyReply has no batches if the source lacks the first one.
-type historyReply struct {
+// fetchReply has no batches if the source lacks the first one.
+type fetchReply struct {
 	tip     event.Tip
 	batches []event.Batch
 }
 
-func (r historyReply) encode() [][]byte {
+func (r fetchReply) encode() [][]byte {
 	return listParts(encodeTip(r.tip), r.batches)
 }
 
-func decodeHistoryReply(payload []byte) (reply historyReply, err error) {
+func decodeFetchReply(payload []byte) (reply fetchReply, err error) {
 	decoder := wire.NewDecoder(payload)
 	reply.tip = event.DecodeTip(decoder)
 	if err := decoder.Err(); err != nil {
-		return historyReply{}, err
+		return fetchReply{}, err
 	}
 	reply.batches, err = event.ParseBatches(decoder.ReadRaw(decoder.Len()))
 	return reply, err

@@ -23,29 +23,29 @@ func FuzzDecodeFeedFrame(f *testing.F) {
 	})
 }
 
-func FuzzDecodeHistoryRequest(f *testing.F) {
-	f.Add(historyRequest{Query: feedplan.NewQuery(feedplan.AtOffset(7), 1000), priority: feedplan.PriorityUrgent}.encode())
+func FuzzDecodeFetchRequest(f *testing.F) {
+	f.Add(fetchRequest{Query: feedplan.NewQuery(feedplan.AtOffset(7), 1000), priority: feedplan.PriorityUrgent}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		request, err := decodeHistoryRequest(payload)
+		request, err := decodeFetchRequest(payload)
 		if err != nil {
 			return
 		}
-		decoded, err := decodeHistoryRequest(request.encode())
+		decoded, err := decodeFetchRequest(request.encode())
 		if err != nil || decoded != request || request.MaxBytes < 0 || request.MaxBytes > feedplan.ChunkBytes {
 			t.Fatalf("%+v became %+v with error %v", request, decoded, err)
 		}
 	})
 }
 
-func FuzzDecodeHistoryReply(f *testing.F) {
+func FuzzDecodeFetchReply(f *testing.F) {
 	batch := buildBatch(f, event.Tip{}, 1, 2, 10)
-	f.Add(bytes.Join(historyReply{tip: batch.Tip(), batches: []event.Batch{batch}}.encode(), nil))
+	f.Add(bytes.Join(fetchReply{tip: batch.Tip(), batches: []event.Batch{batch}}.encode(), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		reply, err := decodeHistoryReply(payload)
+		reply, err := decodeFetchReply(payload)
 		if err != nil {
 			return
 		}
-		if decoded, err := decodeHistoryReply(bytes.Join(reply.encode(), nil)); err != nil || !reflect.DeepEqual(decoded, reply) {
+		if decoded, err := decodeFetchReply(bytes.Join(reply.encode(), nil)); err != nil || !reflect.DeepEqual(decoded, reply) {
 			t.Fatalf("%+v became %+v with error %v", reply, decoded, err)
 		}
 	})

@@ -35,14 +35,14 @@ func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip ev
 	batches = event.LimitUncompressedBytes(batches, uncompressedPageBytes)
 	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
 	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
-	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.IsHistory(next.from) {
+	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.IsCold(next.from) {
 		l.prefetcher.startSpan(ctx, next)
 	}
 	return batches, nextOffset, nil
 }
 
-// IsHistory reports whether offset precedes the batches in memory.
-func (l *Log) IsHistory(offset event.Offset) bool {
+// IsCold reports whether offset precedes the batches in memory.
+func (l *Log) IsCold(offset event.Offset) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return offset < l.view.Base().EndOffset
@@ -50,7 +50,7 @@ func (l *Log) IsHistory(offset event.Offset) bool {
 
 // readSpan returns the batches that cover a committed span, or its first pageBytes.
 func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
-	if l.IsHistory(span.from) {
+	if l.IsCold(span.from) {
 		if err := l.pageSlots.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -81,7 +81,7 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 
 // readForReader is a paced readQuery that fails once the member counts as partitioned.
 func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset) ([]event.Batch, error) {
-	batches, err := l.readQuery(ctx, historyRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
+	batches, err := l.readQuery(ctx, fetchRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
 	if l.config.Role == service.RoleFollower {
 		ballast.ObserveBytes(feedplan.CountBytes(batches))
 	}

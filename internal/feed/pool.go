@@ -18,7 +18,7 @@ import (
 
 const (
 	// poolIdleTimeout applies to each connection. With one timer for the pool, a member that keeps
-	// reading history would keep its connections to every source that has ever left.
+	// fetching would keep its connections to every source that has ever left.
 	poolIdleTimeout        = 10 * time.Second
 	maxIdleConnsPerAddress = 32
 )
@@ -48,7 +48,7 @@ func logSourceError(logger *slog.Logger, source service.Endpoint, err error) {
 	logger.Debug("source is unavailable", "source", source.Name, "error", err)
 }
 
-// connectionPool keeps history connections between exchanges.
+// connectionPool keeps fetch connections between exchanges.
 type connectionPool struct {
 	dialer transport.Dialer
 

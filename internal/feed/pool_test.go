@@ -12,7 +12,7 @@ import (
 func TestIdleConnectionIsClosedWhileAnotherIsInUse(t *testing.T) {
 	address := startCluster(t, 1, 1<<20).listEndpoints(service.RoleVoter)[0].Address
 	dialVoter := func() *sourceConn {
-		conn, err := transport.Dialer{Identity: &transport.Identity{}}.Dial(t.Context(), address, transport.ChannelHistory)
+		conn, err := transport.Dialer{Identity: &transport.Identity{}}.Dial(t.Context(), address, transport.ChannelFetch)
 		requireNoError(t, err)
 		t.Cleanup(conn.Close)
 		return &sourceConn{Conn: conn}

@@ -40,7 +40,7 @@ func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Pa
 	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp, IsLeaderRead: read.IsLeaderRead}
 	if from < tip.EndOffset && !request.OmitsEvents {
 		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, tip); err != nil {
-			return service.Page{}, l.convertHistoryError(err)
+			return service.Page{}, l.convertReadError(err)
 		}
 	}
 	return page, nil
@@ -127,7 +127,7 @@ func (r *pendingRead) resolveTimestamp(ctx context.Context, tip event.Tip) (even
 	}
 	batches, err := r.log.readForReader(ctx, feedplan.NewQuery(r.Start, 1), 0)
 	if err != nil {
-		return 0, tip, r.log.convertHistoryError(err)
+		return 0, tip, r.log.convertReadError(err)
 	}
 	// That batch and its successors may have no events, so the read rules apply again.
 	from := batches[0].FirstOffset()
@@ -151,7 +151,7 @@ func (r *pendingRead) newConfirmationError(cause error) error {
 	return problem.Errorf(code, "this member cannot confirm the end of the log with a leader (%s); retry, or use another member", problem.Convert(cause, code).Detail)
 }
 
-func (l *Log) convertHistoryError(err error) error {
+func (l *Log) convertReadError(err error) error {
 	l.logHistoryMismatch(err)
 	return problem.Errorf(problem.Lagging, "this member cannot obtain the events (%s); retry, or use another member", problem.Convert(err, problem.Lagging).Detail)
 }

@@ -222,7 +222,7 @@ func BenchmarkReplayThroughFollower(b *testing.B) {
 	}
 }
 
-func TestReadThatOmitsEventsNeedsNoHistoryAndHasTheCurrentEnd(t *testing.T) {
+func TestReadThatOmitsEventsNeedsNoColdBatchAndHasTheCurrentEnd(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	c.replicas[0].store.isDamaged.Store(true)

@@ -24,7 +24,7 @@ const (
 // follower has skipped to the tip, each of its readers would otherwise fetch the whole gap.
 // See journal/reader-convergence.md.
 type sharedFetcher struct {
-	fetchBatches func(context.Context, historyRequest) ([]event.Batch, error)
+	fetchBatches func(context.Context, fetchRequest) ([]event.Batch, error)
 	maxBytes     int
 
 	mutex sync.Mutex
@@ -51,7 +51,7 @@ func (f *sharedFetch) mayContain(start feedplan.Position) bool {
 }
 
 // readBatches returns a non-empty prefix of the batches that request selects.
-func (s *sharedFetcher) readBatches(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+func (s *sharedFetcher) readBatches(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 	// Only the first wait may be for an earlier start, so a reader behind this one delays it at most once.
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		batches, fetch, isOwner := s.findOrBeginFetch(request.Query, isFirstAttempt)

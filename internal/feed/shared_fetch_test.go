@@ -31,8 +31,8 @@ func newSharedFetchFixture(t *testing.T, batchCount int) *sharedFetchFixture {
 		f.store.appendBatches([]event.Batch{batch})
 		tip = batch.Tip()
 	}
-	f.maxBytes = historyBytes
-	f.fetchBatches = func(ctx context.Context, request historyRequest) ([]event.Batch, error) {
+	f.maxBytes = coldBatchBytes
+	f.fetchBatches = func(ctx context.Context, request fetchRequest) ([]event.Batch, error) {
 		if f.fetchCount.Add(1); !notify.Sleep(ctx, sourceLatency) {
 			return nil, ctx.Err()
 		}
@@ -42,7 +42,7 @@ func newSharedFetchFixture(t *testing.T, batchCount int) *sharedFetchFixture {
 }
 
 func (f *sharedFetchFixture) readQuery(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-	batches, err := f.readBatches(ctx, historyRequest{Query: query})
+	batches, err := f.readBatches(ctx, fetchRequest{Query: query})
 	if err != nil {
 		return nil, err
 	}

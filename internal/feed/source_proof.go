@@ -21,7 +21,7 @@ import (
 
 var errUnproven = errors.New("it cannot show that its log leads to a position that this cluster committed")
 
-// sourceConn is a connection of transport.ChannelHistory.
+// sourceConn is a connection of transport.ChannelFetch.
 type sourceConn struct {
 	*transport.Conn
 	// provenIndex is the index through which the source's log is known to be this cluster's. It
@@ -31,7 +31,7 @@ type sourceConn struct {
 
 // proveReply returns nil if the batches of result are in the checksum chain that leads to request.anchor.
 // For a request without batches, that must hold for the source's whole log through the anchor.
-func (f *fetcher) proveReply(ctx context.Context, conn *sourceConn, request historyRequest, result *exchange, onFrame func()) error {
+func (f *fetcher) proveReply(ctx context.Context, conn *sourceConn, request fetchRequest, result *exchange, onFrame func()) error {
 	last := result.tip
 	if len(result.batches) > 0 {
 		last = feedplan.GetLastTip(result.batches)
@@ -55,7 +55,7 @@ func (f *fetcher) proveReply(ctx context.Context, conn *sourceConn, request hist
 
 // requestProof compares the source's batch at the anchor. A source that has not reached the anchor is
 // compared at its own tip instead, with this member's disk or else with a source that has.
-func (f *fetcher) requestProof(ctx context.Context, conn *sourceConn, request historyRequest, result *exchange, onFrame func()) error {
+func (f *fetcher) requestProof(ctx context.Context, conn *sourceConn, request fetchRequest, result *exchange, onFrame func()) error {
 	anchor, sourceTip := request.anchor, result.tip
 	isBehind := sourceTip.Index < anchor.Index
 	if isBehind {
@@ -82,8 +82,8 @@ func (f *fetcher) requestProof(ctx context.Context, conn *sourceConn, request hi
 }
 
 // newTipRequest asks for the one batch at index.
-func newTipRequest(index event.Index, anchor event.Tip) historyRequest {
-	return historyRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent, anchor: anchor, isForProof: true}
+func newTipRequest(index event.Index, anchor event.Tip) fetchRequest {
+	return fetchRequest{Query: feedplan.NewQuery(feedplan.AtIndex(index), 1), priority: feedplan.PriorityUrgent, anchor: anchor, isForProof: true}
 }
 
 // recordProof compares a tip of this cluster with the source's at the same index.
@@ -119,7 +119,7 @@ func (l *Log) findStoredTip(ctx context.Context, index event.Index) (event.Tip, 
 // VerifySource returns nil if the whole committed log of source is this cluster's. getAnchor returns
 // a tip that the cluster committed, which should be at or after minIndex.
 func (l *Log) VerifySource(ctx context.Context, source service.Endpoint, getAnchor func(ctx context.Context, minIndex event.Index) (event.Tip, error)) error {
-	stated := l.fetcher.askSource(ctx, feedplan.Source{Endpoint: source}, historyRequest{}, func() {})
+	stated := l.fetcher.askSource(ctx, feedplan.Source{Endpoint: source}, fetchRequest{}, func() {})
 	err := stated.err
 	if err == nil {
 		err = l.proveTip(ctx, source, stated.tip, getAnchor)
@@ -139,7 +139,7 @@ func (l *Log) proveTip(ctx context.Context, source service.Endpoint, sourceTip e
 	case anchor.Index == sourceTip.Index:
 		return feedplan.CheckTips(anchor, sourceTip)
 	}
-	return l.fetcher.askSource(ctx, feedplan.Source{Endpoint: source}, historyRequest{anchor: anchor}, func() {}).err
+	return l.fetcher.askSource(ctx, feedplan.Source{Endpoint: source}, fetchRequest{anchor: anchor}, func() {}).err
 }
 
 // verifyParent checks the first position of a feed. That its batches continue this member's log

@@ -17,7 +17,7 @@ func streamBatches(ctx context.Context, reassembler *feedplan.Reassembler,
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan readResult, historyBytes/feedplan.ChunkBytes)
+	results := make(chan readResult, coldBatchBytes/feedplan.ChunkBytes)
 	for !reassembler.IsDone() {
 		if query, ok := reassembler.TakeQuery(); ok {
 			readers.Go(func() {

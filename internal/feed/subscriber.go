@@ -169,7 +169,7 @@ func (s *subscriber) receiveReports(ctx context.Context, conn *transport.Conn, r
 
 func (s *subscriber) pollPositions(ctx context.Context, watch feedplan.Subscription) error {
 	for ctx.Err() == nil {
-		result := s.log.fetcher.askSource(ctx, feedplan.Source{Endpoint: watch.Source}, historyRequest{}, func() {})
+		result := s.log.fetcher.askSource(ctx, feedplan.Source{Endpoint: watch.Source}, fetchRequest{}, func() {})
 		if result.err != nil {
 			return result.err
 		}

@@ -64,20 +64,20 @@ func (r *tailReader) advancePosition(ctx context.Context) error {
 	case memory.batches != nil:
 		err = r.deliverBatches(memory.batches)
 	case memory.changed == nil:
-		err = r.replayHistory(ctx, query, memory.tip.Index)
+		err = r.replayColdBatches(ctx, query, memory.tip.Index)
 	case time.Since(r.deliveryTime) >= idlePageInterval:
 		return r.deliverPage(nil, r.next)
 	default:
 		return r.awaitChange(ctx, memory.changed, idlePageInterval-time.Since(r.deliveryTime))
 	}
 	if err != nil {
-		return r.log.convertHistoryError(err)
+		return r.log.convertReadError(err)
 	}
 	return nil
 }
 
-// replayHistory delivers batches from the start of query, through index through at most.
-func (r *tailReader) replayHistory(ctx context.Context, query feedplan.Query, through event.Index) error {
+// replayColdBatches delivers batches from the start of query, through index through at most.
+func (r *tailReader) replayColdBatches(ctx context.Context, query feedplan.Query, through event.Index) error {
 	// All queries of a pass have one offset. Otherwise sources would prefer the later ones, whose
 	// results cannot be delivered before those of the earlier ones.
 	l, startOffset := r.log, r.next

@@ -6,15 +6,15 @@ import (
 	"github.com/quorlog/quorlog/internal/phi"
 )
 
-// HistoryWait is the silence of the sources that one history request has gone to.
-type HistoryWait struct {
+// FetchWait is the silence of the sources that one fetch request has gone to.
+type FetchWait struct {
 	Priority Priority
 	Silence  time.Duration
 	// HasAnswered is true once a frame has arrived.
 	HasAnswered bool
 }
 
-// Hedger decides when a history request also goes to the next source. Its models are fitted to the
+// Hedger decides when a fetch request also goes to the next source. Its models are fitted to the
 // exchanges that succeeded at any source, so a source is late in comparison with the others.
 type Hedger struct {
 	// answerModel has the time to an exchange's first frame, and gapModel the longest between two frames.
@@ -37,7 +37,7 @@ func (h *Hedger) ObserveExchange(answerTime, longestGap time.Duration) {
 }
 
 // getModel gives a catch-up no short timeout, because its first frames queue behind its own replies.
-func (h *Hedger) getModel(wait HistoryWait) *phi.Model {
+func (h *Hedger) getModel(wait FetchWait) *phi.Model {
 	if wait.HasAnswered || wait.Priority == PriorityCatchUp || wait.Priority == PriorityStarved {
 		return &h.gapModel
 	}
@@ -45,11 +45,11 @@ func (h *Hedger) getModel(wait HistoryWait) *phi.Model {
 }
 
 // IsLate reports whether a source that lost to another after wait counts as failed.
-func (h *Hedger) IsLate(wait HistoryWait) bool { return wait.Silence >= h.getModel(wait).GetTimeout() }
+func (h *Hedger) IsLate(wait FetchWait) bool { return wait.Silence >= h.getModel(wait).GetTimeout() }
 
 // DecideHedge returns 0 if the next source must be asked now, and otherwise when to decide again.
 // Leaving a source that has failed, or is silent for failedSilence, needs no budget.
-func (h *Hedger) DecideHedge(wait HistoryWait, hasSourceFailed, isNextLeader bool) time.Duration {
+func (h *Hedger) DecideHedge(wait FetchWait, hasSourceFailed, isNextLeader bool) time.Duration {
 	model := h.getModel(wait)
 	switch {
 	case isNextLeader:

@@ -5,21 +5,21 @@ import (
 	"time"
 )
 
-func TestHistoryHedgeFollowsMeasuredWaits(t *testing.T) {
+func TestFetchHedgeFollowsMeasuredWaits(t *testing.T) {
 	quiet, jittery := NewHedger(), NewHedger()
 	for i := range 200 {
 		quiet.ObserveExchange(time.Millisecond, time.Millisecond)
 		jittery.ObserveExchange(time.Duration(1+i%5*10)*time.Millisecond, time.Duration(1+i%5*40)*time.Millisecond)
 	}
-	for _, wait := range []HistoryWait{{Silence: 70 * time.Millisecond}, {Silence: 220 * time.Millisecond, HasAnswered: true}} {
+	for _, wait := range []FetchWait{{Silence: 70 * time.Millisecond}, {Silence: 220 * time.Millisecond, HasAnswered: true}} {
 		requireEqual(t, []bool{quiet.IsLate(wait), jittery.IsLate(wait)}, []bool{true, false})
 		requireEqual(t, []bool{quiet.DecideHedge(wait, false, false) == 0, jittery.DecideHedge(wait, false, false) == 0}, []bool{true, false})
 		requireEqual(t, quiet.DecideHedge(wait, false, true) > 0, true)
 	}
 }
 
-func TestHistoryHedgesHaveBudgetAndFailuresDoNot(t *testing.T) {
-	hedger, wait, hedgeCount := NewHedger(), HistoryWait{Silence: 500 * time.Millisecond}, 0
+func TestFetchHedgesHaveBudgetAndFailuresDoNot(t *testing.T) {
+	hedger, wait, hedgeCount := NewHedger(), FetchWait{Silence: 500 * time.Millisecond}, 0
 	for range 1000 {
 		if hedger.RecordRequest(); hedger.DecideHedge(wait, false, false) == 0 {
 			hedgeCount++
@@ -29,7 +29,7 @@ func TestHistoryHedgesHaveBudgetAndFailuresDoNot(t *testing.T) {
 		t.Errorf("hedgeCount is %d for 1,000 requests, expected 20 to 30", hedgeCount)
 	}
 	requireEqual(t, hedger.DecideHedge(wait, true, false), 0)
-	requireEqual(t, hedger.DecideHedge(HistoryWait{Silence: failedSilence}, false, false), 0)
+	requireEqual(t, hedger.DecideHedge(FetchWait{Silence: failedSilence}, false, false), 0)
 }
 
 func TestRotationIsEvenPastFailedFollowers(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// Transfer is the measurement of one history reply.
+// Transfer is the measurement of one fetch reply.
 type Transfer struct {
 	Peer      string
 	ByteCount int
@@ -22,7 +22,7 @@ type Transfer struct {
 	MinWindowBytes int
 }
 
-// Pacer bounds the history bytes that a member has in flight in one direction. The window grows
+// Pacer bounds the fetched bytes that a member has in flight in one direction. The window grows
 // while it is the limit, and shrinks when transfers meet a standing queue or slow commits. A
 // window smaller than a transfer becomes a pause after that transfer.
 type Pacer struct {
@@ -139,7 +139,7 @@ func (p *Pacer) adjustWindow() {
 	}
 }
 
-// IsTrafficNegligible reports whether history has been absent or near its lowest rate for
+// IsTrafficNegligible reports whether fetches have been absent or near their lowest rate for
 // inactivityDelay, so that it is not the cause of the present commit latency. A window that has only
 // just closed does not count: the baseline would then be sampled in every latency spike, and only there.
 func (p *Pacer) IsTrafficNegligible(now clock.Instant) bool { return now >= p.negligibleTime }

@@ -1,6 +1,6 @@
 package feedplan
 
-// Priority is how much delay a history transfer may cause. Its values are part of the wire format.
+// Priority is how much delay a fetch may cause. Its values are part of the wire format.
 type Priority uint8
 
 // The priorities, from the lowest.

@@ -10,7 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// Source is a member to request history from.
+// Source is a member to fetch cold batches from.
 type Source struct {
 	service.Endpoint
 	IsLeader bool
@@ -43,7 +43,7 @@ type OpenRequest struct {
 	queueLength int
 }
 
-// SourceSelector spreads history requests over the members. The zero value is ready to use.
+// SourceSelector spreads fetch requests over the members. The zero value is ready to use.
 type SourceSelector struct {
 	requestCount int
 	backoffs     map[string]sourceBackoff

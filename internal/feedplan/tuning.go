@@ -98,11 +98,11 @@ var (
 
 // The pacing of fetches.
 const (
-	// ChunkBytes bounds one history reply, unless it is a single batch.
+	// ChunkBytes bounds one fetch reply, unless it is a single batch.
 	ChunkBytes = 384 << 10
 	// MinWindowBytes is the smallest window. Transfers of this size are too small to need pacing.
 	MinWindowBytes = 32 << 10
-	// targetQueueingDelay is the delay that history may add to other traffic on a link.
+	// targetQueueingDelay is the delay that fetches may add to other traffic on a link.
 	targetQueueingDelay = 1500 * time.Microsecond
 	// maxJitterSample keeps one retransmission from passing for jitter.
 	maxJitterSample = 10 * time.Millisecond

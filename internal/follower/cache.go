@@ -71,7 +71,7 @@ func (s *cacheStore) openCache(ctx context.Context, clusterID event.ClusterID) (
 			return err
 		}
 		if attempt == 0 {
-			s.logger.Warn("the disk is full, so nothing is cached; other members serve history", "error", err)
+			s.logger.Warn("the disk is full, so nothing is cached; other members serve the older events", "error", err)
 		}
 		if !notify.Sleep(ctx, skipDuration) {
 			return ctx.Err()

@@ -190,7 +190,7 @@ func startLeader(t *testing.T, isFeedDown *atomic.Bool) (log *feed.Log, address 
 				log.ServeFeed(conn)
 			}
 		}
-		handlers := transport.Handlers{transport.ChannelUplink: server.ServeConn, transport.ChannelFeed: serveFeed, transport.ChannelHistory: log.ServeHistory}
+		handlers := transport.Handlers{transport.ChannelUplink: server.ServeConn, transport.ChannelFeed: serveFeed, transport.ChannelFetch: log.ServeFetches}
 		if err := host.Serve(ctx, member.Role{Reader: log, GetStatus: host.GetBaseStatus, Handlers: handlers}); err != nil {
 			t.Error(err)
 		}

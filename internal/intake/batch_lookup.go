@@ -69,7 +69,7 @@ func (p *lookupPool) runJob(job lookupJob) {
 	result, err := p.lookUpInIndex(job.requestID, nil)
 	required, isRequired := errors.AsType[batchRequiredError](err)
 	log := p.indexer.log
-	isOld := isRequired && log.IsHistory(required.offset) || result.IsFound && log.IsHistory(result.Original.Offset)
+	isOld := isRequired && log.IsCold(required.offset) || result.IsFound && log.IsCold(result.Original.Offset)
 	p.resends.recordSearch(job.chainID, isOld)
 	if isRequired {
 		queue := &p.recentJobs

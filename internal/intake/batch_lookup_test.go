@@ -23,7 +23,7 @@ type archivedVoter struct {
 
 func (*archivedVoter) IsArchived(offset event.Offset) bool { return offset < archivedEventCount }
 
-func (v *archivedVoter) IsHistory(offset event.Offset) bool { return v.IsArchived(offset) }
+func (v *archivedVoter) IsCold(offset event.Offset) bool { return v.IsArchived(offset) }
 
 func (v *archivedVoter) ReadForLookup(ctx context.Context, from, end event.Offset) ([]event.Batch, func(), error) {
 	if v.IsArchived(from) {

@@ -27,7 +27,7 @@ func (l channelLog) ReadBatches(ctx context.Context, _ event.Index, _ int) ([]ev
 	}
 }
 
-func (channelLog) IsHistory(event.Offset) bool { return false }
+func (channelLog) IsCold(event.Offset) bool { return false }
 
 func (channelLog) ReadForLookup(context.Context, event.Offset, event.Offset) ([]event.Batch, func(), error) {
 	return nil, nil, errors.ErrUnsupported

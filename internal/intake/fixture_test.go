@@ -105,7 +105,7 @@ func (v *fakeVoter) ReadBatches(ctx context.Context, from event.Index, _ int) (b
 	return nil, ctx.Err()
 }
 
-func (v *fakeVoter) IsHistory(event.Offset) bool { return false }
+func (v *fakeVoter) IsCold(event.Offset) bool { return false }
 
 // ReadForLookup returns copies, which release overwrites.
 func (v *fakeVoter) ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error) {

@@ -48,8 +48,8 @@ type Log interface {
 	// ReadForLookup returns the batch that holds the committed event at from, and any number of its
 	// successors with events before end. They are valid until release, which is optional.
 	ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error)
-	// IsHistory reports, without I/O, whether the event at offset has left memory.
-	IsHistory(offset event.Offset) bool
+	// IsCold reports, without I/O, whether the event at offset has left memory.
+	IsCold(offset event.Offset) bool
 }
 
 // Config holds the arguments of New.

@@ -19,7 +19,7 @@ type Result struct {
 }
 
 // checkLog requires that the log has the records of each series once, in order and where they were
-// acknowledged, and that every partitionHistory is a prefix of its partition. It consumes the histories.
+// acknowledged, and that every partitionTrace is a prefix of its partition. It consumes the traces.
 func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 	const pageLimit = 10_000
 	seriesByKey, storedCounts := map[string]*series{}, map[*series]int{}
@@ -39,7 +39,7 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 				}
 				storedCounts[current]++
 			}
-			if err := l.checkHistories(&record); err != nil {
+			if err := l.checkTraces(&record); err != nil {
 				return result, err
 			}
 		}
@@ -51,8 +51,8 @@ func (l *Load) checkLog(ctx context.Context) (result Result, err error) {
 			return result, fmt.Errorf("the log has %d of the %d acknowledged records of %s", storedCounts[current], acknowledgedCount, current.key)
 		}
 	}
-	for _, current := range l.histories {
-		if result.RedeliveryCount += current.redeliveryCount; slices.ContainsFunc(current.partitions[:], func(partition partitionHistory) bool { return len(partition.records) > 0 }) {
+	for _, current := range l.traces {
+		if result.RedeliveryCount += current.redeliveryCount; slices.ContainsFunc(current.partitions[:], func(partition partitionTrace) bool { return len(partition.records) > 0 }) {
 			return result, fmt.Errorf("%s read records that are not in the log, which ends at offset %d", current.name, request.From)
 		}
 	}
@@ -75,9 +75,9 @@ func (s *series) isAcknowledgedAs(number int, record *client.Record) bool {
 	return expected.partition == getPartition(record, s.topic) && (expected.offset == int64(record.Offset) || expected.offset < 0 && s.hasRequestIDs)
 }
 
-func (l *Load) checkHistories(record *client.Record) error {
+func (l *Load) checkTraces(record *client.Record) error {
 	digest := computeDigest(int64(record.Offset), record.Key, record.Data)
-	for _, current := range l.histories {
+	for _, current := range l.traces {
 		unchecked := &current.partitions[getPartition(record, current.topic)].records
 		if !current.coversTopic(record.Topic) || len(*unchecked) == 0 {
 			continue

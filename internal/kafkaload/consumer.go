@@ -13,11 +13,11 @@ const (
 	heartbeatInterval = 300 * time.Millisecond
 )
 
-func (l *Load) startConsumer(history *readHistory) error {
-	return l.startPolling(history, new(assignment), history.name, func(*kgo.Client, context.Context, ...*kgo.Record) error { return nil })
+func (l *Load) startConsumer(trace *readTrace) error {
+	return l.startPolling(trace, new(assignment), trace.name, func(*kgo.Client, context.Context, ...*kgo.Record) error { return nil })
 }
 
-func (l *Load) startGroupConsumer(shared *readHistory, index int) error {
+func (l *Load) startGroupConsumer(shared *readTrace, index int) error {
 	current := new(assignment)
 	return l.startPolling(shared, current, fmt.Sprint(shared.name, "-", index), (*kgo.Client).CommitRecords,
 		kgo.ConsumerGroup(shared.name), kgo.Balancers(kgo.RangeBalancer()), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
@@ -26,18 +26,18 @@ func (l *Load) startGroupConsumer(shared *readHistory, index int) error {
 }
 
 // startPolling ignores the errors that franz-go reports, because it retries after each of them.
-func (l *Load) startPolling(history *readHistory, current *assignment, clientID string, commit func(*kgo.Client, context.Context, ...*kgo.Record) error, options ...kgo.Opt) error {
-	connection, err := l.addClient(clientID, append(options, kgo.ConsumeTopics(history.topic), kgo.ConsumeResetOffset(kgo.NewOffset().At(l.startOffset)))...)
+func (l *Load) startPolling(trace *readTrace, current *assignment, clientID string, commit func(*kgo.Client, context.Context, ...*kgo.Record) error, options ...kgo.Opt) error {
+	connection, err := l.addClient(clientID, append(options, kgo.ConsumeTopics(trace.topic), kgo.ConsumeResetOffset(kgo.NewOffset().At(l.startOffset)))...)
 	if err != nil {
 		return err
 	}
 	l.goroutines.Go(func() {
 		for ; l.ctx.Err() == nil; connection.AllowRebalance() {
 			records := connection.PollFetches(l.ctx).Records()
-			if err := history.addRecords(current, records); err != nil {
+			if err := trace.addRecords(current, records); err != nil {
 				l.fail(err)
 			} else if len(records) > 0 && commit(connection, l.ctx, records...) == nil {
-				history.recordCommit(records)
+				trace.recordCommit(records)
 			}
 		}
 	})

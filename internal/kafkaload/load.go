@@ -55,7 +55,7 @@ type Load struct {
 	startOffset      int64
 	series           []*series
 	stoppedProducers []chan struct{}
-	histories        []*readHistory
+	traces           []*readTrace
 	hasStoppedLoad   atomic.Bool
 	// addressByAPI maps a kmsg.Key to the address that most recently got such a request.
 	addressByAPI sync.Map
@@ -71,11 +71,11 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		err = cmp.Or(err, l.startProducer(index))
 	}
 	for index := range consumerCount {
-		err = cmp.Or(err, l.startConsumer(l.addHistory(fmt.Sprint("consumer-", index), topics[index%len(topics)])))
+		err = cmp.Or(err, l.startConsumer(l.addTrace(fmt.Sprint("consumer-", index), topics[index%len(topics)])))
 	}
 	for index := range groupCount {
 		// A group of an earlier Load would resume before startOffset.
-		shared := l.addHistory(fmt.Sprint("group-", index, "-from-", l.startOffset), topics[index%len(topics)])
+		shared := l.addTrace(fmt.Sprint("group-", index, "-from-", l.startOffset), topics[index%len(topics)])
 		for consumerIndex := range consumersPerGroup {
 			err = cmp.Or(err, l.startGroupConsumer(shared, consumerIndex))
 		}
@@ -121,9 +121,9 @@ func (l *Load) WaitForProgress(ctx context.Context) error {
 		if err := l.waitUntil(ctx, current.key, func() bool { return len(current.listAcknowledgements()) >= sentCounts[i] }); err != nil {
 			return err
 		}
-		for _, history := range l.histories {
-			if err := l.waitUntil(ctx, history.name, func() bool {
-				return !history.coversTopic(current.topic) || history.getCommittedCount(current.key) >= sentCounts[i]
+		for _, trace := range l.traces {
+			if err := l.waitUntil(ctx, trace.name, func() bool {
+				return !trace.coversTopic(current.topic) || trace.getCommittedCount(current.key) >= sentCounts[i]
 			}); err != nil {
 				return err
 			}

@@ -34,7 +34,7 @@ func (x *Index) followLog(ctx context.Context, live *table) {
 		flush.Wait()
 		previous, next := live, x.findRange(0, live.getEnd())
 		// After a partition, the other followers have the missed ranges, and fillGaps copies them.
-		if newest := x.findRange(0, x.log.Tip().EndOffset); newest.first > next.getEnd() && x.log.IsHistory(next.first) {
+		if newest := x.findRange(0, x.log.Tip().EndOffset); newest.first > next.getEnd() && x.log.IsCold(next.first) {
 			next = newest
 		}
 		live = newTable(next)
@@ -59,7 +59,7 @@ func (x *Index) fillTable(ctx context.Context, filled *table) error {
 				return errTableComplete
 			}
 		}
-		if x.log.IsHistory(page.NextOffset) {
+		if x.log.IsCold(page.NextOffset) {
 			return x.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()})
 		}
 		if page.NextOffset >= page.EndOffset {

@@ -45,7 +45,7 @@ const (
 	// diskRetryInterval separates the attempts to fill a gap while the disk is full or fails.
 	diskRetryInterval = 10 * time.Second
 	// A follower leaves a scan to each follower that ranks before it for scanTakeoverDelay, which is about
-	// the duration of one. Thirty followers would otherwise each read all history after an upgrade.
+	// the duration of one. Thirty followers would otherwise each read the whole log after an upgrade.
 	scanTakeoverDelay = time.Second
 	maxScanRank       = 3
 	// A follower leaves an upload to each one that ranks before it for uploadTakeoverDelay, plus the
@@ -76,7 +76,7 @@ const (
 
 // Requests to other members.
 const (
-	// transferPages is about the size of a reply with history.
+	// transferPages is about the size of a reply to a fetch.
 	transferPages = 32
 	// lookupTimeout exceeds anchorTimeout plus searchTimeout.
 	lookupTimeout = 1500 * time.Millisecond

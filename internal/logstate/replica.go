@@ -174,7 +174,7 @@ func (r *Replica) replaceMachineLocked(machine *Machine) {
 	r.cancelRead()
 }
 
-// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole history.
+// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
 func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
 	r.mutex.Lock()
 	appliedIndex := r.machine.Tip().Index

@@ -137,7 +137,7 @@ func TestCheckpointOffTheChecksumChainIsDiscarded(t *testing.T) {
 	expectState(t, client, "saved")
 }
 
-func TestEmptyVoterCopiesSnapshotInsteadOfHistory(t *testing.T) {
+func TestEmptyVoterCopiesSnapshotInsteadOfTheLog(t *testing.T) {
 	log, directory := writeCheckpointedLog(t, "saved", maxReplayBatches)
 	log.firstIndex = log.tip.Index + 1
 	leader, _ := startReplica(t, log, directory, nil)

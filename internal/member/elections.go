@@ -10,8 +10,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// electionHistoryTimeout outlasts a pause that the voters tolerate.
-const electionHistoryTimeout = 1500 * time.Millisecond
+// electionLogTimeout outlasts a pause that the voters tolerate.
+const electionLogTimeout = 1500 * time.Millisecond
 
 // electionReporter is the service.ElectionReporter.
 type electionReporter struct {
@@ -38,11 +38,11 @@ func (r *electionReporter) collectReport() service.ElectionReport {
 	voters := r.host.listDialedEndpoints(service.RoleVoter)
 	report := service.ElectionReport{UnreachableVoters: []string{}}
 	var events []service.ElectionEvent
-	for i, history := range collectDocuments(r.host, voters, native.KindElectionEvents, electionHistoryTimeout, r.ListElectionEvents) {
-		if history.document == nil {
+	for i, electionLog := range collectDocuments(r.host, voters, native.KindElectionEvents, electionLogTimeout, r.ListElectionEvents) {
+		if electionLog.document == nil {
 			report.UnreachableVoters = append(report.UnreachableVoters, voters[i].Name)
 		} else {
-			events = append(events, *history.document...)
+			events = append(events, *electionLog.document...)
 		}
 	}
 	report.Elections = election.MergeEvents(events)

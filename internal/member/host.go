@@ -137,7 +137,7 @@ func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
 // Call it before Serve. store is nil on gateways.
 func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
 	h.log = feed.New(feed.Config{
-		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, HistoryBytes: int(h.Config.Memory.HistoryBytes), Dialer: h.Dialer,
+		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, ColdBatchBytes: int(h.Config.Memory.ColdBatchBytes), Dialer: h.Dialer,
 		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
 		ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
 	})

@@ -74,7 +74,7 @@ func (r *Replica) requestCopy(source VoterID) {
 	r.sendMessage(source, Message{Kind: KindCopy, Previous: s.cursor})
 }
 
-// handleCopy serves only the tail. The requester pulls older batches as committed history.
+// handleCopy serves only the tail. The requester fetches the older batches, which have committed.
 func (r *Replica) handleCopy(message *Message) {
 	for _, previous := range []event.Tip{message.Previous, message.Commit} {
 		if previous.Index >= message.Commit.Index && r.log.contains(previous) {

@@ -27,7 +27,7 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-func BenchmarkReadHistory(b *testing.B) {
+func BenchmarkReadColdBatches(b *testing.B) {
 	log, data := openBenchmarkLog(b, b.TempDir(), 16<<20), make([]byte, 256<<10)
 	for range 600 {
 		RequireNoError(b, log.Append([]event.Batch{BuildBatch(log.Tip(), 1, 0, data)}))

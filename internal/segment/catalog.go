@@ -76,7 +76,7 @@ func (c *catalog) findView(isReached target) (view, error) {
 		return found, nil
 	}
 	found.end = c.segments[next].previous
-	found.readMode = readMode{isSealed: true, isHistory: next <= len(c.segments)-recentSegmentCount}
+	found.readMode = readMode{isSealed: true, isCold: next <= len(c.segments)-recentSegmentCount}
 	if i := slices.IndexFunc(c.cachedIndexes, func(cached cachedIndex) bool { return cached.segment == found.descriptor }); i >= 0 {
 		found.index = c.cachedIndexes[i].index
 		c.cacheIndex(found.descriptor, found.index)

@@ -15,8 +15,8 @@ type readMode struct {
 	// isSealed makes unreadable pages read as zeros, which turns them into repairable damage.
 	// In the last segment they are errors, because zeros there could pass for a torn write.
 	isSealed bool
-	// isHistory bypasses the page cache.
-	isHistory bool
+	// isCold bypasses the page cache.
+	isCold bool
 }
 
 // fileReader reads one segment. Each lookup opens its own, so idle segments hold no descriptor.
@@ -41,7 +41,7 @@ func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, e
 	}
 	size, err := file.Size()
 	// Cached pages of a Log's last segment would have to be invalidated by each direct write.
-	if err == nil && (mode.isHistory || !mode.isSealed && !d.isCache()) {
+	if err == nil && (mode.isCold || !mode.isSealed && !d.isCache()) {
 		err = file.EnableDirectIO()
 	}
 	if err != nil {
@@ -122,7 +122,7 @@ func (r *fileReader) readHeader() (header, error) {
 }
 
 func (d directory) readSegmentHeader(segment descriptor) (header, error) {
-	reader, err := d.openReader(segment, readMode{isSealed: true, isHistory: true})
+	reader, err := d.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
 		return header{}, err
 	}

@@ -59,7 +59,7 @@ func NewSalvager(fileSystem vfs.FS, path string, base event.Tip, truncateFrom ev
 }
 
 func (s *Salvager) inspectSegment(segment descriptor) error {
-	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isHistory: true})
+	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (s *Salvager) ListBatches() iter.Seq2[event.Batch, error] {
 }
 
 func (s *Salvager) scanSegment(segment descriptor, visit func(event.Batch) bool) error {
-	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isHistory: true})
+	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
 		return err
 	}

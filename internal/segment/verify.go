@@ -84,7 +84,7 @@ func (v *verifier) verifySegments(base event.Tip, segments []descriptor) error {
 }
 
 func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
-	reader, err := v.openReader(segment, readMode{isSealed: true, isHistory: true})
+	reader, err := v.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (c *cluster) readArchive(from event.Index) []event.Batch {
 	if c.archive.isDown || from > c.archive.endIndex {
 		return nil
 	}
-	return feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes).TrimBatches(c.checker.log[from-1 : c.archive.endIndex])
+	return feedplan.NewQuery(feedplan.AtIndex(from), fetchChunkBytes).TrimBatches(c.checker.log[from-1 : c.archive.endIndex])
 }
 
 // removeArchivedPrefix keeps one sealed segment.
@@ -52,7 +52,7 @@ func (v *voter) fetchCheckpoint() {
 			return 0, func() {}
 		}
 		copied, err := source.readCheckpoint()
-		return historyChunkBytes, func() {
+		return fetchChunkBytes, func() {
 			if err == nil && !v.disk.isStalled {
 				v.installCheckpoint(copied, drawElement(c.random, c.random.IntN(100), neverInterrupted), drawElement(c.random, c.random.IntN(100), 0))
 			}

@@ -13,7 +13,7 @@ import (
 
 const (
 	backgroundInterval = 20 * time.Millisecond
-	historyChunkBytes  = 4 << 10
+	fetchChunkBytes    = 4 << 10
 )
 
 // runBackgroundWork does one step of what a voter's goroutines do beside the protocol loop.
@@ -30,13 +30,13 @@ func (v *voter) runBackgroundWork() {
 	v.intake.runStep()
 	isCatchingUp := v.summary.CatchUp != raft.CatchUpNone && !d.isCatchUpStalled
 	if isCatchingUp {
-		v.fetchHistory(v.summary.Commit.Index+1, func(batches []event.Batch) {
+		v.fetchBatches(v.summary.Commit.Index+1, func(batches []event.Batch) {
 			v.applyReplicaInput(func(now clock.Instant) { v.replica.InstallCommitted(now, batches) })
 		})
 	}
 	v.runArchiveWork(isCatchingUp)
 	if d.pendingScrubCount > 0 {
-		progress, err := d.store.ScrubNext(16 * historyChunkBytes)
+		progress, err := d.store.ScrubNext(16 * fetchChunkBytes)
 		if err == nil && progress.IsPassComplete && d.hasMarker && v.isVerified() && len(d.store.ListDamage()) == 0 {
 			d.pendingScrubCount--
 		}
@@ -46,7 +46,7 @@ func (v *voter) runBackgroundWork() {
 		if d.isRepairStalled {
 			break
 		}
-		v.fetchHistory(damaged.First, func(batches []event.Batch) {
+		v.fetchBatches(damaged.First, func(batches []event.Batch) {
 			if err := d.store.Repair(batches); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, event.ErrCorruptBatch) {
 				c.checker.requireSuccess(err)
 			}
@@ -57,8 +57,8 @@ func (v *voter) runBackgroundWork() {
 	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer})
 }
 
-// fetchHistory asks a random other voter for committed batches.
-func (v *voter) fetchHistory(from event.Index, receive func([]event.Batch)) {
+// fetchBatches asks a random other voter for committed batches.
+func (v *voter) fetchBatches(from event.Index, receive func([]event.Batch)) {
 	source := drawElement(v.cluster.random, v.cluster.voters...)
 	if source == v {
 		return
@@ -78,11 +78,11 @@ func (v *voter) readCommitted(from event.Index) []event.Batch {
 	if v.disk.isDiverged {
 		return nil // Package feed tests that the receiver rejects them.
 	}
-	batches := v.view.ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes))
+	batches := v.view.ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), fetchChunkBytes))
 	if batches == nil && from <= v.disk.store.Log().Base().Index {
 		batches = v.cluster.readArchive(from)
 	} else if batches == nil && from <= v.summary.StoredIndex {
-		batches, _ = v.disk.store.Log().Read(from, v.summary.StoredIndex, historyChunkBytes) // The store lists the damage.
+		batches, _ = v.disk.store.Log().Read(from, v.summary.StoredIndex, fetchChunkBytes) // The store lists the damage.
 	}
 	v.cluster.checker.observeServedBatches(v.name, batches)
 	return batches

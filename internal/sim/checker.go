@@ -26,7 +26,7 @@ type checker struct {
 	votes   map[voteKey]raft.VoterID
 	stored  map[string]event.DirectoryEntry
 	appends map[appendKey]*appendRecord
-	state   stateHistory
+	state   stateTrace
 	// topics are those of the events in log, sorted by name.
 	topics []service.Topic
 }
@@ -41,7 +41,7 @@ func newChecker(c *cluster) checker {
 	return checker{
 		cluster: c, leaders: map[event.Term]string{}, votes: map[voteKey]raft.VoterID{},
 		stored: map[string]event.DirectoryEntry{}, appends: map[appendKey]*appendRecord{},
-		state: stateHistory{machine: logstate.NewMachine(event.Tip{})},
+		state: stateTrace{machine: logstate.NewMachine(event.Tip{})},
 	}
 }
 

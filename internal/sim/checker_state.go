@@ -11,8 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-// stateHistory is the checker's record of state writes.
-type stateHistory struct {
+// stateTrace is the checker's record of state writes.
+type stateTrace struct {
 	machine *logstate.Machine
 	writes  []*stateWriteRecord
 }

@@ -68,7 +68,7 @@ func (f *follower) pollSource(subscription feedplan.Subscription, isWatch bool, 
 	}
 	from := f.view.Tip().Index + 1
 	f.cluster.network.sendRequest(f.host, source, func() (int, func()) {
-		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), historyChunkBytes)), (*view).Tip()
+		batches, sourceTip := (*view).ReadMemory(feedplan.NewQuery(feedplan.AtIndex(from), fetchChunkBytes)), (*view).Tip()
 		if isWatch {
 			batches = nil
 		}
@@ -86,7 +86,7 @@ func (f *follower) pollSource(subscription feedplan.Subscription, isWatch bool, 
 func (f *follower) serveRead(read feedplan.Read, remainingPollCount int, answer func(event.Tip)) {
 	switch f.view.DecideRead(read) {
 	case feedplan.StepServe, feedplan.StepAnswerEmpty:
-		f.cluster.checker.observeServedBatches(f.name, f.view.ReadMemory(feedplan.NewQuery(read.Start, historyChunkBytes)))
+		f.cluster.checker.observeServedBatches(f.name, f.view.ReadMemory(feedplan.NewQuery(read.Start, fetchChunkBytes)))
 		answer(f.view.Tip())
 	case feedplan.StepConfirm:
 		f.confirmCommit(func(tip event.Tip) {

@@ -14,7 +14,7 @@ const (
 	channelControl channel = iota
 	channelData
 	channelUplink
-	channelHistory
+	channelFetch
 	// channelDatagram has no retransmission and no order.
 	channelDatagram
 	// channelLeaderProbe is the first of failover.ConnectionCount channels.
@@ -90,7 +90,7 @@ func (l *link) addToQueue(now clock.Instant, used channel, byteCount int) time.D
 		return 0
 	}
 	l.idleAt = max(l.idleAt, now).Add(time.Duration(byteCount) * time.Second / time.Duration(l.bytesPerSecond))
-	if used == channelData || used == channelHistory {
+	if used == channelData || used == channelFetch {
 		return l.idleAt.Sub(now)
 	}
 	return min(l.idleAt.Sub(now), maxSharedQueueDelay)

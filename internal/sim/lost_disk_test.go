@@ -111,7 +111,7 @@ func TestCatchUpReplacesUncommittedBatchesOfFormerLeader(t *testing.T) {
 		s.commitAppends("committed", 100)
 		s.network.healCuts()
 		s.a.start()
-		s.waitUntil("A pulls history", func() bool { return s.a.summary.CatchUp != raft.CatchUpNone })
+		s.waitUntil("A fetches batches", func() bool { return s.a.summary.CatchUp != raft.CatchUpNone })
 		s.waitForConvergence()
 		s.expectTrue(!s.a.storesEvent("uncommitted-0"), "A removed its uncommitted batches")
 	})

@@ -69,7 +69,7 @@ func (n *network) send(path route, payloadBytes int, deliver func()) {
 
 // sendRequest runs serve on the receiver, and the action that it returns in the calling process.
 func (n *network) sendRequest(from, to *host, serve func() (replyBytes int, receive func())) {
-	path, processID := route{from, to, channelHistory}, from.processID
+	path, processID := route{from, to, channelFetch}, from.processID
 	n.sendOnce(path, 0, func() {
 		if replyBytes, receive := serve(); from.processID == processID {
 			n.send(path.reverse(), replyBytes, func() {

@@ -93,7 +93,7 @@ func (s *script) verifyStorage() {
 		baseIndex := v.disk.store.Log().Base().Index
 		s.expectTrue(baseIndex <= s.archive.endIndex, fmt.Sprintf("the archive has the %d batches that %s removed", baseIndex, v.name))
 		for next := baseIndex + 1; next <= v.summary.StoredIndex; {
-			batches, err := v.disk.store.Log().Read(next, v.summary.StoredIndex, historyChunkBytes)
+			batches, err := v.disk.store.Log().Read(next, v.summary.StoredIndex, fetchChunkBytes)
 			s.checker.requireSuccess(err)
 			s.checker.observeServedBatches(v.name, batches)
 			next += event.Index(len(batches))

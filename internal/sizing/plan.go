@@ -44,8 +44,8 @@ type Plan struct {
 	PendingBytes int64
 	// ClientBytes bounds partly received requests and unsent responses.
 	ClientBytes int64
-	// HistoryBytes bounds each of the four uses of history: sending, receiving, reading ahead and sharing.
-	HistoryBytes int64
+	// ColdBatchBytes bounds each of the four uses of cold batches: sending, receiving, reading ahead and sharing.
+	ColdBatchBytes int64
 	// KafkaReadAheadBytes bounds the pages that are encoded before a consumer requests them.
 	KafkaReadAheadBytes int64
 	// DecoderCount bounds the large requests that are decoded at once.
@@ -73,28 +73,28 @@ const (
 )
 
 // A voter's pending share holds peak load through a pause of 900 ms from a limit of 1 GiB up.
-var sharesByRole = map[service.Role]struct{ tail, index, backlog, pending, client, history, kafkaReadAhead share }{
+var sharesByRole = map[service.Role]struct{ tail, index, backlog, pending, client, coldBatches, kafkaReadAhead share }{
 	service.RoleVoter: {
 		// A killed voter looks paused until its memory is freed, so a larger tail slows failover.
-		tail:    share{32, minTailBytes, 64 * mib},
-		index:   share{4, 8 * mib, dedup.DefaultMemoryBytes},
-		backlog: share{10, minBacklogBytes, raft.DefaultLimits.BacklogBytes},
-		pending: share{12, minQueueBytes, forward.DefaultMaxPendingBytes},
-		client:  share{14, minClientBytes, budget.DefaultClientBytes},
-		history: share{48, minQueueBytes, 32 * mib},
+		tail:        share{32, minTailBytes, 64 * mib},
+		index:       share{4, 8 * mib, dedup.DefaultMemoryBytes},
+		backlog:     share{10, minBacklogBytes, raft.DefaultLimits.BacklogBytes},
+		pending:     share{12, minQueueBytes, forward.DefaultMaxPendingBytes},
+		client:      share{14, minClientBytes, budget.DefaultClientBytes},
+		coldBatches: share{48, minQueueBytes, 32 * mib},
 	},
 	service.RoleFollower: {
 		tail:           share{6, minTailBytes, 256 * mib},
 		pending:        share{12, minQueueBytes, forward.DefaultMaxPendingBytes},
 		client:         share{6, minClientBytes, budget.DefaultClientBytes},
-		history:        share{32, minQueueBytes, 32 * mib},
+		coldBatches:    share{32, minQueueBytes, 32 * mib},
 		kafkaReadAhead: share{10, minReadAheadBytes, budget.DefaultKafkaReadAheadBytes},
 	},
 	service.RoleGateway: {
 		tail:           share{1, minTailBytes, minTailBytes},
 		pending:        share{6, minQueueBytes, forward.DefaultMaxPendingBytes},
 		client:         share{4, minClientBytes, budget.DefaultClientBytes},
-		history:        share{1, 2 * mib, 2 * mib},
+		coldBatches:    share{1, 2 * mib, 2 * mib},
 		kafkaReadAhead: share{10, minReadAheadBytes, budget.DefaultKafkaReadAheadBytes},
 	},
 }
@@ -118,7 +118,7 @@ func ComputePlan(inputs Inputs) Plan {
 		BacklogBytes:        shares.backlog.computeBytes(limitBytes),
 		PendingBytes:        shares.pending.computeBytes(limitBytes),
 		ClientBytes:         shares.client.computeBytes(limitBytes),
-		HistoryBytes:        shares.history.computeBytes(limitBytes),
+		ColdBatchBytes:      shares.coldBatches.computeBytes(limitBytes),
 		KafkaReadAheadBytes: shares.kafkaReadAhead.computeBytes(limitBytes),
 		DecoderCount:        int(max(1, min(limitBytes/decoderShareDivisor/decoderBytes, int64(inputs.ThreadCount)))),
 	}

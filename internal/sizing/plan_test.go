@@ -15,11 +15,11 @@ const gib = 1024 * mib
 func TestLargeMachineGetsTheFullSizes(t *testing.T) {
 	for role, expected := range map[service.Role]Plan{
 		service.RoleVoter: {
-			TailBytes: 64 * mib, IndexBytes: gib, BacklogBytes: 384 * mib, HistoryBytes: 32 * mib,
+			TailBytes: 64 * mib, IndexBytes: gib, BacklogBytes: 384 * mib, ColdBatchBytes: 32 * mib,
 			HeapBytes: 2560 * mib, BallastBytes: 384 * mib,
 		},
-		service.RoleFollower: {TailBytes: 256 * mib, HistoryBytes: 32 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
-		service.RoleGateway:  {TailBytes: 4 * mib, HistoryBytes: 2 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
+		service.RoleFollower: {TailBytes: 256 * mib, ColdBatchBytes: 32 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
+		service.RoleGateway:  {TailBytes: 4 * mib, ColdBatchBytes: 2 * mib, KafkaReadAheadBytes: 160 * mib, HeapBytes: 3584 * mib},
 	} {
 		expected.LimitBytes, expected.PendingBytes, expected.ClientBytes, expected.DecoderCount = 4*gib, 128*mib, 256*mib, 8
 		if actual := ComputePlan(Inputs{Role: role, LimitBytes: 4 * gib, ThreadCount: 8}); actual != expected {
@@ -32,7 +32,7 @@ func TestFullQueuesAndCachesFitTheLimit(t *testing.T) {
 	for role, minLimitBytes := range map[service.Role]int64{service.RoleVoter: 512 * mib, service.RoleFollower: 256 * mib, service.RoleGateway: 128 * mib} {
 		for limitBytes := minLimitBytes; limitBytes <= 16*gib; limitBytes += 16 * mib {
 			plan := ComputePlan(Inputs{Role: role, LimitBytes: limitBytes, ThreadCount: 64})
-			liveBytes := plan.TailBytes + plan.BacklogBytes + plan.PendingBytes + plan.ClientBytes + 4*plan.HistoryBytes +
+			liveBytes := plan.TailBytes + plan.BacklogBytes + plan.PendingBytes + plan.ClientBytes + 4*plan.ColdBatchBytes +
 				plan.KafkaReadAheadBytes + int64(plan.DecoderCount)*decoderBytes
 			if role == service.RoleVoter {
 				// A leader has a second queue of appends, and caches batch directories.

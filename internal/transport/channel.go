@@ -15,8 +15,8 @@ const (
 	ChannelUplink
 	// ChannelFeed streams newly committed batches.
 	ChannelFeed
-	// ChannelHistory serves ranges of committed batches.
-	ChannelHistory
+	// ChannelFetch serves ranges of committed batches.
+	ChannelFetch
 	// ChannelMembership carries gossip's state exchanges and its observers' idle connections.
 	ChannelMembership
 	// ChannelRelay carries a gateway's appends to another gateway, which sends them to the leader.

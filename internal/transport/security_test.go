@@ -87,7 +87,7 @@ func TestCertificateRolesLimitChannels(t *testing.T) {
 	// The initials of the permitted dialers and servers.
 	permitted := map[Channel][2]string{
 		ChannelRaft: {"v", "v"}, ChannelLeaderProbe: {"v", "v"}, unlistedChannel: {"v", "v"}, ChannelUplink: {"vfg", "v"}, ChannelTokens: {"vfgc", "v"},
-		ChannelRelay: {"g", "g"}, ChannelFeed: {"vfg", "vf"}, ChannelHistory: {"vfg", "vf"}, ChannelMembership: {"vfg", "vfg"}, ChannelClient: {"vfgc", "vfg"},
+		ChannelRelay: {"g", "g"}, ChannelFeed: {"vfg", "vf"}, ChannelFetch: {"vfg", "vf"}, ChannelMembership: {"vfg", "vfg"}, ChannelClient: {"vfgc", "vfg"},
 	}
 	for _, server := range "vfg" {
 		address := startEchoServer(t, identities[server])

@@ -99,10 +99,10 @@ func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 	go func() {
 		// The scrubber and the archiver report what cannot be read.
 		var batches []event.Batch
-		if position := feedplan.AtIndex(index); c.history.IsArchived(position) {
-			batches, _ = c.history.ReadArchive(ctx, feedplan.NewQuery(position, 1))
+		if position := feedplan.AtIndex(index); c.tieredLog.IsArchived(position) {
+			batches, _ = c.tieredLog.ReadArchive(ctx, feedplan.NewQuery(position, 1))
 		} else {
-			batches, _ = c.history.Read(index, index, 1)
+			batches, _ = c.tieredLog.Read(index, index, 1)
 		}
 		result <- batches
 	}()

@@ -38,7 +38,7 @@ func (c *consensus) runCatchUp(ctx context.Context) {
 }
 
 func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
-	isPullSuspended := c.history.isPullSuspended.Load
+	isPullSuspended := c.tieredLog.isPullSuspended.Load
 	if isPullSuspended() {
 		return errInstallRefused
 	}
@@ -54,7 +54,7 @@ func (c *consensus) pullBatches(ctx context.Context, after event.Tip) error {
 		_, _ = c.waitUntil(ctx, func(s *raft.Summary) bool { return s.CatchUp == raft.CatchUpNone || isPullSuspended() }) // Either result ends the pull.
 	}()
 	isUrgent := func() bool { return c.getSummary().CatchUp == raft.CatchUpUrgent }
-	retention := retentionWaiter{isRemovalOverdue: c.history.isRemovalOverdue, getBase: c.history.Base}
+	retention := retentionWaiter{isRemovalOverdue: c.tieredLog.isRemovalOverdue, getBase: c.tieredLog.Base}
 	return c.log.CatchUp(ctx, after, c.getCatchUpTarget, isUrgent, func(batches []event.Batch) error {
 		retention.waitForRemoval(ctx)
 		if _, err := c.waitUntil(ctx, func(s *raft.Summary) bool { return s.BacklogBytes < catchUpBacklogBytes }); err != nil {

@@ -50,7 +50,7 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 			return s.CatchUp != raft.CatchUpNone || sourceName != "" && s.Phase == raft.PhaseVerified
 		}
 		if summary := c.getSummary(); !needsPlan(&summary) {
-			c.history.isPullSuspended.Store(false)
+			c.tieredLog.isPullSuspended.Store(false)
 			c.pipeline.ResumeIndexing()
 			if summary.Phase == raft.PhaseVerified && summary.Leader != raft.NoVoter {
 				planner = checkpointPlanner{}
@@ -61,7 +61,7 @@ func (s *storage) copyCheckpoints(ctx context.Context) error {
 		}
 		state := s.readCatchUpState(ctx)
 		isNeeded, sources := planner.planCheckpoint(state, copyDuration+planInterval)
-		if c.history.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
+		if c.tieredLog.isPullSuspended.Store(isNeeded && state.hasGap()); !isNeeded {
 			_ = s.store.DiscardCheckpointCopy() // The next decision repeats a failed removal.
 			c.pipeline.ResumeIndexing()
 		}
@@ -143,7 +143,7 @@ func (c *consensus) useCheckpointConn(ctx context.Context, id raft.VoterID, use 
 // suspension of pulls must last while the requests in flight drain.
 func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) error {
 	c := s.consensus
-	defer c.history.checkpointProgress.Store(nil)
+	defer c.tieredLog.checkpointProgress.Store(nil)
 	err := c.useCheckpointConn(ctx, source, func(conn *transport.Conn) error {
 		// The connection is open already, so the proof is that of the process that sends the files.
 		if err := c.verifyPeer(ctx, source); err != nil {
@@ -151,7 +151,7 @@ func (s *storage) stageCheckpoint(ctx context.Context, source raft.VoterID) erro
 		}
 		download := checkpointDownload{
 			conn: conn, store: s.store, logger: c.logger, source: source, getSummary: c.getSummary,
-			progress: &c.history.checkpointProgress, discardIndex: c.pipeline.DiscardIndex, retainSegments: c.history.retainSegments,
+			progress: &c.tieredLog.checkpointProgress, discardIndex: c.pipeline.DiscardIndex, retainSegments: c.tieredLog.retainSegments,
 		}
 		staged, err := download.copyCurrentCheckpoint()
 		if err != nil {

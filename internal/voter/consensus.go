@@ -44,7 +44,7 @@ type consensus struct {
 	state        *logstate.Replica
 	features     *featureLevel
 	mesh         *mesh
-	history      *tieredLog
+	tieredLog    *tieredLog
 	watcher      *witness.Watcher
 	uplinkServer *uplink.Server
 

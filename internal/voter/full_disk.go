@@ -24,11 +24,11 @@ func (s *storage) freeFullDisk(ctx context.Context) error {
 		var limit event.Index
 		for _, peer := range c.listPeerRanges(ctx) {
 			// The base of a peer with another history says nothing about this cluster's archive.
-			if removable := min(peer.baseIndex, storedIndex); removable > max(limit, c.history.Base().Index) && c.verifyPeer(ctx, peer.id) == nil {
+			if removable := min(peer.baseIndex, storedIndex); removable > max(limit, c.tieredLog.Base().Index) && c.verifyPeer(ctx, peer.id) == nil {
 				limit = removable
 			}
 		}
-		if limit = c.history.confirmArchivedPrefix(ctx, limit); limit <= c.history.Base().Index {
+		if limit = c.tieredLog.confirmArchivedPrefix(ctx, limit); limit <= c.tieredLog.Base().Index {
 			continue
 		}
 		if err := s.store.RemovePrefix(limit); errors.Is(err, vfs.ErrWriteFailed) {

@@ -49,7 +49,7 @@ func (s *storage) repairDamage(ctx context.Context) error {
 func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error {
 	batches, err := s.consensus.log.FetchBatches(ctx, damaged.First, damaged.Last)
 	if err != nil {
-		batches, err = s.consensus.history.ReadArchive(ctx, feedplan.NewQuery(feedplan.AtIndex(damaged.First), feedplan.ChunkBytes))
+		batches, err = s.consensus.tieredLog.ReadArchive(ctx, feedplan.NewQuery(feedplan.AtIndex(damaged.First), feedplan.ChunkBytes))
 	}
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(c.state.List(logstate.CursorPrefix)))
 	status.Warnings = append(status.Warnings, c.state.ListCursorWarnings()...)
 	r.addReplicaStatus(&status)
-	c.history.addArchiveStatus(&status)
+	c.tieredLog.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
 	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
 	// filters it would read the disk several times for each append, and page faults would stall its commits.

@@ -70,7 +70,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	defer stopServing(nil)
 	defer context.AfterFunc(ctx, func() {
 		c.transferBeforeStop(serving)
-		c.history.waitForSuccessor(serving)
+		c.tieredLog.waitForSuccessor(serving)
 		stopServing(nil)
 	})()
 	storage := &storage{store: store, consensus: c, fail: stopServing}
@@ -80,7 +80,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
 		defer member.StartComponent(run)()
 	}
-	go c.history.runArchiver(serving, stopServing)
+	go c.tieredLog.runArchiver(serving, stopServing)
 	serveTokens, stopTokenStore := startTokenStore(host, c, image)
 	defer stopWithin(diskShutdownTimeout, stopTokenStore)
 	reporter := &statusReporter{host: host, consensus: c, storage: storage}
@@ -94,16 +94,16 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 			transport.ChannelUplink:      c.uplinkServer.ServeConn,
 			transport.ChannelTokens:      serveTokens,
 			transport.ChannelFeed:        c.requireFence(c.log.ServeFeed),
-			transport.ChannelHistory:     c.requireFence(c.log.ServeHistory),
+			transport.ChannelFetch:       c.requireFence(c.log.ServeFetches),
 
-			transport.ChannelCheckpoint: c.requireFence(c.history.serveCheckpoints),
-			transport.ChannelKeyIndex:   keyindex.NewArchiveServer(c.history.getKeyIndexArchive()).ServeConn,
+			transport.ChannelCheckpoint: c.requireFence(c.tieredLog.serveCheckpoints),
+			transport.ChannelKeyIndex:   keyindex.NewArchiveServer(c.tieredLog.getKeyIndexArchive()).ServeConn,
 		},
 	})
 	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
 		return cause
 	}
-	c.history.uploadBeforeExit()
+	c.tieredLog.uploadBeforeExit()
 	return err
 }
 
@@ -135,10 +135,10 @@ func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, nam
 func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
 	config := host.Config
 	c = newConsensus(host, names, image)
-	if c.history, err = newTieredLog(host, store, c, image); err != nil {
+	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
 		return nil, err
 	}
-	c.log = host.NewFeed(c.history, image.Committed)
+	c.log = host.NewFeed(c.tieredLog, image.Committed)
 	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
 	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
 	c.pipeline, err = intake.New(intake.Config{

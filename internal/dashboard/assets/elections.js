@@ -4,7 +4,7 @@ import { Table } from "./table.js";
 
 function describeOmissions({ elections, unreachable_voters: unreachableNames }) {
   if (unreachableNames.length) return `${elections.length ? "Incomplete" : "Unknown"}: no answer from ${formatNames(unreachableNames)}.`;
-  // Every cluster has had an election, and voters keep their history only in memory.
+  // Every cluster has had an election, and voters keep their election logs only in memory.
   return elections.length ? "" : "Unknown: no voter that answers has seen an election since it started.";
 }
 

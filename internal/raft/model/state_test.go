@@ -169,11 +169,11 @@ type state struct {
 	latestNonces [maxVoters]uint8
 	// usedFaults has one bit for each element of bounds.faults.
 	usedFaults, delayCount uint8
-	history
+	ghostState
 }
 
-// history is what the invariants need to know about earlier steps.
-type history struct {
+// ghostState is what the invariants need to know about earlier steps.
+type ghostState struct {
 	committed  log
 	commitTerm uint8
 	// electedTerms has one bit for each term that had a leader.

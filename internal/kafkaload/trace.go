@@ -14,18 +14,18 @@ import (
 // unknownIndex is the position of a consumer that has not read a partition since its assignment.
 const unknownIndex = -1
 
-// readHistory is what one consumer, or all consumers of one group, have read of one topic.
-type readHistory struct {
+// readTrace is what one consumer, or all consumers of one group, have read of one topic.
+type readTrace struct {
 	name, topic string
 
 	mutex      sync.Mutex
-	partitions [partitionCount]partitionHistory
+	partitions [partitionCount]partitionTrace
 	// committedCounts has, for the key of each series in the topic, the number of its committed records.
 	committedCounts map[string]int
 	redeliveryCount int
 }
 
-type partitionHistory struct {
+type partitionTrace struct {
 	// records has ascending offsets. Load.checkLog finds any that it lacks.
 	records         []recordDigest
 	committedOffset int64
@@ -40,37 +40,37 @@ func computeDigest(offset int64, key, data []byte) recordDigest {
 	return recordDigest{offset, xxh3.HashSeed(data, xxh3.Hash(key))}
 }
 
-// assignment is a consumer's progress in each partition since its last rebalance. Its readHistory's mutex guards it.
+// assignment is a consumer's progress in each partition since its last rebalance. Its readTrace's mutex guards it.
 type assignment [partitionCount]struct {
-	// nextIndex is a position in partitionHistory.records.
+	// nextIndex is a position in partitionTrace.records.
 	nextIndex int
 	// minOffset is what the group had committed when the assignment began.
 	minOffset int64
 }
 
-// addHistory must follow the start of all producers.
-func (l *Load) addHistory(name, topic string) *readHistory {
-	added := &readHistory{name: name, topic: topic, committedCounts: map[string]int{}}
+// addTrace must follow the start of all producers.
+func (l *Load) addTrace(name, topic string) *readTrace {
+	added := &readTrace{name: name, topic: topic, committedCounts: map[string]int{}}
 	for _, current := range l.series {
 		if added.coversTopic(current.topic) {
 			added.committedCounts[current.key] = 0
 		}
 	}
-	l.histories = append(l.histories, added)
+	l.traces = append(l.traces, added)
 	return added
 }
 
-func (h *readHistory) coversTopic(topic string) bool {
+func (h *readTrace) coversTopic(topic string) bool {
 	return h.topic == topic || h.topic != partitionedTopic
 }
 
-func (h *readHistory) getCommittedCount(key string) int {
+func (h *readTrace) getCommittedCount(key string) int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.committedCounts[key]
 }
 
-func (h *readHistory) beginAssignment(current *assignment) {
+func (h *readTrace) beginAssignment(current *assignment) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for i := range current {
@@ -78,7 +78,7 @@ func (h *readHistory) beginAssignment(current *assignment) {
 	}
 }
 
-func (h *readHistory) recordCommit(records []*kgo.Record) {
+func (h *readTrace) recordCommit(records []*kgo.Record) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, record := range records {
@@ -92,7 +92,7 @@ func (h *readHistory) recordCommit(records []*kgo.Record) {
 }
 
 // addRecords permits only one kind of repetition: uncommitted events, at the start of an assignment.
-func (h *readHistory) addRecords(current *assignment, records []*kgo.Record) error {
+func (h *readTrace) addRecords(current *assignment, records []*kgo.Record) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, record := range records {

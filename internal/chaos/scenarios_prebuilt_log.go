@@ -18,7 +18,7 @@ import (
 
 const (
 	megabyte = 1_000_000
-	// laggingVoterName is the voter that Scenario.hasLaggingVoter leaves without history.
+	// laggingVoterName is the voter that Scenario.hasLaggingVoter leaves without the prebuilt log.
 	laggingVoterName   = "voter-5"
 	replayDuration     = 8 * time.Second
 	minControlDuration = 8 * time.Second
@@ -32,15 +32,15 @@ const (
 
 var noFalseSuspicion = targetExactly(figureFalseSuspicions, 0)
 
-var historyScenarios = []Scenario{
+var prebuiltLogScenarios = []Scenario{
 	newCatchUpScenario("history-voter-catch-up", "A voter restarts --history-size behind, with each voter's link capped at twice the leader's traffic.", 100),
 	newCatchUpScenario("history-slow-source", "As history-voter-catch-up, but one source's link has 45% of the others' rate.", 45),
 	{
-		Name:        "history-follower-replay",
-		Description: "A reader on every follower replays --history-size from offset 0, for 8 s.",
-		Targets:     []Target{noFalseSuspicion, noElection, unchangedP99},
-		hasHistory:  true,
-		steps:       []step{compareLatency(1, replayDuration, replayHistory), measureHistorySize},
+		Name:           "history-follower-replay",
+		Description:    "A reader on every follower replays --history-size from offset 0, for 8 s.",
+		Targets:        []Target{noFalseSuspicion, noElection, unchangedP99},
+		hasPrebuiltLog: true,
+		steps:          []step{compareLatency(1, replayDuration, replayPrebuiltLog), measurePrebuiltLog},
 	},
 }
 
@@ -49,10 +49,10 @@ func newCatchUpScenario(name, description string, firstSourceRatePercent int) Sc
 		Name:            name,
 		Description:     description,
 		Targets:         []Target{noFalseSuspicion, noElection, unchangedP99, targetAtMost(figureLeaderShare, 1), targetAtLeast(figureSpareShare, 70)},
-		hasHistory:      true,
+		hasPrebuiltLog:  true,
 		hasLaggingVoter: true,
 		setupSteps:      []step{measureSpareDiskRate, chooseLinkRate, capVoterLinks(firstSourceRatePercent)},
-		steps:           []step{shareSegmentsDuring(runCatchUp), measureHistorySize},
+		steps:           []step{shareSegmentsDuring(runCatchUp), measurePrebuiltLog},
 	}
 }
 
@@ -114,13 +114,13 @@ func capVoterLinks(firstSourceRatePercent int) step {
 // runCatchUp has a control window of a second for each gigabyte. A copy that takes minutes meets
 // rare stalls, which a short window would lack.
 func runCatchUp(r *run) error {
-	controlDuration := max(minControlDuration, time.Duration(r.config.History.MinBytes/megabyte)*time.Millisecond)
+	controlDuration := max(minControlDuration, time.Duration(r.config.PrebuiltLog.MinBytes/megabyte)*time.Millisecond)
 	return compareLatency(1, controlDuration, composeSteps(startDeferredMembers, measureCatchUp))(r)
 }
 
 // measureCatchUp waits until the lagging voter is ready, and adds the figures of its copy.
 func measureCatchUp(r *run) error {
-	log, start := r.config.History, time.Now()
+	log, start := r.config.PrebuiltLog, time.Now()
 	copiedBytes, leaderBytes, err := r.waitForCatchUp()
 	if err != nil {
 		return err
@@ -160,7 +160,7 @@ func (r *run) waitForCatchUp() (copiedBytes, leaderBytes int64, err error) {
 		if status.EndOffset > endOffset {
 			endOffset, progressTime = status.EndOffset, time.Now()
 		}
-		if endOffset > r.config.History.tip.EndOffset && isRecovered.isMet(status) {
+		if endOffset > r.config.PrebuiltLog.tip.EndOffset && isRecovered.isMet(status) {
 			r.logf("saw    %s caught up", laggingVoterName)
 			return copiedBytes, leaderBytes, nil
 		}
@@ -168,15 +168,15 @@ func (r *run) waitForCatchUp() (copiedBytes, leaderBytes int64, err error) {
 	return 0, 0, fmt.Errorf("%s stayed at offset %d for %v", laggingVoterName, endOffset, progressTimeout)
 }
 
-func measureHistorySize(r *run) error {
-	diskBytes, err := countAllocatedBytes(r.config.History.getDataDirectory())
-	r.result.Figures["history_event_mb"] = Figure(r.config.History.eventBytes) / megabyte
+func measurePrebuiltLog(r *run) error {
+	diskBytes, err := countAllocatedBytes(r.config.PrebuiltLog.getDataDirectory())
+	r.result.Figures["history_event_mb"] = Figure(r.config.PrebuiltLog.eventBytes) / megabyte
 	r.result.Figures["history_disk_mb"] = Figure(diskBytes) / megabyte
 	return err
 }
 
-// replayHistory keeps a reader on each follower in the history. One that reaches its end starts again.
-func replayHistory(r *run) error {
+// replayPrebuiltLog keeps a reader on each follower in the prebuilt log. One that reaches its end starts again.
+func replayPrebuiltLog(r *run) error {
 	r.logf("replay from offset 0 on every follower")
 	ctx, cancel := context.WithTimeout(r.ctx, replayDuration)
 	defer cancel()
@@ -185,7 +185,7 @@ func replayHistory(r *run) error {
 	for _, follower := range r.cluster.ListMembers().FilterByRole(service.RoleFollower) {
 		replays.Go(func() error {
 			for ctx.Err() == nil {
-				byteCount, err := r.load.ReplayHistory(ctx, follower.Address)
+				byteCount, err := r.load.ReplayPrebuiltLog(ctx, follower.Address)
 				if err != nil {
 					return fmt.Errorf("replay from %s: %w", follower.Name, err)
 				}

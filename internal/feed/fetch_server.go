@@ -17,12 +17,12 @@ const (
 	permitTimeout = 100 * time.Millisecond
 )
 
-// ServeHistory is the handler of transport.ChannelHistory. It needs no leader. It answers from
+// ServeFetches is the handler of transport.ChannelFetch. It needs no leader. It answers from
 // memory and from the Store and never asks another member, so requests cannot form a cycle.
-func (l *Log) ServeHistory(conn *transport.Conn) {
+func (l *Log) ServeFetches(conn *transport.Conn) {
 	for {
 		if err := l.serveExchange(conn); err != nil {
-			l.config.Logger.Debug("history connection ended", "receiver", conn.Peer().Name, "error", err)
+			l.config.Logger.Debug("fetch connection ended", "receiver", conn.Peer().Name, "error", err)
 			return
 		}
 	}
@@ -45,7 +45,7 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	if err != nil {
 		return err
 	}
-	request, err := decodeHistoryRequest(payload)
+	request, err := decodeFetchRequest(payload)
 	if err != nil {
 		return err
 	}
@@ -81,8 +81,8 @@ func (l *Log) serveExchange(conn *transport.Conn) error {
 	return conn.Send(kindReply, l.buildReply(batches).encode()...)
 }
 
-func (l *Log) buildReply(batches []event.Batch) historyReply {
-	return historyReply{tip: l.Tip(), batches: batches}
+func (l *Log) buildReply(batches []event.Batch) fetchReply {
+	return fetchReply{tip: l.Tip(), batches: batches}
 }
 
 // readForPeer returns the batches from memory or else from the Store, or nil.
@@ -100,7 +100,7 @@ func (l *Log) readForPeer(conn *transport.Conn, query feedplan.Query, memory mem
 	}
 }
 
-func (l *Log) sendPacedReply(conn *transport.Conn, request historyRequest, memory memoryResult) error {
+func (l *Log) sendPacedReply(conn *transport.Conn, request fetchRequest, memory memoryResult) error {
 	reservation := l.sendGate.requestPermit(request, request.MaxBytes)
 	defer reservation.release()
 	if err := awaitPermit(conn, reservation); err != nil {

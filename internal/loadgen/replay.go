@@ -42,9 +42,9 @@ func (s *AppendSource) FillAppends(appends []event.Append) {
 	}
 }
 
-// ReplayHistory reads the member at address from offset 0, until it reaches the offset at which
+// ReplayPrebuiltLog reads the member at address from offset 0, until it reaches the offset at which
 // the run started or ctx ends. It verifies checksums and offsets, and records nothing.
-func (g *Generator) ReplayHistory(ctx context.Context, address string) (byteCount int64, err error) {
+func (g *Generator) ReplayPrebuiltLog(ctx context.Context, address string) (byteCount int64, err error) {
 	source := session{dialer: g.dialer, addresses: []string{address}, timeout: g.config.Timeout, buffer: make([]byte, readBufferBytes)}
 	defer source.close()
 	reply, err := source.sendRequest(ctx, native.Request{Kind: native.KindTail})
