@@ -22,12 +22,6 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 )
 
-// Defaults of [Config].
-const (
-	DefaultTimeout        = 30 * time.Second
-	DefaultSilenceTimeout = 2 * time.Second
-)
-
 // Config configures a [Client]. Only Servers is required.
 type Config struct {
 	// Servers holds native-protocol addresses (host:port) of members of any role, in order of

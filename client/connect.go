@@ -13,16 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// connectTimeout allows for two lost SYN segments.
-	connectTimeout = 4 * time.Second
-	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
-	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
-	firstHedgeDelay = 150 * time.Millisecond
-	// followerConnectTimeout bounds the attempt to read from a follower instead of a connected voter.
-	followerConnectTimeout = 500 * time.Millisecond
-)
-
 // errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
 // probably has wrong addresses, whereas one that has is probably seeing a restart.
 var errNeverConnected = errors.New("check the server addresses and that the cluster is running")

@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// handshakeWakeupCount is how often a connection attempt waits for a CPU, with a margin.
-const handshakeWakeupCount = 4 * handshakeRoundTripCount
-
 // measureSchedulingDelay returns how long a runnable goroutine of this process now waits for a CPU.
 func measureSchedulingDelay() time.Duration {
 	startTime := time.Now()

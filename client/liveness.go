@@ -8,33 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/phi"
 )
 
-const (
-	// pingsPerSilenceTimeout is the least rate of pings while calls are outstanding.
-	pingsPerSilenceTimeout = 4
-	// sampleInterval is the least time between pings that only train the model.
-	sampleInterval = time.Second
-	// After minSlowSampleCount round trips in a row above slowRoundTrip, a server is compared with
-	// another, once in comparisonInterval. It may have been slow from the start, and then no ping is late.
-	minSlowSampleCount = 3
-	slowRoundTrip      = 150 * time.Millisecond
-	comparisonInterval = 5 * time.Minute
-	// minSlowedSampleCount replaces minSlowSampleCount for a server that has been fast. Its ping timeout has
-	// judged the onset, and an overload of all gateways must not make every client dial.
-	minSlowedSampleCount = 60
-	// comparisonMemory is how long after a comparison the next needs twice the silence, also of a later ping.
-	comparisonMemory = 2 * time.Second
-	// reportComparisonInterval is the least time between comparisons of gateways that report themselves slow.
-	reportComparisonInterval = 30 * time.Second
-)
-
-var (
-	roundTripBounds = phi.Bounds{MinTimeout: 60 * time.Millisecond, MaxTimeout: time.Second, Threshold: 5}
-	// These bound the silence that starts a ping. It grows while pings are answered and calls are
-	// not, as with a slow leader or an idle tail. A ping costs a gateway nearly as much as an append.
-	appendPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 400 * time.Millisecond}
-	readPingDelays   = backoff.Policy{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
-)
-
 // livenessAction is what a session must do after a check.
 type livenessAction uint8
 

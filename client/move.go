@@ -11,20 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// A server that answers is replaced only if confirmationCount requests in a row take over
-	// 1.5 times as long as on the other server, plus minRoundTripGain.
-	confirmationCount = 2
-	minRoundTripGain  = 30 * time.Millisecond
-	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
-	handshakeRoundTripCount = 4
-	// maxComparisonWidth is connectionRace.maxWidth for a comparison.
-	maxComparisonWidth = 4
-	// minComparisonHedgeDelay exceeds a handshake with a gateway that has thousands of moving clients to
-	// accept. A hedge there only adds a handshake, and a host that is down needs none: its connect times out.
-	minComparisonHedgeDelay = 500 * time.Millisecond
-)
-
 var (
 	pingRequest = native.Request{Kind: native.KindPing}
 	// leaderProbe is a request that passes through the leader and changes nothing.

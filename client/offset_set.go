@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// maxOffsetRanges bounds an offsetSet at 64 KiB.
-const maxOffsetRanges = 4096
-
 // offsetRange includes both first and last.
 type offsetRange struct{ first, last Offset }
 

@@ -7,13 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// An overload is sustained once its refusals have continued for sustainedOverloadDuration,
-	// each within maxRefusalInterval of the one before.
-	sustainedOverloadDuration = 2 * time.Second
-	maxRefusalInterval        = 2 * maxRetryDelay
-)
-
 // refusalSeries is a series of ErrOverloaded from one server.
 type refusalSeries struct {
 	address             string

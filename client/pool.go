@@ -10,15 +10,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-const maxIdleReadSessions = 16
-
-// Without a quorum every server refuses at once, and each move costs a handshake. Successive
-// append sessions are therefore kept for moveDelays.
-var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
 // sessionPool holds a client's connections. All appends share one. Each read or tail has one to
 // itself, so that a large page or a slow consumer delays nothing else.

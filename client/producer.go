@@ -13,12 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// DefaultMaxPendingBytes is the default of ProducerConfig.MaxPendingBytes.
-const DefaultMaxPendingBytes = 2 << 20
-
-// pendingOverheadBytes is charged for the bookkeeping of each pending append.
-const pendingOverheadBytes = 512
-
 // ProducerConfig configures a [Producer]. The zero value is valid.
 type ProducerConfig struct {
 	// After, unless empty, is a request ID that must precede the producer's first append.

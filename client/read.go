@@ -11,9 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// DefaultReadLimit is the event count of a read whose Limit is zero.
-const DefaultReadLimit = 1000
-
 // Page is a run of consecutive committed events, or those of them that match a [Filter].
 type Page struct {
 	// Records belong to the caller. Their byte slices share allocations of up to 9 MiB, so

@@ -11,18 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
-	// minAttemptDuration is the least time before the deadline at which a retry starts. A retry
-	// that the deadline interrupts would turn a refused append into an unknown one.
-	minAttemptDuration = 150 * time.Millisecond
-	// maxReplyMargin is how long before the deadline the server is asked to answer.
-	maxReplyMargin = 250 * time.Millisecond
-)
-
-var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
-
 // retrySchedule produces the retry delays of one call: none at first, then those of retryDelays.
 type retrySchedule struct {
 	limit time.Duration

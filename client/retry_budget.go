@@ -5,14 +5,6 @@ import (
 	"time"
 )
 
-const (
-	maxRetryBurst = 10
-	// retryInterval spaces the retries of all calls together while none succeeds.
-	retryInterval = 100 * time.Millisecond
-	// retriesPerSuccess doubles the resumed calls in each round trip after an outage.
-	retriesPerSuccess = 2
-)
-
 // retryBudget is shared by the calls of one Client. A call that a server has turned down receives
 // from one of the two channels before it retries.
 type retryBudget struct {

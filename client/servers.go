@@ -14,14 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// failurePenalty is how long a server that failed ranks behind all others.
-	failurePenalty       = 30 * time.Second
-	maxDiscoveredServers = 48
-	// prefetchCount is how many discovered servers of each role are resolved before they are needed.
-	prefetchCount = 3
-	voterRank     = 4
-)
+const voterRank = 4
 
 type server struct {
 	address      string

@@ -8,12 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
 )
-
-// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
-// 5 s after which a server that is partitioned from the leader says so.
-const tailPageTimeout = 2 * service.DefaultTimeout
 
 var errIterationStopped = errors.New("the iteration has ended")
 

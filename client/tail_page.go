@@ -7,13 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
-	readAheadPageCount = 4
-	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.
-	minReplayPageBytes = 64 << 10
-)
-
 // tailPage is a received page. One of a replay is decoded while the consumer processes its predecessors.
 type tailPage struct {
 	service.Page

@@ -11,13 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// maxSampleBytes is the most traffic ahead of a ping whose round trip counts as a sample.
-	maxSampleBytes = 16 << 10
-	// maxUntrimmedCallCount is the peak of calls up to which an idle session needs no further check.
-	maxUntrimmedCallCount = 64
-)
-
 // watchdog is the part of a session that drives its liveness. It runs only while calls are outstanding.
 //
 // On a slow link a ping waits behind large requests and its reply behind large pages, so

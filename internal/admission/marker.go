@@ -7,9 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// minBacklogLength is the shortest queue that can explain a delay in the leader.
-const minBacklogLength = 2048
-
 // Marker decides on the leader which replies report congestion. It is safe for concurrent use.
 type Marker struct {
 	queueLength atomic.Int64

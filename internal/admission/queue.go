@@ -17,15 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// targetDelay is the wait from which appends count as a queue.
-	targetDelay = 100 * time.Millisecond
-	// holdDuration without a mark ends congestion.
-	holdDuration = 2 * time.Second
-	// scanInterval separates the searches for late appends, and the writes to a leader that is behind.
-	scanInterval = targetDelay / 2
-)
-
 // Decision ends the wait of an append.
 type Decision uint8
 

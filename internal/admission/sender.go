@@ -2,15 +2,6 @@ package admission
 
 import "github.com/quorlog/quorlog/internal/capacity"
 
-const (
-	// defaultSenderWindowBytes equals the default window of a client.Producer.
-	defaultSenderWindowBytes = 2 << 20
-	// minSenderBytes of a blocked client keep their turn, so that it does not starve.
-	minSenderBytes = 16 << 10
-	// minResendCount duplicates in a row show that a client resends a backlog.
-	minResendCount = 4
-)
-
 // SenderID identifies a client's connection or chain.
 type SenderID uint64
 

@@ -6,17 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// maxPriority bounds the attempt number that a client can claim.
-	maxPriority = 8
-	// maxWait in the queue of a member that gets replies proves an overload. Shorter bursts are absorbed.
-	maxWait = 500 * time.Millisecond
-	// drainFactor times its own length is how long an earlier backlog may take to drain.
-	drainFactor = 8
-	// stallTimeout without a reply is a pause or a failover, whose backlog is not refused.
-	stallTimeout = 500 * time.Millisecond
-)
-
 // shedder decides how long an append may wait in the Queue.
 type shedder struct {
 	// resumedAt is the first reply after the last stall.

@@ -6,13 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// congestedBytes in flight count as a mark, because the leader cannot see a queue in the member's own link.
-	congestedBytes = 4 << 20
-	// maxOverloadFactor bounds offered / answered, and so the latency, when clients retry quickly.
-	maxOverloadFactor = 4
-)
-
 // window bounds a member's appends in flight.
 type window struct {
 	load

@@ -1,10 +1,6 @@
 package background
 
-import (
-	"runtime"
-
-	"github.com/dustin/go-humanize"
-)
+import "runtime"
 
 // Class is a kind of background work. Each has its own rate, so no class waits for another.
 type Class int
@@ -52,23 +48,6 @@ type rateRange struct {
 	// isUnlimitedWhenIdle lifts the rate while no events commit. Other work then has its highest
 	// rate, which leaves enough CPU for the next append.
 	isUnlimitedWhenIdle bool
-}
-
-var rateRanges = [classCount]rateRange{
-	// At normalSpeed, one pass over a terabyte takes 28 hours.
-	ClassScrub:         {minRate: 2.5 * humanize.MByte},
-	ClassIndexWrite:    {minRate: 7 * humanize.MByte},
-	ClassArchiveUpload: {minRate: 16 * humanize.MiByte},
-	ClassArchiveCheck:  {minRate: 16 * humanize.MiByte},
-	ClassDeallocation:  {minRate: 25 * humanize.MiByte},
-	ClassCheckpoint:    {minRate: 16 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
-	ClassScan:          {minRate: 24 * humanize.MiByte, isForClients: true},
-	ClassResendSearch:  {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
-	ClassResendRead:    {minRate: 32 * humanize.MiByte, isForClients: true, isUnlimitedWhenIdle: true},
-	ClassResendReply:   {minRate: 48 * humanize.MiByte, isForClients: true, isFixed: true, isUnlimitedWhenIdle: true},
-	ClassKeyIndexMerge: {minRate: 512 * humanize.KiByte, isUnlimitedWhenIdle: true},
-	ClassKeyIndexCopy:  {minRate: 8 * humanize.MiByte, isUnlimitedWhenIdle: true},
-	ClassKeyIndexScan:  {minRate: 32 * humanize.MiByte, isUnlimitedWhenIdle: true},
 }
 
 // computeRate returns the class's bytes a second at speed.

@@ -6,27 +6,9 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// The sample counts of the two moving averages: 30 ms and 500 ms at 2,000 batches/s.
-	recentSampleCount   = 64
-	baselineSampleCount = 1024
-	slowCommitMargin    = 200 * time.Microsecond
-	// outlierMargin bounds a sample above twice the baseline, so that one pause does not dominate.
-	outlierMargin = 2 * time.Millisecond
-	// verdictLifetime ends a verdict when the log becomes idle.
-	verdictLifetime = 250 * time.Millisecond
-)
-
 // Tolerance is the percentage of the baseline above which, plus slowCommitMargin, commits are slow.
 // Pacing holds the mean latency at this limit, and the p99 then rises about three times as much as the mean.
 type Tolerance int
-
-const (
-	// ToleranceLow is that of all work but a catch-up.
-	ToleranceLow Tolerance = 100
-	// ToleranceHigh is that of a voter's catch-up, without which the cluster tolerates one failure less.
-	ToleranceHigh Tolerance = 135
-)
 
 // CommitMonitor compares the recent commit latency with what it is without background work.
 // The zero value is ready to use.

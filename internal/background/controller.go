@@ -6,21 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// The speed sets the rate of every class. It exceeds normalSpeed only while clients' work waits.
-	minSpeed, normalSpeed, maxSpeed = 1, 4, 32
-	// The speed rises by increaseFactor after each increaseInterval in which commits are not slow.
-	increaseInterval = 50 * time.Millisecond
-	increaseFactor   = 1.1
-	// decreaseInterval separates halvings. A verdict outlasts its cause, so more frequent ones would
-	// reach minSpeed after each unrelated latency spike.
-	decreaseInterval = 100 * time.Millisecond
-	// idleTimeout after the last committed event, no commit is left to protect.
-	idleTimeout = time.Second
-	// settlingDelay is the time after work from which it no longer affects commit latency.
-	settlingDelay = time.Second
-)
-
 // controller derives the speed from commit latency. It reads no clock. The zero value is ready to use.
 type controller struct {
 	// monitor has the latency that every member derives from the batches' headers. leaderMonitor has the

@@ -13,13 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// burstDuration of a class's rate may be used at once. It makes up for timers that fire late.
-	burstDuration = 2 * time.Millisecond
-	// recheckInterval bounds one sleep, because the rate may change meanwhile.
-	recheckInterval = 100 * time.Millisecond
-)
-
 // ErrPastDeadline means that a step would start after the deadline of its context.
 var ErrPastDeadline = errors.New("earlier background work lasts beyond the deadline")
 

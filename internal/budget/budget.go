@@ -9,16 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-// UnreservedBytes is what a connection may hold in each direction without a reservation.
-const UnreservedBytes = 32 << 10
-
-// The limits on a large machine.
-const (
-	DefaultClientBytes = 256 << 20
-	// DefaultKafkaReadAheadBytes covers two pages for each of 16 consumers.
-	DefaultKafkaReadAheadBytes = 160 << 20
-)
-
 // ErrMemoryExhausted refuses a request for which Resources.ClientMemory has no capacity.
 var ErrMemoryExhausted = &problem.Error{Code: problem.Overloaded,
 	Detail: "this member's memory for large requests and responses is in use; send the unanswered part again later or through another member"}

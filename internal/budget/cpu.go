@@ -8,15 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// slowSchedulingDelay exceeds the Go scheduler's time slice, so one busy goroutine does not cause it.
-	slowSchedulingDelay = 20 * time.Millisecond
-	probeInterval       = 50 * time.Millisecond
-	// recoveryInterval without a slow probe ends a saturation. One fast probe does not, because
-	// the refusals themselves shorten the queue.
-	recoveryInterval = time.Second
-)
-
 // GetThreadLimit returns GOMAXPROCS as it was before ScaleThreads. It is global because that setting is.
 var GetThreadLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 

@@ -5,9 +5,6 @@ import (
 	"syscall"
 )
 
-// maxMemberDescriptors covers a voter's files and its connections to over 1,000 members.
-const maxMemberDescriptors = 8192
-
 // These budgets are global because they divide RLIMIT_NOFILE, which the kernel applies to the process.
 var (
 	descriptorLimit       = getDescriptorLimit()

@@ -4,14 +4,6 @@ import (
 	"cmp"
 	"math"
 	"sync/atomic"
-	"time"
-)
-
-const (
-	// clientEvictionAge is short, so that stalled clients delay active ones only briefly.
-	clientEvictionAge = time.Second
-	// kafkaReadAheadEvictionAge is long, because a consumer without this memory is only slower.
-	kafkaReadAheadEvictionAge = 30 * time.Second
 )
 
 // Limits are the parameters of NewResources. A zero field selects the limit on a large machine.

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// Retained blocks take at most 1/retainedShareDivisor of a Budget's limit.
-const retainedShareDivisor = 4
-
 // Retention keeps a Block findable after its last holder has released it: for up to twice the EvictionAge
 // from its first use, and only in memory that no reservation needs.
 type Retention uint8

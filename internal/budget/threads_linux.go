@@ -9,14 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	threadScalingInterval = 250 * time.Millisecond
-	// busyThreadShare is the utilization of a single thread from which goroutines queue for it.
-	busyThreadShare = 0.5
-	// quietIntervalCount consecutive intervals below busyThreadShare return a process to one thread.
-	quietIntervalCount = 20
-)
-
 // ScaleThreads keeps GOMAXPROCS at 1 while one thread suffices, until ctx ends. With idle threads
 // the runtime wakes one for each packet. See journal/gateway-threads.md.
 func ScaleThreads(ctx context.Context) {

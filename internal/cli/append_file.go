@@ -11,18 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// fileQuietPeriod is how long a file without a final newline must stay unchanged, because a
-	// writer may reopen it for each write.
-	fileQuietPeriod = time.Second
-	// fileWriterTimeout is how long an open writer may leave its last line incomplete. It is also the
-	// quiet period of a file whose writers the kernel does not report.
-	fileWriterTimeout = 5 * time.Second
-	filePollInterval  = 20 * time.Millisecond
-	// comparedBytes is how much of what was last read must be unchanged after the next read.
-	comparedBytes = 256
-)
-
 var errFileRewritten = errors.New("the file was truncated or rewritten while it was being read; run again when it is complete")
 
 // fileReader reads a regular file that another process may be changing. It returns io.EOF only at

@@ -13,8 +13,6 @@ import (
 
 const (
 	utf8BOM = "\xef\xbb\xbf"
-	// writerBufferBytes divides the length of what a writer with the C library's buffer has flushed when it is killed.
-	writerBufferBytes = 4096
 
 	unterminatedLineRemedy = "so its writer may have failed; repeat the input completely, or end the line with a newline to store it as it is"
 )

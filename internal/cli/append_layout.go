@@ -10,9 +10,6 @@ import (
 	"time"
 )
 
-// secondLineTimeout is how long a first line that is a JSON array waits for a second line or the end of the input.
-const secondLineTimeout = time.Second
-
 const rawFormatRemedy = "or pass --input-format raw to store each line as it is"
 
 var (

@@ -9,13 +9,6 @@ import (
 	"time"
 )
 
-const (
-	// signalDelay is how long after the writer of a pipe this process may get the same signal.
-	signalDelay = 50 * time.Millisecond
-	// pipeCloseTimeout is how long a writer that has finished takes to close the pipe.
-	pipeCloseTimeout = 2 * time.Second
-)
-
 var errWriterStalled = errors.New("the input stalled and then ended without a newline, " + unterminatedLineRemedy)
 
 // pipeReader keeps the death of the writer from looking like the end of the input, where it can tell them apart.

@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// interruptGracePeriod is how long in-flight appends may take to finish after a signal.
-const interruptGracePeriod = time.Second
-
 // deriveRequestID names an input's event by its number, from 1. Each event is its own append,
 // because any grouping would depend on when the lines arrive, and differ in a second run.
 func deriveRequestID(baseID string, eventNumber int) string {

@@ -16,11 +16,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	defaultClientTimeout = 10 * time.Second
-	// tokenVariable has no flag, because every user can read the arguments of a process.
-	tokenVariable = "QUORLOG_TOKEN"
-)
+// tokenVariable has no flag, because every user can read the arguments of a process.
+const tokenVariable = "QUORLOG_TOKEN"
 
 // connectionFlags select the cluster of a client command.
 type connectionFlags struct {

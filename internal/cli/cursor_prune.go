@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/logstate"
 )
 
-// concurrentDeletionCount lets deletions share commits.
-const concurrentDeletionCount = 32
-
 func newCursorPruneCommand() *cobra.Command {
 	var pattern string
 	var isConfirmed bool

@@ -12,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/credentials"
 )
 
-// keyHolderTokenLifetime allows for a member whose clock is ahead.
-const keyHolderTokenLifetime = 10 * time.Minute
-
 // bindInspectionClient is bindVoterClient for an action that needs no quorum, and so gets no_quorum only
 // from a member without a list of revoked tokens. It then repeats action with auth.ScopeKeyHolder.
 func (f *connectionFlags) bindInspectionClient(action clientAction) func(*cobra.Command, []string) error {

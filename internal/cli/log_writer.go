@@ -8,11 +8,6 @@ import (
 	"time"
 )
 
-const (
-	maxQueuedLogBytes = 1 << 20
-	logFlushTimeout   = time.Second
-)
-
 // logWriter queues log records, so that a stalled disk or pipe never delays a heartbeat.
 // It drops records while its queue is full, and then logs their count.
 type logWriter struct {

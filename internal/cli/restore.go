@@ -16,8 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/restore"
 )
 
-const restoreProgressInterval = 5 * time.Second
-
 type restoreOptions struct {
 	store             objectstore.Config
 	sourceDirectories []string

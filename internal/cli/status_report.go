@@ -16,9 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// voterStatusTimeout keeps a paused voter from delaying the report by all of --timeout.
-const voterStatusTimeout = 2 * time.Second
-
 // clusterReport is the output of `quorlog status`.
 type clusterReport struct {
 	// HasQuorum is true if a majority of the voters answer and report a quorum.

@@ -14,14 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	cursorSaveInterval = time.Second
-	// outputGracePeriod is how long after a signal a write to the output may take to finish.
-	outputGracePeriod = 500 * time.Millisecond
-	// consumerExitDelay is how long the consumer may take to exit for the same signal.
-	consumerExitDelay = 100 * time.Millisecond
-)
-
 // printFromCursor is printTail from the named cursor, which it creates at start if necessary, and
 // advances as events reach the output. It fails if another client changes the cursor.
 func printFromCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest, printer *recordPrinter) error {

@@ -7,17 +7,6 @@ import (
 	"github.com/quorlog/quorlog/client"
 )
 
-const (
-	// maxQueuedBytes keeps a write within the capacity of an empty pipe, so that a signal leaves no
-	// partial event in it.
-	maxQueuedBytes = 32 << 10
-	// recordOverheadBytes approximates what jsonl adds to an event.
-	recordOverheadBytes = 128
-	// writeGrowthDivisor bounds a write to this fraction of the events before it, so that the
-	// cursor of a consumer that exits after a few events still advances.
-	writeGrowthDivisor = 16
-)
-
 // trackedOutput prints pages on one goroutine, and tells another how far they have been delivered.
 //
 // A consumer may read a whole pipe into its buffer and exit after the first event, so having read

@@ -10,13 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The bounds of the interval at which an outputQueue is polled. The kernel reports no event when
-// a queue becomes empty.
-const (
-	minQueuePollInterval = 10 * time.Microsecond
-	maxQueuePollInterval = 20 * time.Millisecond
-)
-
 // outputQueue is a pipe or a socket, whose unread bytes are lost when the consumer exits.
 type outputQueue struct {
 	descriptor int

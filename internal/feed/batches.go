@@ -6,19 +6,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
 const noTimeout time.Duration = math.MaxInt64
-
-// compressedEventBytes is the typical stored size of an event. With larger ones, a lookup takes more reads.
-const compressedEventBytes = 200
-
-// retryBackoff separates the attempts after which every source has failed.
-var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // WaitForIndex returns once Tip has reached index.
 func (l *Log) WaitForIndex(ctx context.Context, index event.Index) error {

@@ -13,15 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// finalPassDuration ends a catch-up: a growing log is never reached exactly, but after a
-	// pass this short the remainder is small enough for replication.
-	finalPassDuration = 100 * time.Millisecond
-	// minGainFactor is the multiple of the log's growth below which a catch-up is starved.
-	// Delays may have another cause, and a copy that always yielded would never end.
-	minGainFactor = 2
-)
-
 // errSourcesFailed marks the errors after which a catch-up continues with a new pass.
 var errSourcesFailed = errors.New("no source is available")
 

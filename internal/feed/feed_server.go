@@ -12,19 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// feedFrameBytes bounds the batches that share one frame.
-	feedFrameBytes = 256 << 10
-	// localFrameInterval separates a voter's frames. Each frame wakes every follower and reader
-	// below it, so a frame for each batch would cost more packets than the appends do.
-	localFrameInterval = 4 * time.Millisecond
-	// remoteFrameInterval replaces it for a child on another host. There a large frame exceeds what
-	// TCP sends at once, and each hop waits for all of it.
-	remoteFrameInterval = time.Millisecond
-	// peerTimeout closes an accepted connection whose peer owes a frame for this long.
-	peerTimeout = time.Minute
-)
-
 // ServeFeed is the handler of transport.ChannelFeed. It streams batches from memory only, and
 // holds at most one frame for a slow child.
 func (l *Log) ServeFeed(conn *transport.Conn) {

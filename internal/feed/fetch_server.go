@@ -9,14 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// arrivalTimeout is how long a source waits for a batch that the receiver knows to be
-	// committed. Without it, a read just after a confirmation would miss everywhere but on the leader.
-	arrivalTimeout = 2 * feedplan.PendingInterval
-	// permitTimeout bounds how long a paused receiver or a stalled disk occupies the send window.
-	permitTimeout = 100 * time.Millisecond
-)
-
 // ServeFetches is the handler of transport.ChannelFetch. It needs no leader. It answers from
 // memory and from the Store and never asks another member, so requests cannot form a cycle.
 func (l *Log) ServeFetches(conn *transport.Conn) {

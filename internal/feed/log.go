@@ -23,12 +23,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// These bound, separately, the cold batches that are being sent, being received, read ahead and kept for other readers.
-const (
-	coldBatchBytes        = 32 << 20
-	gatewayColdBatchBytes = 2 << 20
-)
-
 // Config configures a Log.
 type Config struct {
 	Role service.Role

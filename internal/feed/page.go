@@ -10,17 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// pageBytes bounds a page. Its last batch may exceed it, which still fits a transport frame.
-	pageBytes = 1 << 20
-	// uncompressedPageBytes bounds what a reader decompresses at once, in the same way.
-	uncompressedPageBytes = 4 * pageBytes
-	// fullPageBytes ends a page, because the remainder is too small for another query.
-	fullPageBytes = pageBytes * 7 / 8
-	// assumedEventBytes substitutes for Log.storedEventBytes before the first read.
-	assumedEventBytes = 640
-)
-
 // offsetSpan is the events with offsets in [from, end).
 type offsetSpan struct{ from, end event.Offset }
 

@@ -16,13 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// poolIdleTimeout applies to each connection. With one timer for the pool, a member that keeps
-	// fetching would keep its connections to every source that has ever left.
-	poolIdleTimeout        = 10 * time.Second
-	maxIdleConnsPerAddress = 32
-)
-
 // dialSource connects to a member of this cluster. The handshake alone also accepts a side
 // that has no cluster ID yet, and that could adopt another cluster's ID later.
 func dialSource(ctx context.Context, dialer transport.Dialer, address string, channel transport.Channel) (*transport.Conn, error) {

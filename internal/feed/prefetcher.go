@@ -3,19 +3,11 @@ package feed
 import (
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
-)
-
-const (
-	// minPrefetchBytes is the page size from which a reader is assumed to be replaying.
-	minPrefetchBytes = 128 << 10
-	// prefetchLifetime discards a page that no reader has asked for.
-	prefetchLifetime = time.Second
 )
 
 // prefetcher reads a replaying reader's next page while it processes the current one.

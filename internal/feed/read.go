@@ -11,9 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// refreshTimeout bounds the optional confirmation before a gateway's follower read.
-const refreshTimeout = 250 * time.Millisecond
-
 // pendingRead drives a feedplan.Read.
 type pendingRead struct {
 	feedplan.Read

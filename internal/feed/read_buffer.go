@@ -4,12 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/vfs"
 )
-
-// readBufferBytes also fits the batches that the Store reads before and after a full chunk.
-const readBufferBytes = 2 * feedplan.ChunkBytes
 
 var readBufferPool = sync.Pool{New: func() any { return new(vfs.NewAlignedBuffer(readBufferBytes)) }}
 

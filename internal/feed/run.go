@@ -13,13 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// minConfirmInterval bounds the rate of background confirmations.
-	minConfirmInterval = 200 * time.Millisecond
-	// lingerDuration keeps a gateway subscribed between the requests of a long-polling reader.
-	lingerDuration = 2 * time.Second
-)
-
 // Run keeps the Log current until ctx ends. A follower always follows the log. A voter or a
 // gateway does no background work unless a reader waits for new events.
 func (l *Log) Run(ctx context.Context) {

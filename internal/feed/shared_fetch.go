@@ -12,14 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// sharedFetchLifetime is how long a reply is kept. Readers that lost
-	// their connections together reconnect within about this time of each other.
-	sharedFetchLifetime = 2 * time.Second
-	// minChargedBytes bounds the number of results that are kept, and so the time of a search.
-	minChargedBytes = 64 << 10
-)
-
 // sharedFetcher lets readers at nearby positions use one transfer from other members. After a
 // follower has skipped to the tip, each of its readers would otherwise fetch the whole gap.
 // See journal/reader-convergence.md.

@@ -13,13 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/feedplan"
 )
 
-const (
-	// maxStoreReads bounds the memory of concurrent reads, and the threads that a hung disk blocks.
-	maxStoreReads = 32
-	// storeStallTimeout is the duration of a read from which the disk counts as stalled.
-	storeStallTimeout = 100 * time.Millisecond
-)
-
 // Store is a member's batches on disk, as in segment.Log and segment.Cache. It is safe for
 // concurrent use. After any error the Log reads from other members; its owner reports damage.
 type Store interface {

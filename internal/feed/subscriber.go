@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
@@ -13,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 	"github.com/quorlog/quorlog/internal/wire"
 )
-
-// pollInterval separates the requests for the tip of a source of wire.Version1, which has no watches.
-const pollInterval = 100 * time.Millisecond
 
 // subscriber drives a feedplan.ParentSelector, with one goroutine for each subscription.
 type subscriber struct {

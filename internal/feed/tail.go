@@ -9,15 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// idlePageInterval is the period of a tail's empty pages.
-	idlePageInterval = time.Second
-	// maxReadAheadBytes bounds one replaying reader's share of the read-ahead budget.
-	maxReadAheadBytes = 8 << 20
-	// replayPassBatches bounds a replay pass, after which the budget is shared out again.
-	replayPassBatches = 1 << 14
-)
-
 // tailReader is the position of one Tail call.
 type tailReader struct {
 	waiter

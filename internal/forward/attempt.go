@@ -10,9 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-// attemptOverheadBytes is charged for an attempt's bookkeeping, so that small ones are not free.
-const attemptOverheadBytes = 256
-
 // attempt is one submitted operation, with what is known of its copies.
 type attempt[Token any] struct {
 	id        uint64

@@ -4,37 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/phi"
-)
-
-const (
-	// The voters are pinged when the route has been silent for getBusyPingDelay with attempts
-	// pending, or for idlePingDelay without. A healthy direct route therefore needs no pings.
-	// busyPingDelay applies until a latency is measured, and after a change of the route.
-	busyPingDelay = 200 * time.Millisecond
-	idlePingDelay = AnnouncementInterval + 250*time.Millisecond
-	// stallTimeout is how long a pinged voter may be silent. It outlasts the pauses that a leader
-	// survives, and AnnouncementInterval, because a ping can wait behind a large append.
-	stallTimeout = 1200 * time.Millisecond
-	// kernelSilenceTimeout is how long the voter's kernel may leave a ping unacknowledged. It exceeds
-	// the longest delayed acknowledgement. Waiting for TCP's backoff instead would stretch an outage
-	// of 900 ms to 1.4 s.
-	kernelSilenceTimeout = 220 * time.Millisecond
-	probeInterval        = 125 * time.Millisecond
-	// resumeDelay lets a process that was paused read the answers that wait in its sockets.
-	resumeDelay = 200 * time.Millisecond
-	// quorumLossDelay is about how long voters take to notice that they have lost the majority.
-	quorumLossDelay = time.Second
-)
-
-var (
-	// The lower bound outlasts the replacement of a vanished leader, which the pings of hundreds of members would delay.
-	routeLatencyBounds = phi.Bounds{MinTimeout: busyPingDelay, MaxTimeout: 400 * time.Millisecond, Threshold: 8}
-	// searchBackoff repeats the pings while attempts wait for a route. A voter that does not lead
-	// tells only when asked that it hears the leader again, or can be an intermediary again.
-	searchBackoff = backoff.Policy{Min: busyPingDelay, Max: idlePingDelay}
 )
 
 func (f *Forwarder[Token]) getBusyPingDelay() time.Duration {

@@ -22,16 +22,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// AnnouncementInterval is how often the leader repeats its announcement to each member.
-	AnnouncementInterval = time.Second
-	// NoQuorumTimeout is how long new operations are held while no majority is reachable.
-	NoQuorumTimeout = 3 * time.Second
-	// DefaultMaxPendingBytes lets one member hold 70,000 appends a second of 1 KB through a
-	// failover of 1.3 s.
-	DefaultMaxPendingBytes = 128 << 20
-)
-
 // Config is fixed for the life of a Forwarder.
 type Config struct {
 	// MaxPendingBytes bounds the operations without a result. 0 means DefaultMaxPendingBytes.

@@ -6,30 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	// The leader becomes busy at busyReadsPerSecond socket reads from other hosts. Relays reduce
-	// the reads but not the requests, so it stays busy down to busyRequestsPerSecond.
-	busyReadsPerSecond    = 12_000
-	busyRequestsPerSecond = 8_000
-	// busyDuration is how long that state outlasts its last evidence. It spans a failover, after
-	// which the new leader would otherwise get the backlog on hundreds of connections.
-	busyDuration = 5 * time.Second
-
-	// A member that submits more than bulkBytes within bulkInterval fills its own packets, and
-	// would only delay the other users of a relay.
-	bulkBytes    = 2 << 20
-	bulkInterval = 500 * time.Millisecond
-
-	// While the leader is busy, a member writes to it flushesPerRoundTrip times within the latency
-	// of an append. The added delay is then the same small share on any network.
-	flushesPerRoundTrip = 4
-	maxFlushInterval    = 20 * time.Millisecond
-	// A relay also does so for relayingDuration after each append of another gateway.
-	relayingDuration = 100 * time.Millisecond
-	// Each latency sample has a weight of 1/latencySmoothing.
-	latencySmoothing = 32
-)
-
 // LoadMeter decides on the leader whether it is busy: whether packets from other hosts cost it
 // so much that members should merge them. The zero value is not busy.
 type LoadMeter struct {

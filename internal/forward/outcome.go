@@ -1,22 +1,10 @@
 package forward
 
 import (
-	"time"
-
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/problem"
 )
-
-const (
-	// A copy's timeout ends before the deadline by an eighth of the remaining time, at most
-	// maxReplyMargin, so that a refusal at the timeout arrives before the attempt ends as unknown.
-	replyMarginDivisor = 8
-	maxReplyMargin     = 200 * time.Millisecond
-)
-
-var retryBackoff = backoff.Policy{Min: 2 * time.Millisecond, Max: 256 * time.Millisecond}
 
 var (
 	errNoQuorum = &problem.Error{Code: problem.NoQuorum,

@@ -3,7 +3,6 @@ package forward
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/phi"
 	"github.com/quorlog/quorlog/internal/service"
@@ -12,29 +11,6 @@ import (
 // A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
 // leader handles fewer packets. It carries only first copies of appends. Who leads and what is
 // committed is learned only from voters.
-const (
-	// The relay is pinged when it has been silent for relayPingDelay with copies unanswered. It answers
-	// pings itself, so a slow leader causes no bypass.
-	relayPingDelay = 20 * time.Millisecond
-	// A relay that sends late also sends steadily. Late replies therefore postpone the ping, and then
-	// the bypass, only up to lateReplyTimeout. The pong may be queued behind the replies to a backlog.
-	lateReplyTimeout = 75 * time.Millisecond
-	// A relay is used only if its round trip is at most negligibleRoundTrip, or the latency without it.
-	// It is bypassed after two round trips above maxRelayRoundTrip.
-	negligibleRoundTrip = 20 * time.Millisecond
-	maxRelayRoundTrip   = 50 * time.Millisecond
-	// relayProbeInterval separates the pings of a bypassed relay.
-	relayProbeInterval = 250 * time.Millisecond
-	// relayRouteDelay is how much later than this member the relay may reach a leader.
-	relayRouteDelay = 150 * time.Millisecond
-)
-
-var (
-	relayLatencyBounds   = phi.Bounds{MinTimeout: 20 * time.Millisecond, MaxTimeout: time.Second, Threshold: 6}
-	relayRoundTripBounds = phi.Bounds{MinTimeout: 35 * time.Millisecond, MaxTimeout: 70 * time.Millisecond, Threshold: 6}
-	// bypassBackoff is how long a bypass lasts at least. It starts again after Max without one.
-	bypassBackoff = backoff.Policy{Min: relayProbeInterval, Max: 8 * time.Second}
-)
 
 // Pong is a relay's answer to a ping.
 type Pong struct {

@@ -5,14 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 )
-
-// relayReplacementDelay outlasts a tolerated pause of a relay. Appends go directly meanwhile.
-const relayReplacementDelay = 1500 * time.Millisecond
-
-var avoidanceBackoff = backoff.Policy{Min: 10 * time.Second, Max: 5 * time.Minute}
 
 // RelayAvoidance lists the relays that stayed unusable. Gossip removes a dead one only later, and a
 // slow one never. The zero value avoids none.

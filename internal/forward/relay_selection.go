@@ -9,14 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// maxRelayCount bounds the leader's busy connections. It is near the square root of 600
-	// gateways, so that a relay has about as many connections as the leader.
-	maxRelayCount = 24
-	// gatewaysPerRelay is how many gateways of one host share a relay.
-	gatewaysPerRelay = 32
-)
-
 type relayCandidate struct {
 	service.Endpoint
 	hash             uint64

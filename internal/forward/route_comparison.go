@@ -1,18 +1,8 @@
 package forward
 
 import (
-	"time"
-
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/problem"
-)
-
-// The next comparison waits for comparisonInterval, or for slowLeaderInterval without a budget for
-// hedges or after a late answer of the leader. The relays' connections then hold a backlog, which a
-// direct copy would overtake.
-const (
-	comparisonInterval = 100 * time.Millisecond
-	slowLeaderInterval = time.Second
 )
 
 // routeComparison finds a relay that answers pings, but has a slow path to the leader:

@@ -2,20 +2,10 @@ package forward
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 )
-
-// indirectDelay is how long the leader must be unreachable before another voter is used. When a
-// leader dies, the others report it for a moment longer; resending through them would only add
-// load to the election.
-const indirectDelay = 300 * time.Millisecond
-
-// successorDelay replaces indirectDelay when another voter reports a new leader. That leader is
-// alive, and tells every member that it can reach within this time.
-const successorDelay = 100 * time.Millisecond
 
 // route is a path to the leader of term. The zero value means that there is none.
 type route struct {

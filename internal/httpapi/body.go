@@ -14,12 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-const (
-	// minReadProgressBytes is how much of a body must arrive within each readTimeout.
-	minReadProgressBytes = 16 << 10
-	maxDiscardedBytes    = 64 << 20
-)
-
 // pacedBody fails a body that arrives too slowly, without bounding the time of a long upload.
 // Only time spent in Read counts, so back-pressure from the log does not count toward the timeout.
 type pacedBody struct {

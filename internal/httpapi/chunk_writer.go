@@ -5,21 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/eventjson"
 	"github.com/quorlog/quorlog/internal/readbudget"
-)
-
-const (
-	// maxPieceBytes bounds what callers append to a chunkWriter's buffer between calls of
-	// writeBufferIfFull, so that the buffer never grows.
-	maxPieceBytes = eventjson.MaxPieceBytes
-	// smallBufferBytes needs no reservation together with maxSmallBodyBytes of events.
-	smallBufferBytes  = 24 << 10
-	maxSmallBodyBytes = 8<<10 - 1
-	// largeBufferBytes gives writes of 128 KiB. Those of 132 KiB cost 15% more CPU; see journal/client-budgets.md.
-	largeBufferBytes = 128<<10 + maxPieceBytes
-	// maxWriteBytes must be accepted within writeTimeout.
-	maxWriteBytes = 256 << 10
 )
 
 // chunkWriter sends a response of any size through a pooled buffer. Callers append to buffer.

@@ -16,10 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	cursorPathPrefix   = "/v1/cursors/"
-	maxCursorBodyBytes = 4 << 10
-)
+const cursorPathPrefix = "/v1/cursors/"
 
 func (h *handler) serveCursors(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	ctx, cancel := newBackendContext(request)

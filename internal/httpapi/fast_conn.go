@@ -15,16 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// maxFragmentDelay is how long a fastConn waits for the rest of a request. net/http times out the slower ones.
-	maxFragmentDelay = 500 * time.Millisecond
-	// deadlineSlack lets many requests share one update of the idle deadline.
-	deadlineSlack = 10 * time.Second
-	minReadBytes  = 1 << 10
-	// maxTrailingLineEndBytes is how many CR and LF bytes net/http skips after the body of a POST.
-	maxTrailingLineEndBytes = 4
-)
-
 // fastConn answers simple requests without net/http, at about half the CPU time for a gateway.
 type fastConn struct {
 	net.Conn

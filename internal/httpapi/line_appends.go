@@ -15,8 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const uploadBufferBytes = 128 << 10
-
 var (
 	errUploadInterrupted = &problem.Error{Code: problem.NoQuorum, Detail: shutdownDetail}
 	errTooManyResults    = &problem.Error{Code: problem.TooLarge, Detail: "the request has too many lines; send this line and the following ones in another request"}

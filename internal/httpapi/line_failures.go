@@ -12,8 +12,6 @@ import (
 const (
 	// failedIDBytes approximates an entry of failedIDs.
 	failedIDBytes = 32
-	// maxStatedIDs bounds the request IDs that are taken from one invalid line.
-	maxStatedIDs = 16
 	// maxIDFieldBytes exceeds a request_id or after field in which every byte is escaped.
 	maxIDFieldBytes = 8 * event.MaxRequestIDBytes
 )

@@ -14,18 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// Bounds on the lines of one request that await their result.
-const (
-	maxPipelinedLines = 1024
-	maxPipelinedBytes = 2 << 20
-)
-
-// lineOverheadBytes approximates the bookkeeping of a line in the window.
-const lineOverheadBytes = 256
-
-// minResentLines is the least number of lines that are resent together after a failed line.
-const minResentLines = 8
-
 func getLineBytes(request *event.Append, statedIDs []string) int {
 	return request.Size() + len(statedIDs)*event.MaxRequestIDBytes
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// remainderTimeout bounds the time that a request waits for memory while it holds a page.
-const remainderTimeout = 100 * time.Millisecond
-
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
 // member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
 func needsEndConfirmation(query url.Values, request service.ReadRequest, page service.Page) bool {

@@ -13,8 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const defaultPageLimit = 1000
-
 // parseQuery rejects unknown and repeated parameters: ignoring "form=7" would silently read from 0.
 func parseQuery(rawQuery string, parameters []string) (url.Values, error) {
 	if rawQuery == "" {

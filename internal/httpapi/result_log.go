@@ -6,9 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// maxResultLogBytes holds at least 1.3 million receipts at offsets below 2^49.
-const maxResultLogBytes = 16 << 20
-
 // resultLog holds the results of one request in memory, compactly. Equal consecutive results form a run:
 //
 //	result count uvarint | is failure bool | problem.Error or event.Receipt

@@ -13,15 +13,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	maxHeaderBytes = 32 << 10
-	// readTimeout bounds the arrival of a request's header, and of each minReadProgressBytes of its body.
-	readTimeout = 10 * time.Second
-	// writeTimeout bounds the sending of a small response, and of each chunk of a large one.
-	writeTimeout = 30 * time.Second
-	idleTimeout  = 5 * time.Minute
-)
-
 // Serve answers requests until ctx ends or listener fails. It then closes listener, ends tails
 // and long polls, and waits for other requests within service.GetDrainLimits.
 func Serve(ctx context.Context, listener net.Listener, backend service.Backend, metrics http.Handler, logger *slog.Logger) error {

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	simpleRequestStart   = "POST /v1/events"
-	simpleRequestEnd     = " HTTP/1.1"
-	maxSimpleHeaderBytes = 4 << 10
+	simpleRequestStart = "POST /v1/events"
+	simpleRequestEnd   = " HTTP/1.1"
 )
 
 var (

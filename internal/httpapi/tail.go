@@ -17,9 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// keepAliveInterval is the period of the comments of a tail that waits for its start time.
-const keepAliveInterval = time.Second
-
 // serveTail answers 200 before it knows whether this member lags, because a browser reconnects
 // after a closed stream but not after another status.
 func (h *handler) serveTail(response http.ResponseWriter, request *http.Request, query url.Values) error {

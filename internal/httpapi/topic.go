@@ -13,10 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	topicPathPrefix   = "/v1/topics/"
-	maxTopicBodyBytes = 1 << 10
-)
+const topicPathPrefix = "/v1/topics/"
 
 func (h *handler) serveTopics(response http.ResponseWriter, request *http.Request, _ url.Values) error {
 	ctx, cancel := newBackendContext(request)

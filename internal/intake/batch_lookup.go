@@ -18,15 +18,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-// batchWorkerCount serve each batchQueue. It is the number of parallel reads that an archive.Reader permits.
-const batchWorkerCount = 64
-
-// minReadBytes is charged for a smaller read, and for any read until its size is known.
-const minReadBytes = 64 << 10
-
-// maxStepBytes ends the reads for one bucket, which may have large events.
-const maxStepBytes = 1 << 20
-
 // ArchivedLog is implemented by a Log whose oldest events may be in an archive.
 type ArchivedLog interface {
 	// IsArchived does no I/O.

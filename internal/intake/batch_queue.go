@@ -9,13 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// maxQueuedBatchJobs is about the number of small appends that a sequencer holds.
-	maxQueuedBatchJobs = 64 << 10
-	// offsetsPerBucket is about the event count of one full read.
-	offsetsPerBucket = 2048
-)
-
 var errBatchQueueFull = fmt.Errorf("%d lookups are waiting to read the log", maxQueuedBatchJobs)
 
 // batchJob is a lookup that needs the batch with offset.

@@ -12,14 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-const (
-	// maxDeliveryCount bounds the goroutines that call callbacks.
-	maxDeliveryCount = 64
-	// maxStepRequests is about one full batch. If a step took a whole backlog, nothing would be proposed
-	// or acknowledged meanwhile, and each append would leave the CPU's cache before it is ordered.
-	maxStepRequests = 1024
-)
-
 // driver is the state of the sequencing goroutine, the only one that calls node.Sequencing.
 // It implements node.SequencingDriver.
 type driver struct {

@@ -11,15 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/sequencer"
 )
 
-// maxRefusedPositions bounds node.Inputs.RefusedPositions. Beyond it, successors are refused at their deadlines.
-const maxRefusedPositions = 16 << 10
-
-const (
-	// The sequencing goroutine needs several times backpressureDelay for backpressureBytes of small appends.
-	backpressureBytes = 8 << 20
-	backpressureDelay = time.Millisecond
-)
-
 // inbox passes inputs to the driver. Its mutex is held only to append to a slice or to take the
 // inputs, so that the Raft mutex never waits for sequencing. An accepted request takes no mutex.
 type inbox struct {

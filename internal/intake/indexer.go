@@ -7,21 +7,10 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/dedup"
 	"github.com/quorlog/quorlog/internal/notify"
-)
-
-const (
-	readBytes             = 4 << 20
-	readRetryDelay        = 250 * time.Millisecond
-	maintenanceRetryDelay = time.Second
-	// backlogRate is the least bytes a second of maintenance with a backlog of 2. Each further unit of
-	// backlog doubles it, so maintenance keeps up with any insert rate.
-	backlogRate      = 56e6
-	maxRateDoublings = 10
 )
 
 // indexer keeps the index current. Inserting and maintenance run on separate goroutines, so a

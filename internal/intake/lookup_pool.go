@@ -12,19 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/problem"
 )
 
-const (
-	// lookupWorkerCount sustains 70,000 lookups/s at a read latency of up to 3.6 ms.
-	lookupWorkerCount = 256
-	// startupWorkerCount of them run while the index loads its filters. Until then a lookup reads
-	// every run, and all workers together would leave that load too little of the disk to finish.
-	startupWorkerCount = 4
-	// maxQueuedLookups exceeds what one sequencer and FindRequest submit, so the queue fills
-	// only when reads hang through several terms.
-	maxQueuedLookups = 4096
-	// searchBytes is the page of the index that one search reads.
-	searchBytes = 4 << 10
-)
-
 var errLookupQueueFull = problem.Errorf(problem.Overloaded, "%d request ID lookups are waiting for the disk", maxQueuedLookups)
 
 type lookupJob struct {

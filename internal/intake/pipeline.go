@@ -31,15 +31,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// Distances between the log and the index, for IsIndexCurrent.
-const (
-	maxCurrentLagBatches = 4096
-	maxCurrentLagEvents  = 200_000
-	// maxTransientLagBatches is current whatever its event count, while inserts proceed. One
-	// commit of large appends can exceed maxCurrentLagEvents, and must not cause a transfer.
-	maxTransientLagBatches = 256
-)
-
 // Log is the committed log.
 type Log interface {
 	Tip() event.Tip

@@ -6,15 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-const (
-	// A chain resends a backlog once minResendCount of its lookups in a row have found old appends.
-	minResendCount = 16
-	// maxTrackedChains bounds resendQueue.resendCounts, which starts again from empty beyond it.
-	maxTrackedChains = 64 << 10
-	// resendStepJobs of one chain are searched in one step.
-	resendStepJobs = 32
-)
-
 // resendQueue holds the lookups of chains that resend a backlog, until their turn to search the
 // index. It serves the chains round-robin.
 type resendQueue struct {

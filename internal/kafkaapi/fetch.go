@@ -13,17 +13,8 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// minRedirectVersion is the first Fetch with a preferred read replica.
-	minRedirectVersion = 11
-	// minEmptyBatchVersion excludes old clients such as kafka-python 2.0.2, which crashes on a batch without records.
-	minEmptyBatchVersion = 10
-	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
-	minTopicIDVersion = 13
-	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
-	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
-	redirectInterval = time.Minute
-)
+// minRedirectVersion is the first Fetch with a preferred read replica.
+const minRedirectVersion = 11
 
 type fetchResult = kmsg.FetchResponseTopicPartition
 

@@ -12,11 +12,7 @@ import (
 	"github.com/quorlog/quorlog/internal/auth"
 )
 
-const (
-	plainMechanism = "PLAIN"
-	// loginTimeout covers the TLS handshake and SASL.
-	loginTimeout = 10 * time.Second
-)
+const plainMechanism = "PLAIN"
 
 var loginErrors = errorTable{defaultError: kerr.SaslAuthenticationFailed}
 

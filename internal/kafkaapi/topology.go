@@ -13,18 +13,9 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// coordinatorCount gateways share all groups. Clients accept only a coordinator that is in their
-	// metadata, so every client's metadata lists these.
-	coordinatorCount = 3
-	// gatewaysPerClient counts a client's own gateway and its successor.
-	gatewaysPerClient = 2
-	// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
-	// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
-	FollowerNodeID = 1
-	// topologyLifetime lets concurrent clients share one copy of the member list.
-	topologyLifetime = 100 * time.Millisecond
-)
+// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
+// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
+const FollowerNodeID = 1
 
 // broker is a member that serves this API.
 type broker struct {

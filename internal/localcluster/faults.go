@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// terminationTimeout is how long a member has between SIGTERM and SIGKILL.
-const terminationTimeout = 15 * time.Second
-
 // sendSignal ignores members that have exited.
 func (c *Cluster) sendSignal(signal syscall.Signal, names []string) (err error) {
 	for _, name := range names {

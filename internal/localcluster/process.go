@@ -12,8 +12,6 @@ import (
 	"syscall"
 )
 
-const maxQuotedLogBytes = 4096
-
 // process is one run of a member.
 type process struct {
 	member  Member

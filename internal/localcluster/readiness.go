@@ -12,12 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	pollInterval       = 20 * time.Millisecond
-	maxConcurrentPolls = 16
-	requestTimeout     = 2 * time.Second
-)
-
 func checkListening(ctx context.Context, member Member) error {
 	_, err := member.FetchStatus(ctx)
 	return err

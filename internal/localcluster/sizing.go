@@ -11,23 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// Roles get separate CPUs from these sizes up. Otherwise the wake-ups of hundreds of
-	// gateways queue ahead of the voters, on the critical path of every append.
-	minPinnedCPUCount    = 16
-	minPinnedMemberCount = 100
-	// cpuShareCount is the denominator of each role's share of the CPUs.
-	cpuShareCount = 32
-
-	// All followers together use about this much disk and tail memory.
-	totalCacheMiB        = 4096
-	totalFollowerTailMiB = 1024
-	// totalCacheMiBPerSecond leaves the shared disk to the voters.
-	totalCacheMiBPerSecond = 128
-	// keyIndexCount followers build a key index, for which each decompresses the whole log.
-	keyIndexCount = 2
-)
-
 // VoterLimits imitates voters on small machines. A field that is 0 sets no limit.
 type VoterLimits struct {
 	// CPUCount is the number of CPUs to which each voter is pinned. No two voters share one.

@@ -1,17 +1,12 @@
 package member
 
 import (
-	"time"
-
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorlog/quorlog/internal/election"
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
 )
-
-// electionLogTimeout outlasts a pause that the voters tolerate.
-const electionLogTimeout = 1500 * time.Millisecond
 
 // electionReporter is the service.ElectionReporter.
 type electionReporter struct {

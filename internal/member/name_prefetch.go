@@ -2,17 +2,10 @@ package member
 
 import (
 	"context"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
-)
-
-const (
-	// gatewayLookupInterval paces the lookups when hundreds of members start together.
-	gatewayLookupInterval = 200 * time.Millisecond
-	prefetchRetryInterval = 5 * time.Second
 )
 
 // namePrefetcher resolves the host name of every member before it is needed. A follower could

@@ -4,20 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorlog/quorlog/internal/native"
 	"github.com/quorlog/quorlog/internal/service"
-)
-
-const (
-	// replicaStatusTimeout keeps a silent member from delaying the dashboard's refresh.
-	replicaStatusTimeout = 800 * time.Millisecond
-	// sampledGatewayCount gives the dashboard about 1,900 waits a second at peak load, which suffices for a p99.
-	sampledGatewayCount = 16
 )
 
 // replicaReporter is the service.ReplicaReporter.

@@ -16,9 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// maxListedPeers bounds the names in one warning.
-const maxListedPeers = 5
-
 func loadIdentity(config Config) (identity *transport.Identity, err error) {
 	identity = &transport.Identity{Name: config.Name}
 	if config.CredentialsDirectory == "" {

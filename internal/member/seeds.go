@@ -17,19 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// seedGracePeriod is how long the other seeds may take once the first has answered.
-	seedGracePeriod = 500 * time.Millisecond
-	// seedElectionTimeout is how long a member waits for seeds without a leader that outnumber those with one.
-	seedElectionTimeout = 3 * time.Second
-)
-
-var (
-	surveyBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
-	// searchBackoff is slower, because all members lose their leader together.
-	searchBackoff = backoff.Policy{Min: 2 * time.Second, Max: 8 * time.Second}
-)
-
 // seedReport is the answer of one address in --join.
 type seedReport struct {
 	address string

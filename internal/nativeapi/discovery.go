@@ -10,14 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 )
 
-const (
-	// discoveryAddressesPerRole leaves one sample in 43 million without a live member when a third have failed.
-	discoveryAddressesPerRole = 16
-	discoveryCacheLifetime    = time.Second
-	// leaderlessCacheLifetime is shorter, because joining members wait for their seeds to name a leader.
-	leaderlessCacheLifetime = 50 * time.Millisecond
-)
-
 // discoveryCache keeps a storm of connecting clients from copying the member list once each.
 type discoveryCache struct {
 	mutex  sync.Mutex

@@ -7,10 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// lateAppendsPerSecond take about 1% of a saturated member's CPU. If no more are late, other work
-// causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
-const lateAppendsPerSecond = 500
-
 // lateAppendBudget counts the appends that exceed maxQueueDelay in each second.
 type lateAppendBudget struct {
 	mutex     sync.Mutex

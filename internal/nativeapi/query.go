@@ -12,12 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	maxConcurrentFinds = 64
-	// progressBytes is the part of a page that a client must accept to postpone its eviction.
-	progressBytes = 256 << 10
-)
-
 // pageFormat covers the send queue's copies of small batches, in a buffer that append has grown.
 var pageFormat = readbudget.Format{GetBufferBytes: func(page service.Page, _ int) (byteCount int) {
 	for _, batch := range page.Batches {

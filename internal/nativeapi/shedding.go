@@ -11,16 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// maxQueueDelay is the age from which a saturated member refuses an append.
-	maxQueueDelay = 100 * time.Millisecond
-	// floodFrameCount frames in one read show that the member, and not the network, delays them.
-	floodFrameCount = 64
-	// transitWindow is how long a minimum transit time is remembered at least. Clocks drift, and
-	// stop while a machine is suspended.
-	transitWindow = 30 * time.Second
-)
-
 var encodedStaleRefusal = func() []byte {
 	var encoder wire.Encoder
 	(&problem.Error{Code: problem.Overloaded, Detail: "this member's CPU is saturated; retry later or through another member"}).Encode(&encoder)

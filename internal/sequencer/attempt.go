@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/event"
 )
 
-// attemptOverheadBytes approximates an attempt, its idState and its callback.
-const attemptOverheadBytes = 384
-
 // GetQueuedBytes returns what an append counts toward Limits.MaxPendingBytes.
 func GetQueuedBytes(request *event.Append) int { return request.Size() + attemptOverheadBytes }
 

@@ -5,9 +5,6 @@ import (
 	"github.com/quorlog/quorlog/internal/dedup"
 )
 
-// bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.
-const bucketsPerCommittedID = 4
-
 // committedIDs maps the most recently committed request IDs to their originals, in log order.
 // It holds no pointers, so the garbage collector's work does not depend on its size.
 //

@@ -6,8 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const maxQueuedControlBytes = 1 << 20
-
 var errControlQueueFull = problem.Errorf(problem.Overloaded, "the leader's queue of state writes has reached %d bytes; retry later", maxQueuedControlBytes)
 
 // ControlQueue holds the control records that wait for a batch. It may outlive a term, since a

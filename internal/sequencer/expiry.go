@@ -6,13 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-const (
-	maxOrderMargin = 250 * time.Millisecond
-	// scanIntervalPerAttempt spaces the scans for expired attempts in proportion to their
-	// cost. An attempt that would expire before the next scan expires early.
-	scanIntervalPerAttempt = 200 * time.Nanosecond
-)
-
 // getOrderDeadline reserves the end of an attempt's time for the commit, or for the refusal to
 // reach the producer. Without the margin, a long queue would order only appends that are about
 // to time out, and goodput would fall to zero.

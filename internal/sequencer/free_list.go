@@ -1,8 +1,5 @@
 package sequencer
 
-// maxFreeCount is about the number of small appends in a full window.
-const maxFreeCount = 32 << 10
-
 // freeList recycles objects, so that the sequencing goroutine neither allocates them nor assists the garbage
 // collector for them. Only Sequencer.Submit reuses one, so a removed object stays readable until the next request.
 type freeList[Object any] []*Object

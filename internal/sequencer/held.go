@@ -8,9 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/clock"
 )
 
-// An eviction frees 1/evictionShareDivisor of Limits.MaxHeldBytes, which amortizes its scan.
-const evictionShareDivisor = 4
-
 // markHeld moves an attempt from Limits.MaxPendingBytes to Limits.MaxHeldBytes, until unlinkAttempt.
 func (s *Sequencer) markHeld(current *attempt) {
 	if !current.isHeld {

@@ -6,9 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/capacity"
 )
 
-// bucketsPerState makes collisions rare.
-const bucketsPerState = 8
-
 // idMap is an intrusive chained hash table from request IDs to their states. It keeps each hash,
 // so an eviction reads one bucket, where a Go map rehashes and compares a key that has left the
 // CPU cache. It is never iterated, so its random seed affects no output.

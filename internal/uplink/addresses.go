@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/service"
@@ -19,14 +17,6 @@ import (
 // the addresses that the voters themselves state, and those of SuggestVoters if it reaches no leader.
 // Gossip's addresses apply only while none is stated. Once a voter's own replica has had a leader,
 // that replica states the addresses, and no announcement does.
-
-// leaderLossDelay is how long no leader must be known before the suggested address of an
-// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
-const leaderLossDelay = 2 * time.Second
-
-// disputeBackoff delays the redial of a process that does not confirm the leadership that other
-// voters report of its name. A new leader may be slow to commit.
-var disputeBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
 
 var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
 

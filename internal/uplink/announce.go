@@ -11,24 +11,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// The leader repeats its announcement to one group of connections at a time, so that it does
-	// not wake all members at the same instant.
-	announcementGroupCount = 20
-	groupInterval          = forward.AnnouncementInterval / announcementGroupCount
-	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
-	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
-	replicaBroadcastDelay = 100 * time.Millisecond
-	// A new leader announces itself to the members that sent an urgent ping within urgentDuration,
-	// and urgentLead later to the rest, whose packets would delay the first commits.
-	urgentDuration = 3 * forward.AnnouncementInterval
-	urgentLead     = 30 * time.Millisecond
-	// surgeReadCount ends an interval of load early, so that a sudden peak builds no backlog first.
-	surgeReadCount = 1000
-	// leaderSilenceThreshold is four heartbeats. A member asks only after a longer silence of its own route.
-	leaderSilenceThreshold = 100 * time.Millisecond
-)
-
 // Announce reports that the result of GetLeadership or the cluster ID may have changed.
 // It never blocks and does not call GetLeadership.
 func (s *Server) Announce() { s.leadershipChanged.Notify() }

@@ -19,10 +19,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// burstInterval separates a lone request, which is written on the caller's goroutine, from a
-// burst, whose requests share the writes of a background goroutine.
-const burstInterval = 100 * time.Microsecond
-
 // ClientConfig holds a Client's dependencies.
 type ClientConfig struct {
 	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader, unless IsVoter is set.

@@ -64,9 +64,6 @@ const (
 	outcomeHasTag = 1 << 7
 )
 
-// maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
-const maxTimeout = 24 * time.Hour
-
 type announcement struct {
 	clusterID event.ClusterID
 	// featureLevel is 0, and not encoded, on a connection of wire version 1.

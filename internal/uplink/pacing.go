@@ -7,9 +7,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// maxPacedBytes fills the largest packet, so waiting for more requests would save none.
-const maxPacedBytes = 56 << 10
-
 // flushPacer spaces the writes to the route, so that requests share packets.
 type flushPacer struct {
 	// conn has queued requests that await a flush, or is nil.

@@ -12,9 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/forward"
 )
 
-// receiptKeyRetention is the least time for which a key outlasts its connection.
-const receiptKeyRetention = 24 * time.Hour
-
 func generateReceiptKey() (key forward.ReceiptKey) {
 	_, _ = rand.Read(key[:]) // It never fails.
 	return key

@@ -23,9 +23,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// maxConcurrentQueries bounds the goroutines that one connection occupies.
-const maxConcurrentQueries = 1024
-
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
 // voter does not lead. problem.RequestIDConflict must refer to a committed append.
 type Leader interface {

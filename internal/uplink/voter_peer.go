@@ -17,23 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// dialTimeout outlasts a tolerated pause of the voter, and ends before TCP's backoff grows.
-	dialTimeout = 2 * time.Second
-	// A needed voter that does not answer a SYN is redialed after minConnectTimeout, because TCP
-	// repeats a SYN only after a second. The timeout grows by 1/connectTimeoutGrowth each time, so that
-	// it comes to exceed any round trip.
-	minConnectTimeout    = 50 * time.Millisecond
-	connectTimeoutGrowth = 8
-	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
-	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
-	replicaRedialDelay = 2 * time.Second
-)
-
-// redialBackoff's minimum keeps hundreds of members from dialing a dead leader during the election.
-// The delay stays there for a voter that this member needs.
-var redialBackoff = backoff.Policy{Min: 250 * time.Millisecond, Max: 4 * time.Second}
-
 var (
 	errElected        = errors.New("the voter was elected during the dial")
 	errStalled        = errors.New("the voter did not answer a ping")

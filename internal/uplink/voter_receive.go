@@ -9,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-// maxReplyGroupCount bounds the replies that a connection buffers.
-const maxReplyGroupCount = 512
-
 func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 	// The replies of one read share one acquisition of the mutex.
 	var replies []forward.Reply

@@ -14,9 +14,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-// tipLookupTimeout keeps a hung disk or archive from isolating the voter.
-const tipLookupTimeout = dialTimeout / 2
-
 var (
 	errVoterSetMismatch = errors.New("--voters differs")
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")

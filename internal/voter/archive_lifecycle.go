@@ -3,19 +3,10 @@ package voter
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-)
-
-const (
-	newClusterCheckInterval = time.Second
-	// finalUploadTimeout bounds how long a slow or hung archive delays the exit.
-	finalUploadTimeout = 5 * time.Second
-	// successorCommitTimeout bounds the wait for a new leader's first commit.
-	successorCommitTimeout = 250 * time.Millisecond
 )
 
 var errCheckingArchive = errors.New("this voter has no data, and is checking that the archive holds no earlier log")

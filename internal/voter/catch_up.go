@@ -3,19 +3,11 @@ package voter
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/raft"
-)
-
-const (
-	// catchUpBacklogBytes bounds the pulled batches that wait for the disk. A vote or a fence
-	// reply waits behind them.
-	catchUpBacklogBytes = 8 << 20
-	catchUpRetryDelay   = time.Second
 )
 
 var errInstallRefused = errors.New("the replica no longer accepts pulled batches")

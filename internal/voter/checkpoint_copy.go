@@ -16,9 +16,6 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
-// planInterval separates the decisions of a checkpointPlanner, and is the timeout of their requests.
-const planInterval = time.Second
-
 // errCheckpointStaged makes Run start the voter again. A checkpoint is installed only while the
 // store opens, so a running voter never sees its log, index or state jump.
 var errCheckpointStaged = fmt.Errorf("%w to install a checkpoint", service.ErrRestarting)

@@ -15,14 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	// maxPassCount is a bound because, under load, the source removes segments during every pass.
-	maxPassCount = 2
-	// maxChunksInFlight overlaps the source's reads, the round trip and this voter's writes.
-	// The chunks queue for at most 8 ms on a link of 1 Gbit/s.
-	maxChunksInFlight = 4
-)
-
 // checkpointDownload is the receiving end of one connection on transport.ChannelCheckpoint.
 type checkpointDownload struct {
 	conn       *transport.Conn

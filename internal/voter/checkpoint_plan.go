@@ -9,13 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/raft"
 )
 
-const (
-	// assumedCopyBytesPerSecond converts the bytes that a decision would discard to the time that it waits first.
-	assumedCopyBytesPerSecond = 50e6
-	// minStallTimeout exceeds retentionTimeout, for which a replay can pause by itself.
-	minStallTimeout = retentionTimeout + 5*time.Second
-)
-
 // peerRange is the committed batches on another voter's disk: those after baseIndex, through storedIndex.
 type peerRange struct {
 	id                     raft.VoterID

@@ -30,11 +30,6 @@ const (
 	frameRead
 )
 
-const (
-	checkpointChunkBytes     = 256 << 10
-	checkpointRequestTimeout = 10 * time.Second
-)
-
 // checkpointSession serves one connection.
 type checkpointSession struct {
 	log  *tieredLog

@@ -15,21 +15,6 @@ import (
 	"github.com/quorlog/quorlog/internal/transport"
 )
 
-const (
-	// dialTimeout outlasts a tolerated pause of the other voter.
-	dialTimeout = 2 * time.Second
-	// Dials overlap, because a lost SYN is repeated only after a second. The interval between
-	// them grows with the length of the outage.
-	minDialInterval = 25 * time.Millisecond
-	maxDialInterval = 500 * time.Millisecond
-	// unacknowledgedTimeout replaces a connection instead of waiting for TCP's backoff, which
-	// would stretch an outage of 900 ms to 1.4 s and so cause an election. It counts from the first
-	// retransmission, so 500 ms can keep a connection for longer than raft.PauseTimeout.
-	unacknowledgedTimeout = 250 * time.Millisecond
-	// fallbackLifetime bounds a connection to an address other than that of the voter's incarnation.
-	fallbackLifetime = 2 * time.Second
-)
-
 func (m *mesh) maintainOutbound(ctx context.Context, id raft.VoterID, lane lane) {
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, minDialInterval) {
 		if m.isRetired() {

@@ -12,13 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/wire"
 )
 
-const (
-	featureCheckInterval = 100 * time.Millisecond
-	// featureRaiseDelay exceeds the longest redial delay of an uplink, so that a leader which has
-	// just started learns of old followers and gateways before it excludes them.
-	featureRaiseDelay = 5 * time.Second
-)
-
 // featureLevel learns the cluster's feature level from the log, and raises it on the leader.
 //
 // The level is the highest among the committed batches. Raft thus decides it like any other

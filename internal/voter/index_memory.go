@@ -8,13 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/dedup"
 )
 
-const (
-	// minWarnedReadsPerID is 7,000 reads a second at peak load.
-	minWarnedReadsPerID = 0.1
-	// Beyond 1/memoryLimitDivisor of the memory limit, filters are no remedy, and the page cache hides few reads.
-	memoryLimitDivisor = 4
-)
-
 // listIndexMemoryWarnings reports index reads that the page cache hides until a failover. Only the
 // leader looks up request IDs, so its successor's cache is cold. See journal/index-at-scale.md.
 func listIndexMemoryWarnings(cost dedup.ReadCost, memoryLimitBytes int64) []string {

@@ -3,20 +3,12 @@ package voter
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/background"
 	"github.com/quorlog/quorlog/internal/feedplan"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/segment"
 	"github.com/quorlog/quorlog/internal/vfs"
-)
-
-const (
-	repairInterval = 200 * time.Millisecond
-	scrubStepBytes = 512 << 10
-	// scrubPassDelay separates passes. The first starts with the process, after which damage is most likely.
-	scrubPassDelay = 10 * time.Minute
 )
 
 // repairDamage replaces the damage that start-up, reads and the scrubber find with the copies of peers or of the archive.

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/voterstore"
 )
-
-// releaseRetryDelay spaces the listings of an archive that lacks retained segments.
-const releaseRetryDelay = 4 * time.Second
 
 // retainSegments keeps the stored batches through limit on the disk, although a checkpoint replaces them.
 // A checkpoint is copied during an outage of the archive too, which may have lost them.

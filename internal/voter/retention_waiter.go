@@ -8,10 +8,6 @@ import (
 	"github.com/quorlog/quorlog/internal/notify"
 )
 
-// retentionTimeout is how long a catch-up waits for the removal of a segment. A quorum may need
-// this voter while its retention fails.
-const retentionTimeout = 10 * time.Second
-
 // retentionWaiter keeps a catch-up from filling the disk. Segments are removed only after a flush
 // of the index, which needs free space itself.
 type retentionWaiter struct {

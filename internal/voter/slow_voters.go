@@ -5,17 +5,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/notify"
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/slowleader"
-)
-
-const (
-	// Gossip names a voter that was slow at minSlowCheckCount consecutive checks.
-	slowCheckInterval = time.Second
-	minSlowCheckCount = 3
 )
 
 var slowLeaderWaitReasons = map[slowleader.WaitReason]string{

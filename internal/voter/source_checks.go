@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/notify"
@@ -10,9 +9,6 @@ import (
 	"github.com/quorlog/quorlog/internal/service"
 	"github.com/quorlog/quorlog/internal/transport"
 )
-
-// sourceProofTimeout allows for a read of the archive.
-const sourceProofTimeout = 5 * time.Second
 
 // requireFence makes handler serve only once the other voters have accepted this voter's log.
 // Until then the data directory may be another cluster's, or that of a copy of this one.

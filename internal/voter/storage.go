@@ -19,14 +19,6 @@ import (
 	"github.com/quorlog/quorlog/internal/voterstore"
 )
 
-const (
-	healthInterval     = 50 * time.Millisecond
-	fullDiskRetryDelay = 100 * time.Millisecond
-	// maxGroupBytes splits the backlog after a stall. As one write, it would delay its first
-	// acknowledgement, and every other user of the disk, until all of it was durable.
-	maxGroupBytes = 1 << 20
-)
-
 // storage owns every goroutine of the voter that waits for the disk.
 type storage struct {
 	store     *voterstore.Store

@@ -2,14 +2,11 @@ package voter
 
 import (
 	"context"
-	"time"
 
 	"github.com/quorlog/quorlog/internal/capacity"
 	"github.com/quorlog/quorlog/internal/clock"
 	"github.com/quorlog/quorlog/internal/notify"
 )
-
-const trimInterval = time.Second
 
 // trimQueues releases the capacity of past backlogs until ctx ends.
 func (c *consensus) trimQueues(ctx context.Context) error {

@@ -26,14 +26,6 @@ import (
 	"github.com/quorlog/quorlog/internal/witness"
 )
 
-// diskShutdownTimeout bounds how long a hung disk delays the exit. Every acknowledged write is
-// already durable, so abandoning the others loses nothing.
-const diskShutdownTimeout = 3 * time.Second
-
-// ampleThreadCount threads serve peak load with small batches and a packet for each append. A voter
-// with fewer merges both. See journal/small-voters.md.
-const ampleThreadCount = 4
-
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
 	for {

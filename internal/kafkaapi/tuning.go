@@ -74,3 +74,27 @@ const (
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.
 	searchGrowthFactor = 8
 )
+
+// Logins.
+const (
+	// loginTimeout covers the TLS handshake and SASL.
+	loginTimeout = 10 * time.Second
+)
+
+// The brokers that a client is sent to.
+const (
+	// coordinatorCount gateways share all groups. Clients accept only a coordinator that is in their
+	// metadata, so every client's metadata lists these.
+	coordinatorCount = 3
+	// gatewaysPerClient counts a client's own gateway and its successor.
+	gatewaysPerClient = 2
+	// topologyLifetime lets concurrent clients share one copy of the member list.
+	topologyLifetime = 100 * time.Millisecond
+	// minEmptyBatchVersion excludes old clients such as kafka-python 2.0.2, which crashes on a batch without records.
+	minEmptyBatchVersion = 10
+	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
+	minTopicIDVersion = 13
+	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its
+	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
+	redirectInterval = time.Minute
+)

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/backoff"
+	"github.com/quorlog/quorlog/internal/phi"
+	"github.com/quorlog/quorlog/internal/service"
+)
+
+// Defaults of the API.
+const (
+	// Defaults of [Config].
+	DefaultTimeout        = 30 * time.Second
+	DefaultSilenceTimeout = 2 * time.Second
+
+	// DefaultMaxPendingBytes is the default of ProducerConfig.MaxPendingBytes.
+	DefaultMaxPendingBytes = 2 << 20
+	// pendingOverheadBytes is charged for the bookkeeping of each pending append.
+	pendingOverheadBytes = 512
+	// DefaultReadLimit is the event count of a read whose Limit is zero.
+	DefaultReadLimit = 1000
+)
+
+// Connecting.
+const (
+	// connectTimeout allows for two lost SYN segments.
+	connectTimeout = 4 * time.Second
+	// firstHedgeDelay is how long the first connection attempt runs before the next starts beside it.
+	// The delay then doubles, because more handshakes prolong one that is slow for lack of CPU.
+	firstHedgeDelay = 150 * time.Millisecond
+	// followerConnectTimeout bounds the attempt to read from a follower instead of a connected voter.
+	followerConnectTimeout = 500 * time.Millisecond
+	// handshakeWakeupCount is how often a connection attempt waits for a CPU, with a margin.
+	handshakeWakeupCount = 4 * handshakeRoundTripCount
+	// failurePenalty is how long a server that failed ranks behind all others.
+	failurePenalty = 30 * time.Second
+	// maxDiscoveredServers bounds the addresses that the client keeps beyond the configured ones.
+	maxDiscoveredServers = 48
+	// prefetchCount is how many discovered servers of each role are resolved before they are needed.
+	prefetchCount = 3
+	// maxIdleReadSessions bounds the connections that stay open after a burst of parallel reads.
+	maxIdleReadSessions = 16
+)
+
+// Without a quorum every server refuses at once, and each move costs a handshake. Successive
+// append sessions are therefore kept for moveDelays.
+var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
+
+// Detecting a silent or slow server.
+const (
+	// pingsPerSilenceTimeout is the least rate of pings while calls are outstanding.
+	pingsPerSilenceTimeout = 4
+	// sampleInterval is the least time between pings that only train the model.
+	sampleInterval = time.Second
+	// After minSlowSampleCount round trips in a row above slowRoundTrip, a server is compared with
+	// another, once in comparisonInterval. It may have been slow from the start, and then no ping is late.
+	minSlowSampleCount = 3
+	slowRoundTrip      = 150 * time.Millisecond
+	comparisonInterval = 5 * time.Minute
+	// minSlowedSampleCount replaces minSlowSampleCount for a server that has been fast. Its ping timeout has
+	// judged the onset, and an overload of all gateways must not make every client dial.
+	minSlowedSampleCount = 60
+	// comparisonMemory is how long after a comparison the next needs twice the silence, also of a later ping.
+	comparisonMemory = 2 * time.Second
+	// reportComparisonInterval is the least time between comparisons of gateways that report themselves slow.
+	reportComparisonInterval = 30 * time.Second
+	// maxSampleBytes is the most traffic ahead of a ping whose round trip counts as a sample.
+	maxSampleBytes = 16 << 10
+	// maxUntrimmedCallCount is the peak of calls up to which an idle session needs no further check.
+	maxUntrimmedCallCount = 64
+)
+
+var (
+	// roundTripBounds limit the timeout that is fitted to a server's round trips.
+	roundTripBounds = phi.Bounds{MinTimeout: 60 * time.Millisecond, MaxTimeout: time.Second, Threshold: 5}
+	// These bound the silence that starts a ping. It grows while pings are answered and calls are
+	// not, as with a slow leader or an idle tail. A ping costs a gateway nearly as much as an append.
+	appendPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 400 * time.Millisecond}
+	// readPingDelays space the pings while a read waits.
+	readPingDelays = backoff.Policy{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
+)
+
+// Moving to another server.
+const (
+	// A server that answers is replaced only if confirmationCount requests in a row take over
+	// 1.5 times as long as on the other server, plus minRoundTripGain.
+	confirmationCount = 2
+	minRoundTripGain  = 30 * time.Millisecond
+	// handshakeRoundTripCount covers TCP, TLS, the hello and the discovery.
+	handshakeRoundTripCount = 4
+	// maxComparisonWidth is connectionRace.maxWidth for a comparison.
+	maxComparisonWidth = 4
+	// minComparisonHedgeDelay exceeds a handshake with a gateway that has thousands of moving clients to
+	// accept. A hedge there only adds a handshake, and a host that is down needs none: its connect times out.
+	minComparisonHedgeDelay = 500 * time.Millisecond
+	// An overload is sustained once its refusals have continued for sustainedOverloadDuration,
+	// each within maxRefusalInterval of the one before.
+	sustainedOverloadDuration = 2 * time.Second
+	maxRefusalInterval        = 2 * maxRetryDelay
+)
+
+// Retries.
+const (
+	// minRetryDelay and maxRetryDelay let a retry follow a short failover closely, and limit the load during a long outage.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// minAttemptDuration is the least time before the deadline at which a retry starts. A retry
+	// that the deadline interrupts would turn a refused append into an unknown one.
+	minAttemptDuration = 150 * time.Millisecond
+	// maxReplyMargin is how long before the deadline the server is asked to answer.
+	maxReplyMargin = 250 * time.Millisecond
+	// maxRetryBurst bounds the retries that earlier successes can save up.
+	maxRetryBurst = 10
+	// retryInterval spaces the retries of all calls together while none succeeds.
+	retryInterval = 100 * time.Millisecond
+	// retriesPerSuccess doubles the resumed calls in each round trip after an outage.
+	retriesPerSuccess = 2
+)
+
+// retryDelays follow the first retry, which is immediate.
+var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
+
+// Reads and tails.
+const (
+	// maxOffsetRanges bounds an offsetSet at 64 KiB.
+	maxOffsetRanges = 4096
+	// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
+	// 5 s after which a server that is partitioned from the leader says so.
+	tailPageTimeout = 2 * service.DefaultTimeout
+	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
+	readAheadPageCount = 4
+	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.
+	minReplayPageBytes = 64 << 10
+)

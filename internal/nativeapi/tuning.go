@@ -1,0 +1,31 @@
+package nativeapi
+
+import "time"
+
+// Queries.
+const (
+	// maxConcurrentFinds bounds the goroutines of one connection.
+	maxConcurrentFinds = 64
+	// progressBytes is the part of a page that a client must accept to postpone its eviction.
+	progressBytes = 256 << 10
+	// discoveryAddressesPerRole leaves one sample in 43 million without a live member when a third have failed.
+	discoveryAddressesPerRole = 16
+	// discoveryCacheLifetime lets many connecting clients share one scan of the member list.
+	discoveryCacheLifetime = time.Second
+	// leaderlessCacheLifetime is shorter, because joining members wait for their seeds to name a leader.
+	leaderlessCacheLifetime = 50 * time.Millisecond
+)
+
+// Refusals while the CPU is saturated.
+const (
+	// maxQueueDelay is the age from which a saturated member refuses an append.
+	maxQueueDelay = 100 * time.Millisecond
+	// floodFrameCount frames in one read show that the member, and not the network, delays them.
+	floodFrameCount = 64
+	// transitWindow is how long a minimum transit time is remembered at least. Clocks drift, and
+	// stop while a machine is suspended.
+	transitWindow = 30 * time.Second
+	// lateAppendsPerSecond take about 1% of a saturated member's CPU. If no more are late, other work
+	// causes the delay, such as TLS handshakes or another process, and refusals would not shorten it.
+	lateAppendsPerSecond = 500
+)

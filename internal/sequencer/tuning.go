@@ -1,0 +1,32 @@
+package sequencer
+
+import "time"
+
+// Memory.
+const (
+	// attemptOverheadBytes approximates an attempt, its idState and its callback.
+	attemptOverheadBytes = 384
+	// maxQueuedControlBytes bounds the memory of waiting state writes.
+	maxQueuedControlBytes = 1 << 20
+	// maxFreeCount is about the number of small appends in a full window.
+	maxFreeCount = 32 << 10
+	// An eviction frees 1/evictionShareDivisor of Limits.MaxHeldBytes, which amortizes its scan.
+	evictionShareDivisor = 4
+)
+
+// Hash tables.
+const (
+	// bucketsPerCommittedID lets most searches for a new request ID end without reading an entry.
+	bucketsPerCommittedID = 4
+	// bucketsPerState makes collisions rare.
+	bucketsPerState = 8
+)
+
+// Deadlines.
+const (
+	// maxOrderMargin bounds the end of an attempt's time that getOrderDeadline reserves for the commit.
+	maxOrderMargin = 250 * time.Millisecond
+	// scanIntervalPerAttempt spaces the scans for expired attempts in proportion to their
+	// cost. An attempt that would expire before the next scan expires early.
+	scanIntervalPerAttempt = 200 * time.Nanosecond
+)
