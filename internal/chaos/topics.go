@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/event"
 	"github.com/quorlog/quorlog/internal/logstate"
@@ -10,11 +12,13 @@ import (
 	"github.com/quorlog/quorlog/internal/vfs"
 )
 
+const loadTopicPrefix = "topic-"
+
 // listLoadTopics starts with the most frequent choice, which is no topic.
 func listLoadTopics() []string {
 	topics := []string{""}
 	for number := range loadTopicCount {
-		topics = append(topics, fmt.Sprint("topic-", number))
+		topics = append(topics, fmt.Sprint(loadTopicPrefix, number))
 	}
 	return topics
 }
@@ -22,7 +26,7 @@ func listLoadTopics() []string {
 // verifyTopicRegistries compares the checkpoint that each voter wrote at its stop with the events
 // that were read back. A voter may have stopped before it applied the last batches.
 func (r *run) verifyTopicRegistries() error {
-	completeCount := 0
+	completeCount, createdTopics := 0, map[string]service.Topic{}
 	for _, name := range selectRemainingVoters(r) {
 		registered, tip, err := r.readTopicRegistry(name)
 		if err != nil {
@@ -34,10 +38,17 @@ func (r *run) verifyTopicRegistries() error {
 				expected[topic] = service.Topic{Name: topic, PartitionCount: service.DefaultPartitionCount, FirstOffset: firstOffset}
 			}
 		}
+		// Kafka clients create their topics before the first event, so there the first voter sets the expectation.
+		for _, topic := range registered {
+			if firstOffset, hasEvents := r.topicOffsets[topic.Name]; !strings.HasPrefix(topic.Name, loadTopicPrefix) && (!hasEvents || topic.FirstOffset <= firstOffset) {
+				createdTopics[topic.Name] = cmp.Or(createdTopics[topic.Name], topic)
+				expected[topic.Name] = createdTopics[topic.Name]
+			}
+		}
 		if !maps.Equal(registered, expected) {
 			return fmt.Errorf("%s has the topics %v at end offset %d, expected %v", name, registered, tip.EndOffset, expected)
 		}
-		if len(registered) == len(r.topicOffsets) {
+		if len(registered) >= len(r.topicOffsets) {
 			completeCount++
 		}
 	}
