@@ -185,9 +185,10 @@ func (f *fetcher) prepareNextFetch(ctx context.Context, query fetchQuery) {
 		return
 	}
 	bufferedBytes := f.countBufferedBytes()
-	isReplay := query.isSequential && f.selectScanOffset(query.streams) < f.endOffset
+	isReplay := f.selectScanOffset(query.streams) < f.endOffset
+	needsMemory := query.isSequential && (isReplay || bufferedBytes > 0)
 	// Reserving again renews the reservation, so that only a stalled consumer is evicted.
-	if f.memory.Release(); !isReplay && bufferedBytes == 0 || !f.memory.Resize(2*maxPageBytes) {
+	if f.memory.Release(); !needsMemory || !f.memory.Resize(2*maxPageBytes) {
 		f.discardBatches()
 	} else if isReplay && bufferedBytes <= maxPageBytes {
 		scan, readAhead := f.planScan(query), make(chan *pageScan, 1)
