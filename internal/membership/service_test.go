@@ -93,19 +93,13 @@ func (m *testMember) serveCountedConn(conn *transport.Conn) {
 	m.ServeConn(conn)
 }
 
-// waitForObservers waits until at least two of peers observe m, and each of those is connected.
-func (m *testMember) waitForObservers(peers []*testMember) {
+// waitForObservers waits until each of observers has an open connection to m.
+func (m *testMember) waitForObservers(observers []*testMember) {
 	m.t.Helper()
-	endpoint := service.Endpoint{Name: m.config.Name, Address: m.config.Address}
-	waitUntil(m.t, "the observers of "+endpoint.Name+" are connected", func() bool {
-		observers := slices.DeleteFunc(slices.Clone(peers), func(peer *testMember) bool {
-			peer.Service.mutex.Lock()
-			defer peer.Service.mutex.Unlock()
-			return peer.watchCancels[endpoint] == nil
-		})
+	waitUntil(m.t, "the observers of "+m.config.Name+" are connected", func() bool {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		return len(observers) >= 2 && !slices.ContainsFunc(observers, func(peer *testMember) bool { return m.openConnCounts[peer.config.Name] == 0 })
+		return !slices.ContainsFunc(observers, func(observer *testMember) bool { return m.openConnCounts[observer.config.Name] == 0 })
 	})
 }
 
@@ -197,8 +191,8 @@ func TestRefusedRedialsDeclareDeath(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 5)
 	killed := members[4]
-	killed.waitForObservers(members[:4])
-	killed.config.Socket.Close() // No leave is announced.
+	killed.waitForObservers(members[:4]) // In so small a cluster, each member observes all others.
+	killed.config.Socket.Close()         // No leave is announced.
 	killed.stop()
 	waitUntilListed(t, members[:4], killed, service.Dead)
 	accusations := members[0].findMember(killed.config.Name).Accusations
