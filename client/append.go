@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // Append stores events atomically at consecutive offsets, and returns once they are durable.
@@ -82,14 +82,14 @@ func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCal
 	call.request.AttemptNumber++
 	deadline, _ := ctx.Deadline()
 	// A literal would put a second Request in this frame, and a goroutine that only appends would outgrow a stack of 4 KiB.
-	var request native.Request
-	request.Kind, request.Timeout, request.SendTime = native.KindAppend, getAttemptTimeout(deadline), clock.Now()
+	var request clientproto.Request
+	request.Kind, request.Timeout, request.SendTime = clientproto.KindAppend, getAttemptTimeout(deadline), clock.Now()
 	request.Append = call.request
 	handleResult := func(receipt Receipt, err error, isSent bool) {
 		c.sessions.reportError(current, err)
 		call.recordResult(number, receipt, err, isSent)
 	}
-	if err := current.startCall(&request, func(reply native.Reply, err error) { handleResult(reply.Receipt, err, true) }); err != nil {
+	if err := current.startCall(&request, func(reply clientproto.Reply, err error) { handleResult(reply.Receipt, err, true) }); err != nil {
 		handleResult(Receipt{}, err, false)
 	}
 }
@@ -119,7 +119,7 @@ func (c *Client) FindRequest(ctx context.Context, requestID string) (Receipt, er
 	defer cancel()
 	var receipt Receipt
 	err := c.runLeaderQuery(ctx, func(current *session) error {
-		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindFind, RequestID: requestID})
+		reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindFind, RequestID: requestID})
 		receipt = reply.Receipt
 		return err
 	})

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 func TestCopiesCombineToOneOutcome(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // Config configures a [Client]. Only Servers is required.

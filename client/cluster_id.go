@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // GetClusterID returns the ID of the cluster that the client is pinned to. Store it beside any
@@ -47,7 +47,7 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 		return nil
 	}
 	var status Status
-	if err := current.fetchDocument(ctx, native.KindStatus, &status); err != nil || status.AllowsUnpinnedReads {
+	if err := current.fetchDocument(ctx, clientproto.KindStatus, &status); err != nil || status.AllowsUnpinnedReads {
 		return err
 	}
 	return fmt.Errorf("%w: %s", ErrHistoryMismatch, refusal.Detail)

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // errNeverConnected makes ErrUnreachable permanent. A client that has never reached a server
@@ -54,9 +54,9 @@ func (s *serverSet) openDataSession(ctx context.Context, address string, preferr
 }
 
 func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferredRole Role) error {
-	var discovery native.Discovery
+	var discovery clientproto.Discovery
 	startTime := time.Now()
-	if err := opened.fetchDocument(ctx, native.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
+	if err := opened.fetchDocument(ctx, clientproto.KindDiscover, &discovery); errors.Is(err, ErrUnreachable) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 // connectClients runs connectToFirst in clientCount clients until just before connectTimeout.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // ErrVersionConflict means that another client has changed the cursor, or that a topic has another partition count.
@@ -30,14 +30,14 @@ func (c *Client) GetCursor(ctx context.Context, name string) (Cursor, error) {
 	if err := service.ValidateCursorName(name); err != nil {
 		return cursor, err
 	}
-	err := c.queryDocument(ctx, native.Request{Kind: native.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &cursor)
+	err := c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &cursor)
 	c.view.observeOffset(cursor.NextOffset)
 	return cursor, err
 }
 
 // ListCursors returns the cursors whose names start with prefix, sorted by name.
 func (c *Client) ListCursors(ctx context.Context, prefix string) (cursors []CursorStatus, err error) {
-	err = c.queryDocument(ctx, native.Request{Kind: native.KindListCursors, Cursor: &service.CursorWrite{Name: prefix}}, &cursors)
+	err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindListCursors, Cursor: &service.CursorWrite{Name: prefix}}, &cursors)
 	for _, cursor := range cursors {
 		c.view.observeOffset(cursor.NextOffset)
 	}
@@ -87,11 +87,11 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 		}
 		for {
 			if write.Ticket == (event.WriteTicket{}) {
-				if err := current.requestDocument(ctx, native.Request{Kind: native.KindTicket}, &write.Ticket); err != nil {
+				if err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindTicket}, &write.Ticket); err != nil {
 					return err
 				}
 			}
-			err := current.requestDocument(ctx, native.Request{Kind: native.KindWriteCursor, Cursor: &write}, &written)
+			err := current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindWriteCursor, Cursor: &write}, &written)
 			if !errors.Is(err, problem.StaleTicket) {
 				// A conflict, like a stale ticket, is the result of all attempts with this ticket.
 				hasUnknownAttempt = !errors.Is(err, ErrVersionConflict) && (hasUnknownAttempt || !isRefusal(err))
@@ -112,7 +112,7 @@ func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (wr
 	return Cursor{}, fmt.Errorf("write of cursor %.255q %w: %w", write.Name, ErrRefused, err)
 }
 
-func (c *Client) queryDocument(ctx context.Context, request native.Request, document any) error {
+func (c *Client) queryDocument(ctx context.Context, request clientproto.Request, document any) error {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
 	return c.runLeaderQuery(ctx, func(current *session) error { return current.requestDocument(ctx, request, document) })

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/problem"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 // Every error of an append matches exactly one of these outcomes with errors.Is.

@@ -9,10 +9,10 @@ import (
 	"net"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/nativeapi"
-	"github.com/quorlog/quorlog/internal/servicetest"
-	"github.com/quorlog/quorlog/internal/transport"
+	nativeapi "github.com/quorlog/quorlog/internal/api/native"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 // startExampleCluster serves an empty in-memory log until ctx ends, and returns its addresses.

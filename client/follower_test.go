@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/servicetest"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 func TestReadsPreferAFollowerToAConfiguredVoter(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 // measureSchedulingDelay returns how long a runnable goroutine of this process now waits for a CPU.

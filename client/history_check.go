@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/wire"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // acknowledgedAppend is evidence of a history for a client that does not read.
@@ -62,7 +62,7 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 	if a.requestID == "" {
 		return nil
 	}
-	request := native.Request{Kind: native.KindFind, RequestID: a.requestID}
+	request := clientproto.Request{Kind: clientproto.KindFind, RequestID: a.requestID}
 	if current.conn.Version() >= wire.Version2 {
 		request.ExpectedOffset = &a.offset
 	}

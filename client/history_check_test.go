@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/servicetest"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 var firstOrigin = &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "127.0.0.1:7400"}}

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // GetStatus returns the status of the member at address, or of any reachable server if address
@@ -12,7 +12,7 @@ import (
 func (c *Client) GetStatus(ctx context.Context, address string) (Status, error) {
 	var status Status
 	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		return current.fetchDocument(ctx, native.KindStatus, &status)
+		return current.fetchDocument(ctx, clientproto.KindStatus, &status)
 	})
 	if pinned := c.servers.identity.ClusterID(); pinned.IsZero() || status.ClusterID == pinned.String() {
 		c.view.observeOffset(status.EndOffset)
@@ -25,7 +25,7 @@ func (c *Client) GetStatus(ctx context.Context, address string) (Status, error) 
 func (c *Client) ListMembers(ctx context.Context, address string) ([]Member, error) {
 	var members []Member
 	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		return current.fetchDocument(ctx, native.KindMembers, &members)
+		return current.fetchDocument(ctx, clientproto.KindMembers, &members)
 	})
 	return members, err
 }
@@ -36,7 +36,7 @@ func (c *Client) ListMembers(ctx context.Context, address string) ([]Member, err
 func (c *Client) ListElections(ctx context.Context, address string) (ElectionReport, error) {
 	var report ElectionReport
 	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		return current.fetchDocument(ctx, native.KindElections, &report)
+		return current.fetchDocument(ctx, clientproto.KindElections, &report)
 	})
 	return report, err
 }
@@ -48,7 +48,7 @@ func (c *Client) Attest(ctx context.Context, address string, attestation Attesta
 		return err
 	}
 	return c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		_, err := current.roundTrip(ctx, native.Request{Kind: native.KindAttest, Attestation: attestation})
+		_, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindAttest, Attestation: attestation})
 		return err
 	})
 }
@@ -60,7 +60,7 @@ func (c *Client) TransferLeadership(ctx context.Context, address, successor stri
 		return "", err
 	}
 	err = c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
-		return current.requestDocument(ctx, native.Request{Kind: native.KindTransfer, Successor: successor}, &leader)
+		return current.requestDocument(ctx, clientproto.Request{Kind: clientproto.KindTransfer, Successor: successor}, &leader)
 	})
 	return leader, err
 }

@@ -3,9 +3,9 @@ package client
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/phi"
+	"github.com/quorlog/quorlog/internal/base/backoff"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/phi"
 )
 
 // livenessAction is what a session must do after a check.

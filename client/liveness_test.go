@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // simulatedSession drives a liveness as the watchdog does, with one call at a time.
@@ -209,7 +209,7 @@ func TestOwnPauseIsNoSilence(t *testing.T) {
 
 func TestCandidatesOnASilentHostRankBehindOtherGateways(t *testing.T) {
 	servers := newServerSet(t.Context(), Config{Servers: []string{"127.0.0.1:1", "127.0.0.1:2"}})
-	servers.recordDiscovery("127.0.0.1:1", native.Discovery{Role: service.RoleGateway, Addresses: map[Role][]string{
+	servers.recordDiscovery("127.0.0.1:1", clientproto.Discovery{Role: service.RoleGateway, Addresses: map[Role][]string{
 		service.RoleGateway: {"127.0.0.2:1"}, service.RoleVoter: {"127.0.0.3:1"},
 	}})
 	servers.recordSilence("127.0.0.1:1")

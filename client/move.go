@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 var (
-	pingRequest = native.Request{Kind: native.KindPing}
+	pingRequest = clientproto.Request{Kind: clientproto.KindPing}
 	// leaderProbe is a request that passes through the leader and changes nothing.
-	leaderProbe = native.Request{Kind: native.KindFind, RequestID: "quorlog/probe"}
+	leaderProbe = clientproto.Request{Kind: clientproto.KindFind, RequestID: "quorlog/probe"}
 )
 
 // watchSession makes opened move its calls to another server if its own turns out to be the slower.
@@ -118,7 +118,7 @@ func getSlowLimit(otherRoundTrip time.Duration) time.Duration {
 }
 
 // exceedsLimit repeats request, because one late reply may be due to a lost segment.
-func exceedsLimit(suspect *session, request native.Request, limit time.Duration) bool {
+func exceedsLimit(suspect *session, request clientproto.Request, limit time.Duration) bool {
 	for range confirmationCount {
 		if suspect.answersWithin(request, limit) {
 			return false

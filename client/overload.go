@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // refusalSeries is a series of ErrOverloaded from one server.

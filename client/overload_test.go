@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 func TestOnlyASustainedOverloadMovesAppendsToAnotherGateway(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // sessionPool holds a client's connections. All appends share one. Each read or tail has one to

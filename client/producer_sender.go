@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/chain"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 type appendState uint8
@@ -100,11 +100,11 @@ func (p *Producer) sendWaitingAppends() {
 		cancel()
 	}
 	// There is no SendTime. The window bounds the backlog, and one refusal would waste all later appends.
-	request := native.Request{Kind: native.KindAppend, Timeout: getAttemptTimeout(deadline)}
+	request := clientproto.Request{Kind: clientproto.KindAppend, Timeout: getAttemptTimeout(deadline)}
 	for _, sent := range waiting {
 		if err == nil {
 			request.Append, request.ChainPosition = sent.request, sent.position
-			err = current.startCall(&request, func(reply native.Reply, err error) {
+			err = current.startCall(&request, func(reply clientproto.Reply, err error) {
 				p.client.sessions.reportError(current, err)
 				p.recordResult(sent, reply.Receipt, err, true)
 			})

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // Page is a run of consecutive committed events, or those of them that match a [Filter].
@@ -90,7 +90,7 @@ func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset,
 
 // checkReadVersion fails in a way that moves the read to another server if this one lacks a condition of request.
 func checkReadVersion(current *session, request ReadRequest) error {
-	if current.conn.Version() >= native.GetMinReadVersion(request) {
+	if current.conn.Version() >= clientproto.GetMinReadVersion(request) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s runs v0.1.0, which cannot read by key, topic, partition or end time; upgrade it", ErrUnreachable, current.address)
@@ -119,7 +119,7 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Pag
 		endOffset, _ := c.view.getPosition()
 		request.MinEndOffset = max(request.MinEndOffset, endOffset)
 		request.Wait = max(min(time.Until(waitEnd), time.Until(deadline)-2*maxReplyMargin), 0)
-		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
+		reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
 		if err != nil {
 			return err
 		}

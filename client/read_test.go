@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/servicetest"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 func TestReadSelectsEvents(t *testing.T) {

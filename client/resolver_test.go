@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
-	"github.com/quorlog/quorlog/internal/transport/dnstest"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/net/transport/dnstest"
 )
 
 // startNamedServer returns the address, with a host name, of a server that only completes handshakes.
@@ -58,14 +58,14 @@ func TestClientMovesToAServerThatItNeverDialedWithoutDNS(t *testing.T) {
 	address := startNamedServer(t, &nameServer, "spare.quorlog.test")
 	servers := newServerSet(t.Context(), Config{SilenceTimeout: time.Second})
 	servers.resolver.System = nameServer.NewResolver()
-	servers.recordDiscovery("", native.Discovery{Addresses: map[Role][]string{service.RoleGateway: {address}}})
+	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {address}}})
 	for deadline := time.Now().Add(time.Minute); !servers.resolver.IsResolved(address); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%s is not resolved after a minute", address)
 		}
 	}
 	nameServer.SetFault(true, time.Hour)
-	servers.recordDiscovery("", native.Discovery{Addresses: map[Role][]string{service.RoleGateway: {"unresolved.quorlog.test:1"}}})
+	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {"unresolved.quorlog.test:1"}}})
 	if first := servers.listCandidates(service.RoleGateway)[0].address; first != address {
 		t.Errorf("%s ranks first, expected %s", first, address)
 	}

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/backoff"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // retrySchedule produces the retry delays of one call: none at first, then those of retryDelays.

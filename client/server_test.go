@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/nativeapi"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/servicetest"
-	"github.com/quorlog/quorlog/internal/transport"
+	nativeapi "github.com/quorlog/quorlog/internal/api/native"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 var scan = client.Event{Data: []byte("scan")}

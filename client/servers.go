@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 const voterRank = 4
@@ -183,7 +183,7 @@ func (s *serverSet) recordFailure(address string) {
 
 // recordDiscovery adds to what is known and does not replace it, because a member that is
 // partitioned lists nobody.
-func (s *serverSet) recordDiscovery(source string, discovery native.Discovery) {
+func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discovery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasConnected = true

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 var errSessionRetired = errors.New("the client closed the connection")
@@ -22,7 +22,7 @@ var errSessionRetired = errors.New("the client closed the connection")
 // replyHandler receives a reply or an error, on the session's receiving goroutine. It is called
 // exactly once, except that a tail's handler gets each page before its error. It may also
 // get errSessionReplaced once from abandonCalls, on another goroutine and in any order with its result.
-type replyHandler func(reply native.Reply, err error)
+type replyHandler func(reply clientproto.Reply, err error)
 
 type pendingCall struct {
 	handler replyHandler
@@ -50,8 +50,8 @@ type session struct {
 	isLeaderVerified atomic.Bool
 
 	mutex         sync.Mutex
-	lastID        native.CorrelationID
-	calls         map[native.CorrelationID]pendingCall
+	lastID        clientproto.CorrelationID
+	calls         map[clientproto.CorrelationID]pendingCall
 	peakCallCount int
 	buffer        []byte
 	watchdog      watchdog
@@ -63,7 +63,7 @@ type session struct {
 
 // startSession takes ownership of conn, and closes it at the latest when ctx ends.
 func startSession(ctx context.Context, address string, conn *transport.Conn, silenceTimeout time.Duration) *session {
-	s := &session{address: address, conn: conn, openTime: time.Now(), calls: make(map[native.CorrelationID]pendingCall)}
+	s := &session{address: address, conn: conn, openTime: time.Now(), calls: make(map[clientproto.CorrelationID]pendingCall)}
 	s.watchdog.liveness = newLiveness(silenceTimeout)
 	stopClosing := context.AfterFunc(ctx, s.close)
 	go func() {
@@ -75,7 +75,7 @@ func startSession(ctx context.Context, address string, conn *transport.Conn, sil
 		s.calls = nil
 		s.mutex.Unlock()
 		for _, call := range calls {
-			call.handler(native.Reply{}, s.failure)
+			call.handler(clientproto.Reply{}, s.failure)
 		}
 	}()
 	return s
@@ -83,7 +83,7 @@ func startSession(ctx context.Context, address string, conn *transport.Conn, sil
 
 // startCall sends request without blocking. After an error, no byte of it has left the process
 // and handler is not called.
-func (s *session) startCall(request *native.Request, handler replyHandler) error {
+func (s *session) startCall(request *clientproto.Request, handler replyHandler) error {
 	s.mutex.Lock()
 	if s.isAbandoned {
 		s.mutex.Unlock()
@@ -107,7 +107,7 @@ func (s *session) startCall(request *native.Request, handler replyHandler) error
 	return err
 }
 
-func (s *session) queueLocked(request *native.Request) error {
+func (s *session) queueLocked(request *clientproto.Request) error {
 	if s.failure != nil {
 		return s.failure
 	}
@@ -130,30 +130,30 @@ func (s *session) queueLocked(request *native.Request) error {
 
 // roundTrip sends request with a timeout derived from the deadline of ctx, and waits for the
 // reply.
-func (s *session) roundTrip(ctx context.Context, request native.Request) (native.Reply, error) {
+func (s *session) roundTrip(ctx context.Context, request clientproto.Request) (clientproto.Reply, error) {
 	type result struct {
-		reply native.Reply
+		reply clientproto.Reply
 		err   error
 	}
 	results := make(chan result, 2) // The handler may also get errSessionReplaced.
 	deadline, _ := ctx.Deadline()
 	request.Timeout = getAttemptTimeout(deadline.Add(-request.Read.Wait))
-	if err := s.startCall(&request, func(reply native.Reply, err error) { results <- result{reply, err} }); err != nil {
-		return native.Reply{}, err
+	if err := s.startCall(&request, func(reply clientproto.Reply, err error) { results <- result{reply, err} }); err != nil {
+		return clientproto.Reply{}, err
 	}
 	select {
 	case received := <-results:
 		return received.reply, received.err
 	case <-ctx.Done():
-		return native.Reply{}, ctx.Err()
+		return clientproto.Reply{}, ctx.Err()
 	}
 }
 
 // answersWithin sends request, and reports whether any reply, also a Problem, arrives within limit.
-func (s *session) answersWithin(request native.Request, limit time.Duration) bool {
+func (s *session) answersWithin(request clientproto.Request, limit time.Duration) bool {
 	results := make(chan error, 2) // The handler may also get errSessionReplaced.
 	request.Timeout = service.DefaultTimeout
-	if s.startCall(&request, func(_ native.Reply, err error) { results <- err }) != nil {
+	if s.startCall(&request, func(_ clientproto.Reply, err error) { results <- err }) != nil {
 		return false
 	}
 	select {
@@ -165,7 +165,7 @@ func (s *session) answersWithin(request native.Request, limit time.Duration) boo
 }
 
 func (s *session) fetchDocument(ctx context.Context, kind transport.Kind, document any) error {
-	return s.requestDocument(ctx, native.Request{Kind: kind}, document)
+	return s.requestDocument(ctx, clientproto.Request{Kind: kind}, document)
 }
 
 func (s *session) receiveReplies() error {
@@ -174,7 +174,7 @@ func (s *session) receiveReplies() error {
 		if err != nil {
 			return err
 		}
-		reply, err := native.DecodeReply(frame)
+		reply, err := clientproto.DecodeReply(frame)
 		if err != nil {
 			return err
 		}
@@ -191,7 +191,7 @@ func (s *session) receiveReplies() error {
 }
 
 // takeHandler returns nil for the reply to a ping.
-func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
+func (s *session) takeHandler(reply *clientproto.Reply) (replyHandler, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if reply.ID == s.watchdog.pingID {
@@ -203,7 +203,7 @@ func (s *session) takeHandler(reply *native.Reply) (replyHandler, error) {
 		return nil, fmt.Errorf("unexpected reply of kind %d with correlation ID %d", reply.Kind, reply.ID)
 	}
 	s.watchdog.recordReply(clock.Now())
-	if call.kind == native.KindTail && reply.Kind == native.KindPage {
+	if call.kind == clientproto.KindTail && reply.Kind == clientproto.KindPage {
 		call.deadline = time.Time{}
 		s.calls[reply.ID] = call
 	} else {
@@ -245,7 +245,7 @@ func (s *session) abandonCalls() {
 	s.isAbandoned, s.watchdog.compare = true, nil
 	s.mutex.Unlock()
 	for _, call := range calls {
-		call.handler(native.Reply{}, errSessionReplaced)
+		call.handler(clientproto.Reply{}, errSessionReplaced)
 	}
 }
 
@@ -264,7 +264,7 @@ func (s *session) failLocked(cause error) {
 	}
 }
 
-func (s *session) requestDocument(ctx context.Context, request native.Request, document any) error {
+func (s *session) requestDocument(ctx context.Context, request clientproto.Request, document any) error {
 	reply, err := s.roundTrip(ctx, request)
 	if err != nil {
 		return err

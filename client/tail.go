@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 var errIterationStopped = errors.New("the iteration has ended")
@@ -132,8 +132,8 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	defer current.close()
 	results, done := make(chan result, readAheadPageCount), make(chan struct{})
 	defer close(done)
-	request := native.Request{Kind: native.KindTail, Timeout: tailPageTimeout, Read: t.request}
-	err := current.startCall(&request, func(reply native.Reply, err error) {
+	request := clientproto.Request{Kind: clientproto.KindTail, Timeout: tailPageTimeout, Read: t.request}
+	err := current.startCall(&request, func(reply clientproto.Reply, err error) {
 		select {
 		case results <- result{newTailPage(reply.Page), err}:
 		case <-done:

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // tailPage is a received page. One of a replay is decoded while the consumer processes its predecessors.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/wire"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 type (
@@ -32,7 +32,7 @@ func NewProducerPartition(index int32) ProducerPartition { return event.NewProdu
 func (c *Client) CreateTopic(ctx context.Context, name string, partitionCount int) (created Topic, err error) {
 	requested, err := Topic{Name: name, PartitionCount: partitionCount}.Normalize()
 	if err == nil {
-		err = c.queryDocument(ctx, native.Request{Kind: native.KindCreateTopic, Topic: &requested}, &created)
+		err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindCreateTopic, Topic: &requested}, &created)
 	}
 	return created, err
 }
@@ -40,21 +40,21 @@ func (c *Client) CreateTopic(ctx context.Context, name string, partitionCount in
 // GetTopic returns [ErrNotFound] if the topic does not exist.
 func (c *Client) GetTopic(ctx context.Context, name string) (topic Topic, err error) {
 	if err = event.ValidateTopic(name); err == nil {
-		err = c.queryDocument(ctx, native.Request{Kind: native.KindGetTopic, Topic: &Topic{Name: name}}, &topic)
+		err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindGetTopic, Topic: &Topic{Name: name}}, &topic)
 	}
 	return topic, err
 }
 
 // ListTopics returns the topics that the client's token may use, sorted by name.
 func (c *Client) ListTopics(ctx context.Context) (topics []Topic, err error) {
-	err = c.queryDocument(ctx, native.Request{Kind: native.KindListTopics}, &topics)
+	err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindListTopics}, &topics)
 	return topics, err
 }
 
 // checkTopicSupport keeps a request from a member of v0.1.0, whose refusal would be final. Its error
 // makes the client try another member, since the cluster may already refuse this one.
-func (s *session) checkTopicSupport(request *native.Request) error {
-	if s.conn.Version() < wire.Version2 && (native.IsTopicRequest(request.Kind) || request.Append.HasTopic()) {
+func (s *session) checkTopicSupport(request *clientproto.Request) error {
+	if s.conn.Version() < wire.Version2 && (clientproto.IsTopicRequest(request.Kind) || request.Append.HasTopic()) {
 		return fmt.Errorf("%w that supports topics: the member at %s runs v0.1.0; upgrade all members", ErrUnreachable, s.address)
 	}
 	return nil

@@ -4,11 +4,11 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/native"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 func TestWatchdogReplacesTheCallMapAfterABacklog(t *testing.T) {
-	calls := map[native.CorrelationID]pendingCall{}
+	calls := map[clientproto.CorrelationID]pendingCall{}
 	s := &session{calls: calls, peakCallCount: 10_000}
 	s.checkLiveness()
 	if isReplaced := reflect.ValueOf(s.calls).Pointer() != reflect.ValueOf(calls).Pointer(); !isReplaced || s.peakCallCount != 0 {

@@ -3,9 +3,9 @@ package client
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
-	"github.com/quorlog/quorlog/internal/phi"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/backoff"
+	"github.com/quorlog/quorlog/internal/base/phi"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // Defaults of the API.

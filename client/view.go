@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // view is how much of the log a client has seen. No field moves backward.
@@ -85,7 +85,7 @@ func (v *view) observePage(page service.Page) error {
 func (v *view) verifyHistory(ctx context.Context, current *session) error {
 	if _, tip := v.getPosition(); !current.isHistoryVerified && tip.EndOffset > 0 {
 		request := ReadRequest{From: tip.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: tip.EndOffset}
-		reply, err := current.roundTrip(ctx, native.Request{Kind: native.KindRead, Read: request})
+		reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
 		if err != nil {
 			return err
 		}

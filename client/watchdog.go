@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/capacity"
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // watchdog is the part of a session that drives its liveness. It runs only while calls are outstanding.
@@ -28,7 +28,7 @@ type watchdog struct {
 	timer       *time.Timer
 	checkAt     clock.Instant
 	// pingID is 0 while no ping is outstanding.
-	pingID native.CorrelationID
+	pingID clientproto.CorrelationID
 	// pingEndPosition is an upper bound of the length of the outgoing stream through the outstanding ping.
 	pingEndPosition uint64
 	// pingStartBytes is the sum of the stream's acknowledged and received bytes when that ping was queued.
@@ -120,7 +120,7 @@ func (s *session) queuePingLocked(now clock.Instant) {
 }
 
 func (s *session) enqueuePingLocked() (progress transport.StreamProgress) {
-	if s.queueLocked(&native.Request{Kind: native.KindPing}) == nil {
+	if s.queueLocked(&clientproto.Request{Kind: clientproto.KindPing}) == nil {
 		s.watchdog.pingID = s.lastID
 	}
 	progress, s.watchdog.pingEndPosition = s.measureStream()

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/clock"
-	"github.com/quorlog/quorlog/internal/native"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // dialUnreadSession returns a session without a receiving goroutine. Its server echoes one frame once mayReply is closed.
@@ -70,7 +70,7 @@ func TestPingPositionIncludesAConcurrentWrite(t *testing.T) {
 	for delay := time.Duration(0); delay < 200*time.Microsecond; delay += time.Microsecond {
 		s := dialUnreadSession(t, mayReply)
 		minPosition := s.conn.GetStreamProgress().AcknowledgedBytes + uint64(len(payload))
-		if err := s.conn.Queue(native.KindAppend, payload); err != nil {
+		if err := s.conn.Queue(clientproto.KindAppend, payload); err != nil {
 			t.Fatal(err)
 		}
 		s.conn.FlushAsync()

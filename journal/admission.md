@@ -76,7 +76,7 @@ The first four are one commit, "Serve floods last, and mark only a standing queu
 ### Equally late voters
 
 On separate machines, the old mechanisms once failed 1,391 appends while all voters sent 50 ms late. A constant delay caused no retry in the simulator, but one with jitter and short stalls did:
-`go test ./internal/sim -run TestExperiments -v -faults all-voters-late-and-noisy -seeds 8 -rate 40000 -warm-up 1s -duration 6s`. Cells are the median and the maximum over the seeds.
+`go test ./internal/testing/sim -run TestExperiments -v -faults all-voters-late-and-noisy -seeds 8 -rate 40000 -warm-up 1s -duration 6s`. Cells are the median and the maximum over the seeds.
 
 | Design | Retries for 240,000 appends | Worst wait, ms |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Throughput of the two APIs
 
-The figures come from `go test -bench . -cpu 4 ./client ./internal/httpapi`: 522-byte events, an in-memory backend and
+The figures come from `go test -bench . -cpu 4 ./client ./internal/api/http`: 522-byte events, an in-memory backend and
 loopback, with client and server in one process. The 32-core machine had a load average of 44 to 149, so they serve to
 choose between designs and are not results.
 

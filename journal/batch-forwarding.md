@@ -45,7 +45,7 @@ We did not build forwarders that keep their receivers' progress. They would save
 
 ### In the simulator
 
-`go test ./internal/sim -run Experiments -v -faults 'none|forwarder|receiver|leader-killed' -seeds 16 -event-bytes 16000 -warm-up 2s -duration 4s -link-copies 3.1 -fan-out direct`.
+`go test ./internal/testing/sim -run Experiments -v -faults 'none|forwarder|receiver|leader-killed' -seeds 16 -event-bytes 16000 -warm-up 2s -duration 4s -link-copies 3.1 -fan-out direct`.
 Peak load on 1 Gbit/s has the same 3.1 copies. Each cell is the worst wait in ms: the median and the maximum of the seeds.
 
 | Links | Fault | Never forward | Always | During a congestion |

@@ -6,7 +6,7 @@ Four copies of peak load are 160 MB/s, more than a 1 Gbit/s link. A year of even
 
 ## Codecs
 
-`go test ./internal/loadgen -run '^$' -bench Codec -cpu 1`, one run on an idle 8-core virtual machine. The events are the standard JSON mix of 522 bytes.
+`go test ./internal/tools/loadgen -run '^$' -bench Codec -cpu 1`, one run on an idle 8-core virtual machine. The events are the standard JSON mix of 522 bytes.
 Sizes include the header and 48 bytes of directory for each append. Each cell has stored bytes an append; encoding in µs an append; reading in MB/s of events.
 
 | Appends in a batch | none | s2 | zstd, fastest level |

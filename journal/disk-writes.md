@@ -7,7 +7,7 @@ of 8 to 35 ms also showed in p99.9.
 
 ## The disk's limit
 
-`go test ./internal/vfs -run '^$' -bench DiskWrite -benchtime 1x`: five writers, preallocated files, three runs on an idle 32-core virtual machine.
+`go test ./internal/storage/vfs -run '^$' -bench DiskWrite -benchtime 1x`: five writers, preallocated files, three runs on an idle 32-core virtual machine.
 Its disk has one queue and a volatile write cache, under ext4 without a journal.
 
 | Mode | 32 KiB: p50, ms | 256 KiB: MB/s | 1 MiB: MB/s | 1 MiB: p99, ms |

@@ -18,7 +18,7 @@ seconds and must find each other.
 
 ## Virtual time
 
-`go test ./internal/swim -v -run DetectionTime -args -members N`; one-way delay 0.5 to 2.5 ms.
+`go test ./internal/detect/swim -v -run DetectionTime -args -members N`; one-way delay 0.5 to 2.5 ms.
 
 | Members | Idle packets per member and second | Idle bytes | Packets during a detection | Killed: 99% list it | Silent just after a heartbeat: 99% |
 |---|---|---|---|---|---|

@@ -14,7 +14,7 @@ A late, lossy or starved member answers every probe, so no view named it. A memb
 The peers' values travel in a field of the heartbeat that v0.1.0 ignores, which raised idle traffic from 571 to 591 bytes a second in virtual time.
 One random probe in 3 s is too few, so a bad sample raises the rate to four a second. A finding must last 5 s, so that the peers have measured a fault that they share.
 
-`go test ./internal/swim -run 'ImpairedMember|SharedFault' -v`, 30 members in virtual time, seed 1:
+`go test ./internal/detect/swim -run 'ImpairedMember|SharedFault' -v`, 30 members in virtual time, seed 1:
 
 | Fault of one member | Listed by all after | Withdrawn after |
 |---|---|---|

@@ -14,7 +14,7 @@ Lifeguard reads the missing nacks as the prober's own fault, and slows it up to 
 | Walk the hash ring past silent members, then accuse and gossip as usual | Not built. On paper, 3.25 s of silence must pass after the first ping, which leaves about 0.5 s to spread 270 verdicts. They fill 34 packets, sent twice, at 20 a second. |
 | **A census: each survivor pings every member and reaches its own verdicts** | Needs no observer and no gossip. It costs a packet for each live member and about six for each failed one, once. |
 
-`go test ./internal/swim -run MassFailure -v`, in virtual time, seed 1. The time runs until every survivor lists every failed member as dead.
+`go test ./internal/detect/swim -run MassFailure -v`, in virtual time, seed 1. The time runs until every survivor lists every failed member as dead.
 
 | Failure | With the census | Packets per member and second, first 3 s | Without; its packets |
 |---|---|---|---|

@@ -20,7 +20,7 @@ of the 24. The scenario could not have counted it either, because only accusers 
 A heartbeat states whether its sender has unread packets, or has just skipped a heartbeat. The observers then grant a grace period of 4 s or 10 s, and
 forward it to every accuser. The member stays suspect until it refutes. A member with unread packets reaches no verdict by a timeout.
 
-`go test ./internal/swim -run 'ShortTimeSlice|IsUnread' -seed N`, 20 seeds:
+`go test ./internal/detect/swim -run 'ShortTimeSlice|IsUnread' -seed N`, 20 seeds:
 
 | Removed alone | Failing seeds |
 |---|---|

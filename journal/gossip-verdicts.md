@@ -83,7 +83,7 @@ silent for 5.6 s, and the 5 s limit requires that verdict.
 ### That explanation was incomplete
 
 We replayed 50 ms in each 3 s in virtual time, with 10 of 100 members starved for 60 s, and up to 90 ms of delay for each packet. No member
-missed a time slice, and false deaths still occurred (`go test ./internal/swim -run ShortTimeSlice -fault-duration 60s -seed N`).
+missed a time slice, and false deaths still occurred (`go test ./internal/detect/swim -run ShortTimeSlice -fault-duration 60s -seed N`).
 
 | Change | Seeds with a false death |
 |---|---|

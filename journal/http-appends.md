@@ -37,7 +37,7 @@ Later we gave every connection to `net/http` at once, and changed nothing else. 
 
 ## One user's appends
 
-`go test -run '^$' -bench AppendMethods -benchtime 1x ./internal/e2e`, one run on the idle machine:
+`go test -run '^$' -bench AppendMethods -benchtime 1x ./internal/testing/e2e`, one run on the idle machine:
 
 | Method | One event | 300 B events a second | 256 KiB events, MB/s |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 The first measurements of the index read its runs from the page cache, which 3 TB will not fit in. So we measured the disk first:
-`go test ./internal/vfs -run '^$' -bench DiskRandomRead -benchtime 1x`, three runs on a 32-core AMD EPYC virtual machine.
+`go test ./internal/storage/vfs -run '^$' -bench DiskRandomRead -benchtime 1x`, three runs on a 32-core AMD EPYC virtual machine.
 
 | Concurrent 4 KiB reads | Reads a second | p50, ms |
 |---|---|---|
@@ -174,7 +174,7 @@ A bound would need commits and replies to take priority over reading, for exampl
 
 ## 160 billion IDs (derived)
 
-`go test ./internal/dedup -run '^$' -bench Projection -benchtime 1x` applies the production merge policy and filter plan to run sizes.
+`go test ./internal/storage/dedup -run '^$' -bench Projection -benchtime 1x` applies the production merge policy and filter plan to run sizes.
 It assumes random IDs only, and merges that finish at once. For a billion IDs it predicts 0.06 reads, and we measured about 0.05.
 
 | IDs | `--index-memory` | Reads an append: mean, worst | Bytes written an append | Most disk in use |

@@ -1,6 +1,6 @@
 # Speed of the Kafka API
 
-`go test -run '^$' -bench Kafka -benchtime 1x ./internal/e2e`, with five voters, two followers, two gateways and the clients on one
+`go test -run '^$' -bench Kafka -benchtime 1x ./internal/testing/e2e`, with five voters, two followers, two gateways and the clients on one
 32-core machine and one disk. Other heavy jobs were held back, but the machine was not dedicated. Every event is read back and compared.
 
 ## Producing

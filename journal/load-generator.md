@@ -65,7 +65,7 @@ That removed the stacks and the wake-ups, and the ballast fell to 68 MiB. The so
 
 Readers hash every batch that they receive, and only the first with that hash decodes it.
 
-`go test -run '^$' -bench TopRate -cpu 16 ./internal/loadgen` held 999,358/s against servers that only acknowledge, with 2.8 cores in the senders (one run).
+`go test -run '^$' -bench TopRate -cpu 16 ./internal/tools/loadgen` held 999,358/s against servers that only acknowledge, with 2.8 cores in the senders (one run).
 A sender then steps every 500 µs, so that a write carries several appends. That delay counts as latency.
 
 We expected peak load to fall from 5 cores to about 2. It takes 4.3 to 4.5 on an idle machine. In the profile at half of peak load, 72% was

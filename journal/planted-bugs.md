@@ -3,10 +3,10 @@
 ## Problem
 
 A simulator that passes proves little until it is shown to fail when a rule is broken. `plantedBugs` in
-`internal/sim/planted_bugs_test.go` holds 30 source mutations, one for each safety rule. Each is compiled with
+`internal/testing/sim/planted_bugs_test.go` holds 30 source mutations, one for each safety rule. Each is compiled with
 `go test -overlay`, and the scripts and the random seeds then run on it:
 
-    go test ./internal/sim -run TestPlantedBugs -planted-bugs -detecting-seeds -seeds 2000 -v -timeout 1h
+    go test ./internal/testing/sim -run TestPlantedBugs -planted-bugs -detecting-seeds -seeds 2000 -v -timeout 1h
 
 That took 270 s on 16 shared cores, run in five parts. Only a check of P1 to P5 counts as a detection. A panic, a timeout,
 missing progress or a script's own expectation does not. The ordinary test run checks only that each source text matches.

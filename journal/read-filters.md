@@ -6,7 +6,7 @@ An unfiltered native page is whole batches, which the server never decodes. Drop
 little, since at peak a batch holds dozens of producers' events. A filtered page therefore holds copies of the matching events, and
 the last scanned batch's chained checksum, with which the client still pins the history.
 
-`go test ./internal/e2e -run '^$' -bench Filter -benchtime 700ms`: one Go client reads 500,000 zstd-compressed JSON events from a
+`go test ./internal/testing/e2e -run '^$' -bench Filter -benchtime 700ms`: one Go client reads 500,000 zstd-compressed JSON events from a
 follower over loopback, on a quiet 32-core machine. Millions of scanned events a second, over three alternating runs:
 
 | Events that match | Buffer grown by `append` (kept) | Buffer doubled |

@@ -3,7 +3,7 @@
 ## Problem
 
 One reader replayed a follower's cold cache at 430 to 505 MB/s of random events. The disk gives 2 to 3 GB/s. All figures come from
-`BenchmarkRead` in `internal/e2e`, and count the events' data.
+`BenchmarkRead` in `internal/testing/e2e`, and count the events' data.
 
 ## Changes
 
@@ -53,7 +53,7 @@ A reader of pages has one request in flight, so the server's steps add up. By th
 than one of random events, which are not compressed: the whole page was decompressed before its first event was encoded. Now up to three
 goroutines decompress ahead of the encoder, and each allocates its own output.
 
-Medians of three replays of JSON on an idle 32-core machine, `go test ./internal/e2e -run '^$' -bench 'Read$/json/replay' -benchtime 1x -count 3 -fill 10s`:
+Medians of three replays of JSON on an idle 32-core machine, `go test ./internal/testing/e2e -run '^$' -bench 'Read$/json/replay' -benchtime 1x -count 3 -fill 10s`:
 
 | MB/s | Before | After |
 |---|---|---|

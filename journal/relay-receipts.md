@@ -13,7 +13,7 @@ A gateway believed whatever its relay answered. One gateway's credentials could 
 | A MAC of `event.ContentHash` | Almost none, but a relay can compute collisions of that hash | No |
 | HMAC-SHA-256 of the attempt, the events and the outcome | 0.61 µs at each end, and 25 bytes plus the gateway's name | Yes |
 
-`go test ./internal/forward -run - -bench ComputeTag` gives that time. At peak load it is 0.04 of the leader's 2.3 cores. A direct append costs one more byte.
+`go test ./internal/write/forward -run - -bench ComputeTag` gives that time. At peak load it is 0.04 of the leader's 2.3 cores. A direct append costs one more byte.
 
 Each process sends one random key to every voter, so a relay can still resend to a new leader. A voter stores it under the name in the certificate, and keeps it
 after the connection ends: otherwise a gateway that loses its link to the leader would lose its relay too. A wrong or missing tag answers nothing, and causes a bypass.

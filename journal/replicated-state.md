@@ -37,7 +37,7 @@ The quotas keep that within one frame.
 
 ## Cost
 
-`go test ./internal/e2e -run '^$' -bench CursorSave -benchtime 700ms`; five voters on one disk of a quiet 32-core machine; three runs.
+`go test ./internal/testing/e2e -run '^$' -bench CursorSave -benchtime 700ms`; five voters on one disk of a quiet 32-core machine; three runs.
 
 | Clients | Time of one save | Saves a second |
 |---|---|---|

@@ -31,7 +31,7 @@ Jobs advance in 256 KiB steps on a stack: one goroutine and no locks between job
 
 ## Measurements
 
-`go test ./internal/dedup -run '^$' -bench Index -dedup.ids N -dedup.memory BYTES`, on a 32-core AMD EPYC virtual machine
+`go test ./internal/storage/dedup -run '^$' -bench Index -dedup.ids N -dedup.memory BYTES`, on a 32-core AMD EPYC virtual machine
 that other work was loading. The times are rough; the read counts do not depend on load. Runs were in the page cache.
 
 | IDs, memory | Insert | Flush and merge | Probe | Runs read for an absent ID | Open and load filters |

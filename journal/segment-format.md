@@ -40,7 +40,7 @@ segment always has a durable header and first record, which removes the ambiguou
 
 ## Rough figures
 
-`go test ./internal/segment -run '^$' -bench . -benchtime 0.5s`, three runs, ext4, on a 32-core machine with a load
+`go test ./internal/storage/segment -run '^$' -bench . -benchtime 0.5s`, three runs, ext4, on a 32-core machine with a load
 average of up to 200. They show orders of magnitude only.
 
 | Operation | Range |

@@ -12,13 +12,13 @@ shows only when several faults meet in one order, and then loses acknowledged ev
 | Raft alone on an ideal disk | The freshness marker and exactly-once span packages, so their bugs would be outside it |
 | **Production packages on a virtual clock, network and file system** | Chosen |
 
-`internal/sim` composes raft, voterstore, segment, dedup, sequencer, forward and feedplan on one thread. One seed chooses
+`internal/testing/sim` composes raft, voterstore, segment, dedup, sequencer, forward and feedplan on one thread. One seed chooses
 the limits, the workload and a subset of the fault kinds. The checker sees every disk, so it fails as soon as a majority
 could elect a leader without a committed batch. Scripts drive the same cluster through a fixed schedule.
 
-    go test ./internal/sim -run TestSeeds -seeds 10000
-    go test ./internal/sim -run TestSeeds -first-seed 1758 -seeds 1 -v   # prints a trace
-    go test ./internal/sim -skip Seeds -script-seeds 25
+    go test ./internal/testing/sim -run TestSeeds -seeds 10000
+    go test ./internal/testing/sim -run TestSeeds -first-seed 1758 -seeds 1 -v   # prints a trace
+    go test ./internal/testing/sim -skip Seeds -script-seeds 25
 
 Measured after the fixes below: seeds 1 to 20,000 pass, with 548 million steps, 123,159 elections and 5.07 million
 committed events, in 132 s on 16 shared cores. Every script passes with 25 seeds. [planted-bugs.md](planted-bugs.md)

@@ -31,7 +31,7 @@ The probe shares the packet of every second announcement. Only a suspected gatew
 
 ## Results
 
-In the model of `internal/slowgateway`, with 40 seeds and 2 to 60 gateways, a minority that is 300 ms late is slow within 5.5 s, stays so through a change of the leader, and returns
+In the model of `internal/detect/slowgateway`, with 40 seeds and 2 to 60 gateways, a minority that is 300 ms late is slow within 5.5 s, stays so through a change of the leader, and returns
 within 11 s. A late leader, a late majority, an overload, one pause and 1% loss make none slow. With real processes, `relay-late` saw the gateway not ready after 5.2 s, and ready 10 s after the fault.
 
 ## Limits

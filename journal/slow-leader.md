@@ -8,7 +8,7 @@ The probes add 80 small messages a second in each direction at each voter, and n
 
 ## Results in the simulator
 
-`go test ./internal/sim -run Experiments -v -faults 'leader|replica|one-link|all-voters' -seeds 30`: 500 appends/s for 7 s after the onset, and a p99 of 3.7 ms before it.
+`go test ./internal/testing/sim -run Experiments -v -faults 'leader|replica|one-link|all-voters' -seeds 30`: 500 appends/s for 7 s after the onset, and a p99 of 3.7 ms before it.
 Each cell has the median and the maximum of the seeds.
 
 | Fault | Leader changes | Worst wait, ms | p99 from 3 s, ms |

@@ -7,7 +7,7 @@ relay's own path to the leader. A relay that was late but steady was therefore k
 
 ## Results
 
-`go test ./internal/sim -run FaultOf -v` has one gateway at 120 appends a second behind a relay. These are the worst waits in ms, of ten seeds; without a fault it is about 5.
+`go test ./internal/testing/sim -run FaultOf -v` has one gateway at 120 appends a second behind a relay. These are the worst waits in ms, of ten seeds; without a fault it is about 5.
 
 | The relay | Fixed timeouts | Fitted timeouts and the hedge | And a limit on the round trip (final) |
 |---|---|---|---|

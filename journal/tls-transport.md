@@ -13,7 +13,7 @@ security on, the highest rate and the p99 at peak load should stay within 15%.
 | Own records, with keys exported from the handshake | Not built. It saves a copy and some state, and is no longer TLS. |
 | A `tls.Conn` as a codec between pooled buffers | Chosen. The socket code is unchanged. `Flush` leaves more than 32 KiB to another goroutine, so the leader encrypts for its voters in parallel. |
 
-`go test ./internal/transport -run '^$' -bench Handshake -cpu 1`, both ends together, one run on a busy machine:
+`go test ./internal/net/transport -run '^$' -bench Handshake -cpu 1`, both ends together, one run on a busy machine:
 
 | Handshake | Member | Client | Memory retained by a client's connection |
 |---|---|---|---|

@@ -27,7 +27,7 @@ Two internal requests of the Go client broke under that rule. Both verify a serv
 - It looks up its last append. The request ID index has no topics, so a lookup with a limited token reads the batch. After a gateway's failure, each of its depots would have waited for such a read, perhaps
   from the archive. The client now states the offset that it expects, and a match needs no check. This lets a token confirm a guessed pair of request ID and offset, which shows no content.
 
-The check of an append takes 75 ns with all limits and allocates nothing (`go test ./internal/auth -bench AuthorizeAppend`, on a loaded machine).
+The check of an append takes 75 ns with all limits and allocates nothing (`go test ./internal/base/auth -bench AuthorizeAppend`, on a loaded machine).
 
 ## Owners
 

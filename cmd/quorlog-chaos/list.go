@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/chaos"
+	"github.com/quorlog/quorlog/internal/testing/chaos"
 )
 
 func newListCommand() *cobra.Command {

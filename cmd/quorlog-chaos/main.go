@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/chaos/fsyncfault"
-	"github.com/quorlog/quorlog/internal/chaos/netfault"
+	"github.com/quorlog/quorlog/internal/testing/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/testing/chaos/netfault"
 )
 
 func main() {

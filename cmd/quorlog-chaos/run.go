@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/chaos"
-	"github.com/quorlog/quorlog/internal/chaos/sandbox"
-	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/testing/chaos"
+	"github.com/quorlog/quorlog/internal/testing/chaos/sandbox"
+	"github.com/quorlog/quorlog/internal/tools/loadgen"
 )
 
 func (o *runOptions) runScenarios(command *cobra.Command, patterns []string) (err error) {

@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/chaos"
-	"github.com/quorlog/quorlog/internal/loadgen"
+	"github.com/quorlog/quorlog/internal/testing/chaos"
+	"github.com/quorlog/quorlog/internal/tools/loadgen"
 )
 
 const (

@@ -15,13 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/objectstore"
-	"github.com/quorlog/quorlog/internal/segment"
-	"github.com/quorlog/quorlog/internal/segment/segmenttest"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 var testClusterID = event.ClusterID{1}

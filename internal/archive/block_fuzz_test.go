@@ -3,7 +3,7 @@ package archive
 import (
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 func FuzzParseBlock(f *testing.F) {

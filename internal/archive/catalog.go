@@ -11,9 +11,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/wire"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
+	"github.com/quorlog/quorlog/internal/base/event"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
 // confirmation is the result of ConfirmPrefix. It expires, because a caller stops asking once it no longer needs the space.

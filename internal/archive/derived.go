@@ -3,8 +3,8 @@ package archive
 import (
 	"context"
 
-	"github.com/quorlog/quorlog/internal/background"
-	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // A derived object can be rebuilt from the log, so no catalog lists it, and its reader verifies it.

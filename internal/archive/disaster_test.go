@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/objectstore"
-	"github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/base/event"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
 
 func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {

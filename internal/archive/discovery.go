@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/base/event"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // Listing is what the keys of a store say about one cluster.

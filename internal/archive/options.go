@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/objectstore"
-	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment"
 )
 
 // Options holds a voter's archive flags. The zero value turns archiving off.

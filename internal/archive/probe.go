@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // probeArchive checks that this voter could read the archive and add the next object.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // rangeReader bounds the time of small reads. During an outage it lets one read at a time try

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // A registration is the text "NAME ADDRESS", with the voter's address in --voters. v0.1.0 wrote only

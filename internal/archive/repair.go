@@ -8,9 +8,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
 // repairNewestObjects repairs the run of damaged objects at the end of record. A store that crashes

@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/segment/segmenttest"
-	"github.com/quorlog/quorlog/internal/vfs"
-	"github.com/quorlog/quorlog/internal/wire"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // buildRecordedArchive returns an archiver whose log has the record of each object, after the

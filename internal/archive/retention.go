@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/vfs"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 func (a *Archiver) runRetention(ctx context.Context) error {

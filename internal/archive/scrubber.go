@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/background"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/feedplan"
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
 // scrubber finds lost and damaged objects before a reader needs them, and while a backup may still

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/background"
+	"github.com/quorlog/quorlog/internal/base/background"
 )
 
 var errStalled = fmt.Errorf("the transfer made no progress for %s", stallTimeout)

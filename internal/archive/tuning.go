@@ -3,7 +3,7 @@ package archive
 import (
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
+	"github.com/quorlog/quorlog/internal/base/backoff"
 )
 
 // Options.

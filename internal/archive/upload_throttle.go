@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/backoff"
+	"github.com/quorlog/quorlog/internal/base/backoff"
 )
 
 // uploadThrottle delays uploads after one that the store accepted and that then failed its verification.

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quorlog/quorlog/internal/objectstore"
-	"github.com/quorlog/quorlog/internal/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
 
 func TestUploadsThatFailVerificationAreThrottled(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/segment"
 )
 
 // Window describes a voter's disk, to decide which segments stay on it.

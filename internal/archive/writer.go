@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/segment"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/segment"
 )
 
 // Writer adds objects to the archive of one cluster.

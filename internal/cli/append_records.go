@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/eventjson"
+	"github.com/quorlog/quorlog/internal/api/eventjson"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // recordImporter converts the lines of `read --format jsonl` to appends.

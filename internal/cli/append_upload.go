@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // deriveRequestID names an input's event by its number, from 1. Each event is its own append,

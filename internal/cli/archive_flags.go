@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorlog/quorlog/internal/archive"
-	"github.com/quorlog/quorlog/internal/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 func addArchiveStoreFlags(flags *pflag.FlagSet, config *objectstore.Config) {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/credentials"
-	"github.com/quorlog/quorlog/internal/localcluster"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/security/credentials"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 // tokenVariable has no flag, because every user can read the arguments of a process.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/authority"
-	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/security/authority"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 func addAuthorityFlag(command *cobra.Command) *string {

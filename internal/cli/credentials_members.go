@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/authority"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/security/authority"
 )
 
 // memberFlags name the members that get credentials.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/authority"
+	"github.com/quorlog/quorlog/internal/security/authority"
 )
 
 var rotatedKinds = []string{"ca", "gossip", "token"}

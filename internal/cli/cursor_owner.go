@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/cursor"
+	"github.com/quorlog/quorlog/internal/state/cursor"
 )
 
 // setCursorOwner also covers the cursors NAME@TOPIC:PARTITION of a Kafka group.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/kafkastate"
-	"github.com/quorlog/quorlog/internal/logstate"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 func newCursorPruneCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/election"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/server/voter/electionlog"
 )
 
 func newElectionsCommand() *cobra.Command {
@@ -52,7 +52,7 @@ func printElections(output io.Writer, episodes []service.Election) error {
 		}
 		row := []string{episode.Time.UTC().Format("2006-01-02 15:04:05.000"), string(episode.Outcome), fmt.Sprint(term), leader, gap, ""}
 		rows = append(rows, row)
-		for index, line := range election.ExplainEpisode(episode) {
+		for index, line := range electionlog.ExplainEpisode(episode) {
 			if index == 0 {
 				row[len(row)-1] = line
 			} else {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // eventSizeFlag is a byteSize without its minimum of 1MiB.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/credentials"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // bindInspectionClient is bindVoterClient for an action that needs no quorum, and so gets no_quorum only

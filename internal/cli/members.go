@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 func newMembersCommand() *cobra.Command {

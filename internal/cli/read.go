@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/eventjson"
-	"github.com/quorlog/quorlog/internal/service"
+	"github.com/quorlog/quorlog/internal/api/eventjson"
+	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // readOptions are the flags that `read` and `tail` share.

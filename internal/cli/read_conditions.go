@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/event"
 )
 
 // parseReadConditions returns a request with the Filter, Since and Until of the flags of `read` or `tail`.

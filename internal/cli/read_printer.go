@@ -4,7 +4,7 @@ import (
 	"io"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/eventjson"
+	"github.com/quorlog/quorlog/internal/api/eventjson"
 )
 
 // The values of --format.

@@ -17,16 +17,16 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/follower"
-	"github.com/quorlog/quorlog/internal/gateway"
-	"github.com/quorlog/quorlog/internal/keyindex"
-	"github.com/quorlog/quorlog/internal/localcluster"
-	"github.com/quorlog/quorlog/internal/member"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/sizing"
-	"github.com/quorlog/quorlog/internal/voter"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/read/keyindex"
+	"github.com/quorlog/quorlog/internal/server/follower"
+	"github.com/quorlog/quorlog/internal/server/gateway"
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/server/sizing"
+	"github.com/quorlog/quorlog/internal/server/voter"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 var runFunctionsByRole = map[service.Role]func(context.Context, member.Config) error{

@@ -5,10 +5,10 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/quorlog/quorlog/internal/ballast"
-	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/member"
-	"github.com/quorlog/quorlog/internal/sizing"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/server/sizing"
 )
 
 // planMemory divides --memory-limit, or the detected limit. Call it once the thread count is final.

@@ -5,10 +5,10 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/budget"
-	"github.com/quorlog/quorlog/internal/member"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/sizing"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/server/sizing"
 )
 
 func TestMemoryLimitReachesTheRuntimeUnlessGOMEMLIMITIsSet(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/event"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/wire"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // clusterReport is the output of `quorlog status`.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/ballast"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
 )
 
 func newTailCommand() *cobra.Command {

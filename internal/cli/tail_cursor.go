@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/notify"
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 // printFromCursor is printTail from the named cursor, which it creates at start if necessary, and

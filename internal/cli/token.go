@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/notify"
-	"github.com/quorlog/quorlog/internal/tokenstore"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 func newTokenCommand() *cobra.Command {

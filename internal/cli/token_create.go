@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/authority"
-	"github.com/quorlog/quorlog/internal/credentials"
-	"github.com/quorlog/quorlog/internal/event"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/security/authority"
+	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
 // issueOptions are the flags of the commands that sign a token.

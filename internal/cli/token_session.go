@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/quorlog/quorlog/internal/auth"
-	"github.com/quorlog/quorlog/internal/credentials"
-	"github.com/quorlog/quorlog/internal/problem"
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/tokenstore"
-	"github.com/quorlog/quorlog/internal/transport"
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/security/credentials"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // tokenSession is an administrator's access to the cluster's list of tokens.

@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/quorlog/quorlog/internal/service"
-	"github.com/quorlog/quorlog/internal/vfs"
-	"github.com/quorlog/quorlog/internal/voterstore"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 var damageRemedies = map[service.Role]string{

@@ -1,0 +1,132 @@
+package eventjson
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+// AppendSyntax is the shortest valid input of an AppendDecoder, for error messages.
+const AppendSyntax = `{"request_id": ID, "events": [{"data_text": TEXT}]}`
+
+const recordSyntax = `{"request_id": ID, "data_text": TEXT}`
+
+var errTooManyEvents = problem.Errorf(problem.TooLarge, "the append has over %d events; split it", event.MaxAppendEvents)
+
+// AppendDecoder decodes the lines of POST /v1/appends. The zero value is ready to use.
+type AppendDecoder struct {
+	payload []byte
+	object  struct {
+		RequestID string     `json:"request_id"`
+		After     string     `json:"after"`
+		Events    eventArray `json:"events"`
+	}
+}
+
+// DecodeAppend returns a valid append that shares no memory with line or d. Its errors are *problem.Error.
+func (d *AppendDecoder) DecodeAppend(line []byte) (event.Append, error) {
+	object, events := &d.object, &d.object.Events
+	object.RequestID, object.After, events.eventCount, events.err = "", "", 0, nil
+	events.payload.Reset(d.payload[:0])
+	if err := unmarshalLine(line, object, AppendSyntax); err != nil {
+		return event.Append{}, err
+	}
+	d.payload = events.payload.FinishPayload()
+	request := event.Append{RequestID: object.RequestID, After: object.After, EventCount: events.eventCount, Payload: d.payload}
+	if err := cmp.Or(events.err, event.ValidateRequestID("request_id", request.RequestID), event.CheckUnreserved(request.RequestID), request.Validate()); err != nil {
+		return event.Append{}, err
+	}
+	request.Payload = bytes.Clone(request.Payload)
+	return request, nil
+}
+
+// eventArray encodes each event as soon as it is decoded, because the decoded events of a whole
+// line can take ten times the line's size. It implements json.UnmarshalerFrom.
+type eventArray struct {
+	payload    event.PayloadBuilder
+	eventCount int
+	// err is the first invalid event. An error in the JSON that follows takes precedence.
+	err     error
+	current eventObject
+}
+
+func (a *eventArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return decodeArray(decoder, `{"data_text": TEXT}`, func() error {
+		if a.eventCount == event.MaxAppendEvents {
+			return errTooManyEvents
+		}
+		a.current.reset()
+		if err := json.UnmarshalDecode(decoder, &a.current); err != nil {
+			return err
+		}
+		if a.err == nil {
+			var converted event.Event
+			converted, a.err = a.current.convertToEvent(a.eventCount)
+			a.payload.AddEvent(&converted)
+		}
+		a.eventCount++
+		return nil
+	})
+}
+
+// RecordDecoder decodes what an Encoder wrote. The zero value is ready to use.
+type RecordDecoder struct {
+	object struct {
+		Offset    event.Offset `json:"offset"`
+		RequestID string       `json:"request_id"`
+		Timestamp textField    `json:"timestamp"`
+		Writer    textField    `json:"writer"`
+		eventObject
+	}
+}
+
+// DecodeRecord returns a record without Timestamp and Writer, which is valid until the next call.
+// Its errors are *problem.Error.
+func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
+	object := &d.object
+	object.Offset, object.RequestID = 0, ""
+	object.reset()
+	if err := unmarshalLine(line, object, recordSyntax); err != nil {
+		return event.Record{}, err
+	}
+	converted, err := object.convertToEvent(0)
+	return event.Record{Event: converted, Offset: object.Offset, RequestID: object.RequestID}, err
+}
+
+// unmarshalLine does not use encoding/json, which replaces invalid UTF-8 and lone surrogates with
+// U+FFFD, and so would merge different request IDs and change data.
+func unmarshalLine(line []byte, object any, syntax string) error {
+	err := json.Unmarshal(line, object, json.RejectUnknownMembers(true))
+	if err == nil {
+		return nil
+	}
+	if failure, isProblem := errors.AsType[*problem.Error](err); isProblem {
+		return failure
+	}
+	if bytes.HasPrefix(line, []byte("[")) {
+		return problem.Errorf(problem.InvalidRequest, "the line is not a JSON object but starts an array; put each element on its own line, as %s", syntax)
+	}
+	return problem.Errorf(problem.InvalidRequest, "%.300s; write each line as %s", describeJSONError(err), syntax)
+}
+
+// describeJSONError names the field by its JSON pointer, and leaves out Go's type names.
+func describeJSONError(err error) string {
+	mismatch, isMismatch := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !isMismatch:
+		return "the line is not valid JSON: " + strings.TrimPrefix(err.Error(), "jsontext: ")
+	case mismatch.JSONPointer == "":
+		return "the line is not a JSON object"
+	case mismatch.Err != nil:
+		return fmt.Sprintf("field %q: %v", mismatch.JSONPointer, mismatch.Err)
+	}
+	return fmt.Sprintf("field %q has the wrong JSON type", mismatch.JSONPointer)
+}

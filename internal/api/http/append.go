@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+)
+
+const idempotencyKeyHeader = "Idempotency-Key"
+
+// appendResult holds a receipt, unless failure is set.
+type appendResult struct {
+	receipt event.Receipt
+	failure *problem.Error
+}
+
+func (r appendResult) getStatusCode() int {
+	switch {
+	case r.failure != nil:
+		return getStatusCode(r.failure.Code)
+	case r.receipt.Duplicate:
+		return http.StatusOK
+	}
+	return http.StatusCreated
+}
+
+// pendingAppend is a result that may not have arrived yet.
+type pendingAppend struct {
+	done   sync.WaitGroup
+	isDone atomic.Bool
+	result appendResult
+}
+
+func startAppend(appender service.Appender, request event.Append, position chain.Position, deadline time.Time) *pendingAppend {
+	pending := new(pendingAppend)
+	pending.done.Add(1)
+	chain.Append(appender, request, position, deadline, func(receipt event.Receipt, err error) {
+		pending.result.receipt = receipt
+		if err != nil {
+			pending.result.failure = problem.ConvertForUser(err, problem.OutcomeUnknown)
+		}
+		pending.isDone.Store(true)
+		pending.done.Done()
+	})
+	return pending
+}
+
+// waitForResult needs no timer, because an Appender answers by the deadline.
+func (p *pendingAppend) waitForResult() appendResult {
+	p.done.Wait()
+	return p.result
+}
+
+func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.Request, query url.Values) error {
+	requestID, err := parseIdempotencyKey(request.Header[idempotencyKeyHeader])
+	if err != nil {
+		return err
+	}
+	if err := checkContentEncoding(request.Header); err != nil {
+		return err
+	}
+	posted, err := parseEventParameters(query)
+	if err != nil {
+		return err
+	}
+	if posted.Data, err = readEventBody(response, request); err != nil {
+		return err
+	}
+	encoded, err := event.NewAppend(requestID, "", posted)
+	if err != nil {
+		return err
+	}
+	if err := auth.GetGrant(request.Context()).AuthorizeAppend(&encoded); err != nil {
+		return err
+	}
+	result := h.appendEvent(encoded, time.Now().Add(getTimeout(request.Context())))
+	if result.failure != nil {
+		return result.failure
+	}
+	writeJSON(response, result.getStatusCode(), appendReceipt(make([]byte, 0, 64), result.receipt, false))
+	return nil
+}
+
+func (h *handler) appendEvent(request event.Append, deadline time.Time) appendResult {
+	return startAppend(h.backend.Appender, request, chain.Position{}, deadline).waitForResult()
+}
+
+// parseIdempotencyKey accepts a bare request ID, or one in double quotes with \" and \\ escapes.
+func parseIdempotencyKey(values []string) (string, error) {
+	if len(values) == 0 {
+		return "", problem.Errorf(problem.InvalidRequest, "the Idempotency-Key header is missing; set it to a unique request ID, and repeat that ID on retries")
+	}
+	if len(values) > 1 {
+		return "", problem.Errorf(problem.InvalidRequest, "the Idempotency-Key header appears %d times; send it once", len(values))
+	}
+	requestID := values[0]
+	if strings.HasPrefix(requestID, `"`) {
+		var isValid bool
+		if requestID, isValid = unquoteString(requestID); !isValid {
+			return "", problem.Errorf(problem.InvalidRequest,
+				`Idempotency-Key %.300q starts with a quote but is not one quoted string; close the quote, and escape " and \ inside it`, values[0])
+		}
+	}
+	return requestID, event.ValidateRequestID(idempotencyKeyHeader, requestID)
+}
+
+func unquoteString(quoted string) (value string, isValid bool) {
+	unquoted := make([]byte, 0, len(quoted))
+	for i := 1; i < len(quoted); i++ {
+		switch quoted[i] {
+		case '"':
+			return string(unquoted), i == len(quoted)-1
+		case '\\':
+			if i++; i == len(quoted) || quoted[i] != '"' && quoted[i] != '\\' {
+				return "", false
+			}
+		}
+		unquoted = append(unquoted, quoted[i])
+	}
+	return "", false
+}

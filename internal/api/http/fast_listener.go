@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// fastListener serves each connection as a fastConn, and returns it from Accept only once it has
+// sent a request that needs net/http.
+type fastListener struct {
+	net.Listener
+	handler  *handler
+	accepted chan acceptResult
+	// goroutines end after handler.serving has ended and the listener is closed.
+	goroutines sync.WaitGroup
+}
+
+type acceptResult struct {
+	conn net.Conn
+	err  error
+}
+
+func startFastListener(listener net.Listener, h *handler) *fastListener {
+	l := &fastListener{Listener: listener, handler: h, accepted: make(chan acceptResult)}
+	l.goroutines.Go(func() {
+		for h.serving.Err() == nil {
+			// net/http would stop serving after errors such as ENOBUFS, and the member would exit.
+			if conn, err := transport.AcceptConn(listener); err != nil {
+				l.deliverResult(acceptResult{err: err})
+			} else {
+				l.goroutines.Go(func() { l.serveConn(conn) })
+			}
+		}
+	})
+	return l
+}
+
+func (l *fastListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.accepted:
+		return result.conn, result.err
+	case <-l.handler.serving.Done():
+		return nil, http.ErrServerClosed
+	}
+}
+
+func (l *fastListener) deliverResult(result acceptResult) (isDelivered bool) {
+	select {
+	case l.accepted <- result:
+		return true
+	case <-l.handler.serving.Done():
+		return false
+	}
+}
+
+func (l *fastListener) serveConn(conn net.Conn) {
+	l.handler.backend.HTTPConnections.RecordAccept()
+	var unserved net.Conn
+	if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
+		unserved = serveSimpleRequests(conn, l.handler)
+		descriptor.Release()
+	}
+	if unserved == nil || !l.deliverResult(acceptResult{conn: unserved}) {
+		conn.Close()
+		l.handler.backend.HTTPConnections.RecordClose()
+	}
+}

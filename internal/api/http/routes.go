@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/api/http/dashboard"
+)
+
+const (
+	eventPathPrefix   = "/v1/events/"
+	requestPathPrefix = "/v1/requests/"
+)
+
+// endpoint is one method of one path.
+type endpoint struct {
+	// serve returns an error only if it has written nothing.
+	serve      func(*handler, http.ResponseWriter, *http.Request, url.Values) error
+	parameters []string
+}
+
+type route struct {
+	get, post, put, delete endpoint
+}
+
+// routes replaces http.ServeMux, which redirects paths that contain "//" or "..", as request IDs may.
+var routes = map[string]*route{
+	"/v1/events": {
+		get: endpoint{(*handler).servePage, []string{"from", "since", "limit", "wait", "consistency", "min_end_offset",
+			"until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}},
+		post: endpoint{(*handler).serveEventAppend, eventParameters},
+	},
+	cursorPathPrefix: {
+		get:    endpoint{serve: (*handler).serveCursor},
+		put:    endpoint{(*handler).serveCursorWrite, []string{"if_version", "cluster_id"}},
+		delete: endpoint{(*handler).serveCursorWrite, []string{"if_version"}},
+	},
+	topicPathPrefix:   {get: endpoint{serve: (*handler).serveTopic}, put: endpoint{serve: (*handler).serveTopicCreation}},
+	"/v1/topics":      {get: endpoint{serve: (*handler).serveTopics}},
+	"/v1/cursors":     {get: endpoint{(*handler).serveCursors, []string{"prefix"}}},
+	"/v1/appends":     {post: endpoint{serve: (*handler).serveLineAppends}},
+	eventPathPrefix:   {get: endpoint{(*handler).serveEvent, []string{"wait", "consistency", "min_end_offset", "cluster_id"}}},
+	"/v1/tail":        {get: endpoint{(*handler).serveTail, []string{"from", "since", "until", "topic", "partition", "key", "key_base64", "key_prefix", "header", "cluster_id", "encoding"}}},
+	requestPathPrefix: {get: endpoint{serve: (*handler).serveReceipt}},
+	"/v1/status":      {get: endpoint{serve: (*handler).serveStatus}},
+	"/v1/members":     {get: endpoint{serve: (*handler).serveMembers}},
+	"/v1/elections":   {get: endpoint{serve: (*handler).serveElections}},
+	"/v1/replicas":    {get: endpoint{serve: (*handler).serveReplicas}},
+	"/metrics":        {get: endpoint{serve: (*handler).serveMetrics}},
+	profilePathPrefix: {get: endpoint{(*handler).serveProfile, []string{"seconds", "debug", "gc"}}},
+	"/healthz":        {get: endpoint{serve: (*handler).serveHealth}},
+	"/readyz":         {get: endpoint{serve: (*handler).serveReadiness}},
+
+	"/":                       {get: endpoint{serve: (*handler).serveDashboard}},
+	dashboard.AssetPathPrefix: {get: endpoint{serve: (*handler).serveDashboard}},
+}
+
+func findRoute(path string) *route {
+	for _, prefix := range [...]string{eventPathPrefix, cursorPathPrefix, topicPathPrefix, requestPathPrefix, profilePathPrefix, dashboard.AssetPathPrefix} {
+		if strings.HasPrefix(path, prefix) {
+			return routes[prefix]
+		}
+	}
+	return routes[path]
+}
+
+func (r *route) listMethods() string {
+	var methods []string
+	if r.get.serve != nil {
+		methods = append(methods, http.MethodGet, http.MethodHead)
+	}
+	if r.post.serve != nil {
+		methods = append(methods, http.MethodPost)
+	}
+	if r.put.serve != nil {
+		methods = append(methods, http.MethodPut)
+	}
+	if r.delete.serve != nil {
+		methods = append(methods, http.MethodDelete)
+	}
+	return strings.Join(methods, ", ")
+}

@@ -1,0 +1,64 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+func (h *handler) serveStatus(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, h.backend.GetStatus())
+}
+
+func (h *handler) serveMembers(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, map[string][]service.Member{"members": h.backend.ListMembers()})
+}
+
+// serveWithoutRevocationList lets /v1/status and /v1/members answer from start-up, and returns refusal for other routes.
+// The token has a valid signature but may be revoked, so the documents have nothing about the log, and no address.
+func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, matched *route, refusal error) error {
+	if matched != routes["/v1/status"] && matched != routes["/v1/members"] {
+		return refusal
+	}
+	status := h.backend.GetStatus()
+	if matched == routes["/v1/members"] {
+		return writeDocument(response, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
+	}
+	return writeDocument(response, service.Status{
+		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, Warnings: []string{service.ReducedStatusWarning},
+	})
+}
+
+func (h *handler) serveElections(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, h.backend.ListElections())
+}
+
+func (h *handler) serveHealth(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, map[string]bool{"alive": true})
+}
+
+func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	status := h.backend.GetStatus()
+	if status.IsReady {
+		return writeDocument(response, map[string]bool{"ready": true})
+	}
+	if status.IsCommitStalled {
+		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
+	}
+	if status.HasQuorum && slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.HasPrefix(warning, service.SlowGatewayWarning) }) {
+		return problem.Errorf(problem.Lagging, "member %q is not ready: %s; see /v1/status", status.Name, service.SlowGatewayWarning)
+	}
+	code := problem.NoQuorum
+	if status.HasQuorum {
+		code = problem.Lagging
+	}
+	return problem.Errorf(code, "member %q is not ready: state is %s and has_quorum is %t; see /v1/status", status.Name, status.State, status.HasQuorum)
+}
+
+func (h *handler) serveReplicas(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+	return writeDocument(response, h.backend.ListReplicas())
+}

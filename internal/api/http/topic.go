@@ -1,0 +1,76 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+const topicPathPrefix = "/v1/topics/"
+
+func (h *handler) serveTopics(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	topics, err := h.backend.ListTopics(ctx)
+	if err != nil {
+		return err
+	}
+	return writeDocument(response, map[string][]service.Topic{"topics": topics})
+}
+
+func (h *handler) serveTopic(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	topic, err := h.backend.GetTopic(ctx, strings.TrimPrefix(request.URL.Path, topicPathPrefix))
+	if err != nil {
+		return err
+	}
+	return writeDocument(response, topic)
+}
+
+func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	partitionCount, err := readPartitionCount(request.Body)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	topic, isCreated, err := h.backend.CreateTopic(ctx, service.Topic{Name: strings.TrimPrefix(request.URL.Path, topicPathPrefix), PartitionCount: partitionCount})
+	if err != nil {
+		return err
+	} else if !isCreated {
+		return writeDocument(response, topic)
+	}
+	body, err := json.Marshal(topic)
+	if err == nil {
+		writeJSON(response, http.StatusCreated, append(body, '\n'))
+	}
+	return err
+}
+
+// readPartitionCount returns 0 for a body without a count. It rejects unknown fields, because
+// the default count that a misspelled one would select can never be changed.
+func readPartitionCount(body io.Reader) (int, error) {
+	text, err := io.ReadAll(io.LimitReader(body, maxTopicBodyBytes+1))
+	if err != nil {
+		return 0, newBodyError(err)
+	}
+	var decoded struct {
+		PartitionCount int `json:"partition_count"`
+	}
+	if trimmed := strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)); trimmed != "" {
+		err = json.Unmarshal([]byte(trimmed), &decoded, json.RejectUnknownMembers(true))
+	}
+	if err != nil || len(text) > maxTopicBodyBytes {
+		return 0, problem.Errorf(problem.InvalidRequest, `the body %.100q is invalid; send {"partition_count": N} with an integer N from 1 to %d, or no body for %d partitions`,
+			text, event.MaxPartitionCount, service.DefaultPartitionCount)
+	}
+	return decoded.PartitionCount, nil
+}

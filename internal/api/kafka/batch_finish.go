@@ -1,0 +1,132 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// unknownBaseOffset answers a batch whose records are not at consecutive offsets. Kafka's -1 would
+// not do: librdkafka and sarama add each record's index to it, and would report the offsets of other events.
+const unknownBaseOffset = -event.MaxKafkaAppendEvents
+
+var errSequenceReused = fmt.Errorf("other records are stored under the batch's sequence: %w", kerr.OutOfOrderSequenceNumber)
+
+// conflictError lists the records of a batch whose request IDs are stored with other content.
+type conflictError struct {
+	firstRequestID string
+	records        []kmsg.ProduceResponseTopicPartitionErrorRecord
+}
+
+func (e *conflictError) Error() string {
+	return fmt.Sprintf("request ID %q is stored with another topic, key, value or headers; give each event its own ID. The batch has %d such records, and all its others are stored",
+		e.firstRequestID, len(e.records))
+}
+
+func (*conflictError) Unwrap() error { return kerr.InvalidRecord }
+
+// awaitBatches fills in each batch's err, or else its receipts and resends. The responder calls it in the order of the
+// requests. The resends of all partitions are compared together, because their originals are interleaved in the log.
+func (s *server) awaitBatches(ctx context.Context, batches []*pendingBatch) {
+	var resends []*resend
+	for _, pending := range batches {
+		if pending.err == nil {
+			pending.err = s.awaitBatch(ctx, pending)
+		}
+		resends = append(resends, pending.resends...)
+	}
+	err := s.compareResends(ctx, resends)
+	for _, pending := range batches {
+		if pending.resends != nil {
+			pending.err = err
+		}
+	}
+}
+
+func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
+	// The leader may hold this batch until its deadline, and producers retry only once all their batches are answered.
+	if pending.run.chainError != nil {
+		return pending.run.chainError
+	}
+	refusal := <-pending.outcome
+	if refusal == nil {
+		pending.run.settledCount.Add(uint64(len(pending.appends)))
+		for i, receipt := range pending.receipts {
+			if receipt.Count == 0 {
+				pending.resends = append(pending.resends, &resend{request: pending.appends[i]})
+			}
+		}
+	}
+	if refusal == nil || errors.Is(refusal, problem.OutcomeUnknown) {
+		return refusal
+	}
+	err := s.resolveRefusal(ctx, pending, refusal)
+	// successorError may come from a later batch, which the receiver rejected before this one failed.
+	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, refusal))
+	if errors.Is(err, errSequenceReused) {
+		pending.run.recordSequenceReuse(pending.endSequence)
+	}
+	return err
+}
+
+// getBaseOffset returns the answer to a batch that awaitBatches has filled in.
+func (p *pendingBatch) getBaseOffset() (baseOffset int64, err error) {
+	if p.err != nil {
+		return 0, p.err
+	}
+	var conflicts conflictError
+	recordIndex, resends := 0, p.resends
+	for i, receipt := range p.receipts {
+		if receipt.Count == 0 {
+			if !resends[0].isEqual {
+				conflicts.firstRequestID = cmp.Or(conflicts.firstRequestID, p.appends[i].RequestID)
+				conflicts.records = append(conflicts.records, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: int32(recordIndex)})
+			}
+			receipt, resends = resends[0].stored, resends[1:]
+		}
+		if i == 0 {
+			baseOffset = int64(receipt.Offset)
+		} else if int64(receipt.Offset) != baseOffset+int64(recordIndex) {
+			baseOffset = unknownBaseOffset
+		}
+		recordIndex += p.appends[i].EventCount
+	}
+	if conflicts.records != nil {
+		return 0, new(conflicts)
+	}
+	return baseOffset, nil
+}
+
+// resolveRefusal returns nil for a refused batch that is in fact stored, or else its error for the producer.
+func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refusal error) error {
+	switch first := pending.appends[0]; {
+	case errors.Is(refusal, problem.RequestIDConflict):
+		// kafkajs stamps records each time that it encodes a request.
+		retried := &resend{request: first}
+		if err := s.compareResends(ctx, []*resend{retried}); err != nil || retried.isEqual {
+			pending.receipts[0] = retried.stored
+			return err
+		}
+		return errSequenceReused
+	case errors.Is(refusal, problem.PredecessorMissing) && pending.isFirstOfRun && first.After != "":
+		// A deposed leader may lack the predecessor, so only a confirmed absence is final.
+		if _, err := s.findRequest(ctx, first.After); errors.Is(err, problem.NotFound) {
+			return errPredecessorRejected
+		}
+	}
+	return refusal
+}
+
+func (s *server) findRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	return s.Backend.FindRequest(ctx, requestID)
+}

@@ -1,0 +1,125 @@
+package kafkaapi
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// connection has two goroutines. The receiver decodes requests and starts appends, so that they are
+// pipelined. The responder does all else, one request at a time, as Kafka's order requires.
+type connection struct {
+	*server
+	// id makes all partitions of a producer one client for admission. Its top bit tells it from a native connection's.
+	id         uint32
+	socket     net.Conn
+	closeMode  closeMode
+	clientHost string
+	memory     connectionMemory
+	// splitWindow counts the bytes of the unanswered appends of split batches.
+	splitWindow *semaphore.Weighted
+
+	// These fields belong to the receiver.
+	reader       *bufio.Reader
+	login        login
+	producerRuns map[partition]*producerRun
+
+	// These fields belong to the responder.
+	historyWarning sync.Once
+	fetcher        fetcher
+	// softwareName is what the client library calls itself in ApiVersions, or empty.
+	softwareName string
+	// isSetUp is true from the first request that is neither version negotiation nor login.
+	isSetUp bool
+}
+
+// respondFunc runs on the responder. It returns a nil response if the request gets none, and an
+// error to close the connection. ctx ends when the receiver does.
+type respondFunc func(ctx context.Context) (kmsg.Response, error)
+
+type pendingResponse struct {
+	request *request
+	respond respondFunc
+}
+
+func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
+	defer socket.Close()
+	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
+	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[partition]*producerRun{}
+	serving := ctx
+	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
+	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
+	c.memory.reservation = s.Backend.Resources.ClientMemory.NewReservation(c.abort)
+	c.fetcher.initialize(s, c.abort)
+	defer c.login.close()
+	defer c.memory.reservation.Release()
+	defer c.fetcher.releaseMemory()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		_ = socket.SetReadDeadline(time.Now()) // Both fail only on a closed socket.
+		_ = socket.SetWriteDeadline(time.Now().Add(service.GetDrainLimits(ctx).Timeout))
+	})()
+	queue := make(chan pendingResponse, maxPipelinedRequests)
+	var receiveError, sendError error
+	go func() {
+		defer close(queue)
+		defer cancel()
+		receiveError = c.receiveRequests(ctx, queue)
+	}()
+	for pending := range queue {
+		if sendError == nil {
+			if sendError = c.sendResponse(ctx, pending); sendError != nil {
+				c.abort()
+			}
+		}
+	}
+	return errors.Join(sendError, receiveError)
+}
+
+// abort never blocks, although closing a TLS connection can.
+func (c *connection) abort() {
+	c.closeMode.prepareClose(false)
+	go c.socket.Close()
+}
+
+func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingResponse) error {
+	for {
+		received, err := c.readRequest(ctx)
+		if err != nil {
+			return err
+		}
+		respond, err := c.dispatchRequest(ctx, received)
+		if err != nil {
+			return err
+		}
+		if queue <- (pendingResponse{received, respond}); c.login.failure != nil {
+			return c.login.failure
+		}
+	}
+}
+
+func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
+	defer c.memory.release(pending.request.reservedBytes)
+	defer c.fetcher.pages.Release()
+	key := pending.request.key
+	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
+	response, err := pending.respond(ctx)
+	if c.metrics.CountRequest(key.Name(), getErrorName(pending.request.firstErrorCode)); key == kmsg.Produce {
+		c.metrics.ObserveProduce(time.Since(pending.request.arrivalTime))
+	}
+	if response == nil || pending.request.isBare && pending.request.firstErrorCode != 0 {
+		return err
+	}
+	return c.writeResponse(ctx, pending.request, response)
+}

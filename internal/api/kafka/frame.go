@@ -1,0 +1,148 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+)
+
+const lengthBytes = 4
+
+// request is a frame. Integers are big-endian.
+//
+//	request:  length i32 | API key i16 | version i16 | correlation ID i32 | client ID string | [tags] | body
+//	response: length i32 | correlation ID i32 | [tags] | body
+//
+// The flexible versions have tags, except in the response of ApiVersions.
+type request struct {
+	key           kmsg.Key
+	version       int16
+	isFlexible    bool
+	correlationID int32
+	clientID      string
+	// isBare marks a SASL message without a header. Its answer is an empty frame, or none after an error.
+	isBare bool
+	// produce is the body of a Produce, and body that of any other request.
+	produce *produceRequest
+	body    []byte
+	// reservedBytes of the connection's memory are released after the response.
+	reservedBytes int
+	// arrivalTime precedes the authorization, which takes up to auth.StartupTimeout in a new process.
+	arrivalTime time.Time
+	// grant is nil on a member without credentials.
+	grant *auth.Grant
+	// authorizationError is why the grant lacks the scope of the request, or nil.
+	authorizationError error
+	firstErrorCode     int16
+}
+
+func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {
+	err := memory.reserve(byteCount)
+	if err == nil {
+		r.reservedBytes += byteCount
+	}
+	return err
+}
+
+func (r *request) decodeHeader(fields *kbin.Reader) {
+	r.key, r.version, r.correlationID = kmsg.Key(fields.Int16()), fields.Int16(), fields.Int32()
+	if clientID := fields.NullableString(); clientID != nil {
+		r.clientID = *clientID
+	}
+	if body := r.key.Request(); body != nil {
+		body.SetVersion(r.version)
+		if r.isFlexible = body.IsFlexible(); r.isFlexible {
+			kmsg.SkipTags(fields)
+		}
+	}
+}
+
+func (c *connection) readRequest(ctx context.Context) (*request, error) {
+	if err := c.setReadTimeout(ctx, idleTimeout); err != nil {
+		return nil, err
+	}
+	prefix, err := c.reader.Peek(lengthBytes + 2)
+	if err != nil {
+		return nil, err
+	}
+	length, maxLength := int(binary.BigEndian.Uint32(prefix)), maxQueryBytes
+	if !c.login.isComplete() || c.login.expectsBareMessage {
+		maxLength = maxLoginBytes
+	} else if kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce {
+		maxLength = maxProduceBytes
+	}
+	if length > maxLength {
+		return nil, fmt.Errorf("the request has %d bytes and the limit is %d", length, maxLength)
+	}
+	received, frame := new(request), &frameReader{source: c.reader, remainingBytes: lengthBytes + length, err: c.setReadTimeout(ctx, transferTimeout)}
+	if c.login.expectsBareMessage {
+		// With its length, the message is the body of version 0.
+		received.key, received.isBare, c.login.expectsBareMessage = kmsg.SASLAuthenticate, true, false
+	} else {
+		frame.discardBytes(lengthBytes)
+		frame.readFields(received.decodeHeader)
+	}
+	if received.key == kmsg.Produce {
+		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
+	} else if frame.err == nil {
+		frame.err = received.reserveMemory(&c.memory, length)
+		received.body = frame.readBytes(frame.remainingBytes)
+	}
+	received.arrivalTime = time.Now()
+	return received, frame.err
+}
+
+// setReadTimeout checks ctx last, because it may overwrite the deadline that the end of ctx has set.
+func (c *connection) setReadTimeout(ctx context.Context, timeout time.Duration) error {
+	deadline := c.login.deadline
+	if c.login.isComplete() {
+		deadline = time.Now().Add(timeout)
+	}
+	return cmp.Or(c.socket.SetReadDeadline(deadline), ctx.Err())
+}
+
+var responseBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (c *connection) writeResponse(ctx context.Context, received *request, response kmsg.Response) error {
+	buffer := responseBuffers.Get().(*[]byte)
+	response.SetVersion(received.version)
+	frame := kbin.AppendInt32(kbin.AppendInt32((*buffer)[:0], 0), received.correlationID)
+	if received.isFlexible && received.key != kmsg.ApiVersions {
+		frame = kbin.AppendUvarint(frame, 0)
+	}
+	if frame = response.AppendTo(frame); received.isBare {
+		frame = frame[:lengthBytes]
+	}
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	// A blocked write of a small response must not hold a large buffer.
+	if *buffer = frame; 2*len(frame) < cap(frame) {
+		frame = append([]byte(nil), frame...)
+		responseBuffers.Put(buffer)
+	} else {
+		defer responseBuffers.Put(buffer)
+	}
+	if received.key == kmsg.Fetch {
+		if err := c.fetcher.pages.ReserveBytes(ctx, cap(frame)); err != nil {
+			return err
+		}
+		defer c.fetcher.pages.RecordProgress(len(frame))
+	} else {
+		if err := c.memory.reserve(cap(frame)); err != nil {
+			return err
+		}
+		defer c.memory.release(cap(frame))
+	}
+	if ctx.Err() == nil {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) // Write reports a closed socket.
+	}
+	_, err := c.socket.Write(frame)
+	return err
+}

@@ -1,0 +1,108 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// classicGroupType is the type of every group.
+const classicGroupType = "classic"
+
+// serveListGroups lists this member's share of the groups and cursors, because clients ask every broker.
+func (c *connection) serveListGroups(ctx context.Context, received *request, body *kmsg.ListGroupsRequest) kmsg.Response {
+	if received.authorizationError != nil {
+		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
+	}
+	cursors, err := c.Backend.ListCursors(ctx, "")
+	response, statesByName := &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}, c.coordinator.ListGroupStates()
+	for _, current := range cursors {
+		if name := kafkastate.ParseCursorName(current.Name).Group; statesByName[name] == "" && slices.Index(c.topology.listCoordinatorNames(name), c.Name) == 0 {
+			statesByName[name] = kafkagroup.EmptyStateName
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(statesByName)) {
+		if state := statesByName[name]; received.grant.PermitsCursorName(name) && passesFilter(state, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
+			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType, GroupState: state, GroupType: classicGroupType})
+		}
+	}
+	return response
+}
+
+func passesFilter(value string, filter []string) bool {
+	return len(filter) == 0 || slices.ContainsFunc(filter, func(accepted string) bool { return strings.EqualFold(accepted, value) })
+}
+
+func (c *connection) serveDescribeGroups(ctx context.Context, received *request, body *kmsg.DescribeGroupsRequest) kmsg.Response {
+	return &kmsg.DescribeGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DescribeGroupsResponseGroup {
+		described, _, err := c.describeGroup(ctx, received, name)
+		described.Group, described.ErrorCode = name, received.reportError(groupErrors, err)
+		described.AuthorizedOperations = groupOperations.encodeOperations(received.grant, body.IncludeAuthorizedOperations)
+		return described
+	})}
+}
+
+// describeGroup reports a group with neither consumers nor cursors as dead, as Kafka does for an unknown one.
+func (s *server) describeGroup(ctx context.Context, received *request, name string) (described kmsg.DescribeGroupsResponseGroup, cursors []service.CursorStatus, err error) {
+	if err = received.authorizeGroup(name); err == nil {
+		described, err = s.coordinator.DescribeGroup(ctx, name)
+	}
+	if err != nil || len(described.Members) > 0 {
+		return described, nil, err
+	}
+	if cursors, err = s.listGroupCursors(ctx, received, name); len(cursors) == 0 {
+		described.State, described.ProtocolType = kafkagroup.DeadStateName, ""
+	}
+	return described, cursors, err
+}
+
+func (c *connection) serveDeleteGroups(ctx context.Context, received *request, body *kmsg.DeleteGroupsRequest) kmsg.Response {
+	return &kmsg.DeleteGroupsResponse{Groups: mapGroups(ctx, body.Groups, func(ctx context.Context, name string) kmsg.DeleteGroupsResponseGroup {
+		return kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: received.reportError(groupErrors, c.deleteGroup(ctx, received, name))}
+	})}
+}
+
+func (s *server) deleteGroup(ctx context.Context, received *request, name string) error {
+	described, cursors, err := s.describeGroup(ctx, received, name)
+	switch {
+	case err != nil:
+		return err
+	case described.State == kafkagroup.DeadStateName:
+		return kerr.GroupIDNotFound
+	case len(described.Members) > 0:
+		return kerr.NonEmptyGroup
+	}
+	fence, err := s.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1})
+	deletions := mapSlice(cursors, func(deleted service.CursorStatus) *cursorChange {
+		return &cursorChange{service.CursorWrite{Name: deleted.Name, IsDeletion: true, Fence: fence}, err}
+	})
+	s.writeCursors(ctx, deletions)
+	for _, deletion := range deletions {
+		err = cmp.Or(err, deletion.err)
+	}
+	if errors.Is(err, kerr.UnknownMemberID) || errors.Is(err, problem.VersionConflict) {
+		return kerr.NonEmptyGroup
+	}
+	return err
+}
+
+// mapGroups calls serve for each distinct name, under one timeout.
+func mapGroups[Result any](ctx context.Context, names []string, serve func(ctx context.Context, name string) Result) (results []Result) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	for _, name := range sortDistinct(names) {
+		results = append(results, serve(ctx, name))
+	}
+	return results
+}

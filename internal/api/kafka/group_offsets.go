@@ -1,0 +1,137 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// cursorChange is skipped if it already has an error.
+type cursorChange struct {
+	service.CursorWrite
+	err error
+}
+
+func (c *connection) serveOffsetCommit(ctx context.Context, received *request, body *kmsg.OffsetCommitRequest) kmsg.Response {
+	var changes []*cursorChange
+	filter := c.newPartitionFilter(received)
+	fence, groupError := c.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
+	for _, topic := range body.Topics {
+		for _, committed := range topic.Partitions {
+			// A negative offset converts to one beyond the end of the log, which is refused.
+			write := service.CursorWrite{Name: kafkastate.FormatCursorName(body.Group, topic.Topic, committed.Partition), NextOffset: event.Offset(committed.Offset), Fence: fence}
+			_, err := filter.admitPartition(ctx, topic.Topic, committed.Partition)
+			if err == nil && service.ValidateCursorName(write.Name) != nil {
+				err = kerr.InvalidGroupID
+			}
+			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
+		}
+	}
+	c.writeCursors(ctx, changes)
+	response := kmsg.NewPtrOffsetCommitResponse()
+	for _, topic := range body.Topics {
+		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
+		for i, committed := range topic.Partitions {
+			results[i].Partition, results[i].ErrorCode, changes = committed.Partition, received.reportError(commitErrors, changes[0].err), changes[1:]
+		}
+		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	return response
+}
+
+// getCommitFence checks the group's owner only for a sender outside the group. JoinGroup has done that for the others.
+func (s *server) getCommitFence(ctx context.Context, received *request, sender kafkagroup.Sender) (fence event.StateCondition, err error) {
+	if err = received.authorizeGroup(sender.GroupName); sender.Generation < 0 {
+		err = s.authorizeGroupOwner(ctx, received, sender.GroupName)
+	}
+	if err != nil {
+		return fence, err
+	}
+	return s.coordinator.GetCommitFence(ctx, sender)
+}
+
+func (s *server) writeCursors(ctx context.Context, changes []*cursorChange) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	callConcurrently(changes, func(change *cursorChange) {
+		if change.err == nil {
+			_, change.err = s.Backend.WriteCursor(ctx, change.CursorWrite)
+		}
+	})
+}
+
+func (c *connection) serveOffsetFetch(ctx context.Context, received *request, body *kmsg.OffsetFetchRequest) kmsg.Response {
+	const minGroupListVersion = 8
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if body.Version < minGroupListVersion {
+		return c.fetchGroupOffsets(ctx, received, body.Group, body.Topics)
+	}
+	response := kmsg.NewPtrOffsetFetchResponse()
+	for _, group := range body.Groups {
+		if slices.ContainsFunc(response.Groups, func(other kmsg.OffsetFetchResponseGroup) bool { return other.Group == group.Group }) {
+			continue
+		}
+		fetched := c.fetchGroupOffsets(ctx, received, group.Group, mapSlice(group.Topics, func(topic kmsg.OffsetFetchRequestGroupTopic) kmsg.OffsetFetchRequestTopic {
+			return kmsg.OffsetFetchRequestTopic{Topic: topic.Topic, Partitions: topic.Partitions}
+		}))
+		response.Groups = append(response.Groups, kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: fetched.ErrorCode, Topics: mapSlice(fetched.Topics, convertToGroupTopic)})
+	}
+	return response
+}
+
+func convertToGroupTopic(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchResponseGroupTopic {
+	return kmsg.OffsetFetchResponseGroupTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(result kmsg.OffsetFetchResponseTopicPartition) kmsg.OffsetFetchResponseGroupTopicPartition {
+		return kmsg.OffsetFetchResponseGroupTopicPartition(result)
+	})}
+}
+
+// fetchGroupOffsets returns all of the group's offsets if requested is nil.
+func (s *server) fetchGroupOffsets(ctx context.Context, received *request, groupName string, requested []kmsg.OffsetFetchRequestTopic) *kmsg.OffsetFetchResponse {
+	cursors, err := s.listGroupCursors(ctx, received, groupName)
+	if requested == nil {
+		requested = listCommittedPartitions(received, groupName, cursors)
+	}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
+	for _, topic := range requested {
+		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
+		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
+			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
+			position, exists := slices.BinarySearchFunc(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index), func(other service.CursorStatus, name string) int {
+				return strings.Compare(other.Name, name)
+			})
+			if exists && errorCode == 0 {
+				result.Offset = int64(cursors[position].NextOffset)
+			}
+			return result
+		})})
+	}
+	return response
+}
+
+func listCommittedPartitions(received *request, groupName string, cursors []service.CursorStatus) (topics []kmsg.OffsetFetchRequestTopic) {
+	for _, current := range cursors {
+		key := kafkastate.ParseCursorName(current.Name)
+		if current.Name == groupName {
+			key = kafkastate.CursorKey{Topic: event.WholeLogTopic}
+		}
+		if !received.grant.PermitsTopic(key.Topic) {
+			continue
+		}
+		if len(topics) == 0 || topics[len(topics)-1].Topic != key.Topic {
+			topics = append(topics, kmsg.OffsetFetchRequestTopic{Topic: key.Topic})
+		}
+		last := &topics[len(topics)-1]
+		last.Partitions = append(last.Partitions, key.Partition)
+	}
+	return topics
+}

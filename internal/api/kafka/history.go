@@ -1,0 +1,84 @@
+package kafkaapi
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// getLeaderEpoch identifies a history, and not a term: an election never removes what a consumer
+// has read, but a restore from the archive can.
+func getLeaderEpoch(clusterID event.ClusterID) int32 {
+	if _, isRestored := clusterID.GetRestoreOffset(); !isRestored {
+		return 0
+	}
+	return 1 + int32(binary.BigEndian.Uint32(clusterID[:])>>2)
+}
+
+// checkLeaderEpoch returns the epoch of this cluster. A client that tracks none sends -1.
+func (s *server) checkLeaderEpoch(clientEpoch int32) (int32, error) {
+	clusterID := s.Backend.HistoryGuard.FindClusterID()
+	if clusterID.IsZero() {
+		return 0, kerr.NotLeaderForPartition
+	}
+	epoch := getLeaderEpoch(clusterID)
+	if clientEpoch >= 0 && clientEpoch != epoch {
+		return 0, kerr.FencedLeaderEpoch
+	}
+	return epoch, nil
+}
+
+// checkPosition applies the service.HistoryGuard. A consumer names the cluster by having its ID
+// anywhere in its client ID. The error's text goes to the log, because the responses have no field for it.
+func (c *connection) checkPosition(received *request, nextOffset event.Offset) error {
+	guard := c.Backend.HistoryGuard
+	err := guard.CheckPosition(nextOffset, event.ClusterID{}, "client.id")
+	if err == nil || strings.Contains(received.clientID, guard.FindClusterID().String()) {
+		return nil
+	}
+	c.historyWarning.Do(func() {
+		c.Logger.Warn("refused a Kafka consumer", "client", c.clientHost, "client_id", received.clientID, "error", err)
+	})
+	return kerr.PolicyViolation
+}
+
+// serveOffsetForLeaderEpoch tells a consumer how much of the history that it has read this cluster shares.
+func (c *connection) serveOffsetForLeaderEpoch(ctx context.Context, received *request, body *kmsg.OffsetForLeaderEpochRequest) kmsg.Response {
+	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
+	filter, getLogEnd := c.newPartitionFilter(received), sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
+	for _, topic := range body.Topics {
+		topicResponse := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for _, requested := range topic.Partitions {
+			result := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+			_, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
+			if err == nil {
+				result.LeaderEpoch = requested.LeaderEpoch
+				result.EndOffset, err = c.findEpochEnd(requested, getLogEnd)
+			}
+			result.Partition, result.ErrorCode = requested.Partition, received.reportError(readErrors, err)
+			topicResponse.Partitions = append(topicResponse.Partitions, result)
+		}
+		response.Topics = append(response.Topics, topicResponse)
+	}
+	return response
+}
+
+func (s *server) findEpochEnd(query kmsg.OffsetForLeaderEpochRequestTopicPartition, getLogEnd func() (event.Offset, error)) (int64, error) {
+	epoch, err := s.checkLeaderEpoch(query.CurrentLeaderEpoch)
+	if err != nil {
+		return -1, err
+	}
+	if query.LeaderEpoch == epoch {
+		logEnd, err := getLogEnd()
+		return int64(logEnd), err
+	}
+	// Every ancestor shares the log below this offset.
+	restoreOffset, _ := s.Backend.HistoryGuard.FindClusterID().GetRestoreOffset()
+	return int64(restoreOffset), nil
+}

@@ -1,0 +1,82 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// The timestamps that stand for the ends of the log.
+const (
+	latestTimestamp   = -1
+	earliestTimestamp = -2
+)
+
+func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
+	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
+	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
+	for _, topic := range body.Topics {
+		results := make([]offsetResult, len(topic.Partitions))
+		for i, requested := range topic.Partitions {
+			result := &results[i]
+			result.Default()
+			selected, err := filter.admitPartition(ctx, topic.Topic, requested.Partition)
+			if err == nil {
+				result.LeaderEpoch, err = c.checkLeaderEpoch(requested.CurrentLeaderEpoch)
+			}
+			switch unixMilli := requested.Timestamp; {
+			case err != nil:
+			case unixMilli == earliestTimestamp:
+				result.Offset = int64(selected.topic.FirstOffset)
+			case unixMilli == latestTimestamp:
+				var logEnd event.Offset
+				if logEnd, err = getLogEnd(); err == nil {
+					result.Offset = int64(c.findEndOffset(ctx, selected, logEnd))
+				}
+			case unixMilli < 0:
+				err = kerr.UnsupportedVersion
+			default:
+				searchesByTime[unixMilli] = cmp.Or(searchesByTime[unixMilli], &timeSearch{unixMilli: unixMilli})
+				searchesByTime[unixMilli].addPartition(selected, result)
+			}
+			result.Partition, result.ErrorCode = requested.Partition, received.reportError(readErrors, err)
+		}
+		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
+	}
+	var err error
+	deadline := time.Now().Add(maxSearchDuration)
+	for _, search := range searchesByTime {
+		if err == nil {
+			err = c.searchByTime(ctx, search, deadline)
+		}
+		for _, result := range search.results {
+			result.ErrorCode = received.reportError(readErrors, err)
+		}
+	}
+	return response
+}
+
+// fetchLogEnd covers every append that was acknowledged before the call.
+func (s *server) fetchLogEnd(ctx context.Context) (event.Offset, error) {
+	page, err := readFromLeader(ctx, s.Backend.Read, service.ReadRequest{From: math.MaxInt64, Limit: 1})
+	return page.EndOffset, err
+}
+
+func readFromLeader(ctx context.Context, read readFunc, query service.ReadRequest) (service.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	query.Consistency = service.ConsistencyLeader
+	query, err := query.Normalize()
+	if err != nil {
+		return service.Page{}, err
+	}
+	return read(ctx, query)
+}

@@ -1,0 +1,112 @@
+package kafkaapi
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/IBM/sarama"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+func (c *testConn) fetchMetadata() (*kmsg.MetadataResponse, int32) {
+	response := c.roundTrip(&kmsg.MetadataRequest{}).(*kmsg.MetadataResponse)
+	return response, response.Topics[0].Partitions[0].Leader
+}
+
+func TestClientsSpreadOverALargeClusterAndMoveOnlyWithTheirGateway(t *testing.T) {
+	config, members := newConfig(servicetest.NewLog()), append(listMembers(service.RoleGateway, 600), listMembers(service.RoleFollower, 30)...)
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: slices.Clone(members)}
+	before := dialNewServer(t, config)
+	members[0].State = service.Suspect
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+	after := dialNewServer(t, config)
+	clientCounts := map[string]int{}
+	for index := range 3000 {
+		before.clientID, after.clientID = fmt.Sprint(index), fmt.Sprint(index)
+		response, leader := before.fetchMetadata()
+		if _, nextLeader := after.fetchMetadata(); (nextLeader != leader) != (response.Brokers[0].Host == members[0].Name) || len(response.Brokers) > 6 {
+			t.Fatalf("a client with the brokers %+v moved from %d to %d", response.Brokers, leader, nextLeader)
+		}
+		for _, listed := range response.Brokers {
+			if listed.NodeID == leader || listed.NodeID == FollowerNodeID {
+				clientCounts[listed.Host]++
+			}
+		}
+	}
+	for _, member := range members {
+		if limit := map[service.Role]int{service.RoleGateway: 20, service.RoleFollower: 150}[member.Role]; clientCounts[member.Name] > limit {
+			t.Errorf("%s has %d clients, expected at most %d", member.Name, clientCounts[member.Name], limit)
+		}
+	}
+}
+
+func TestMetadataOmitsSlowGatewaysUnlessTheyAreTheMajority(t *testing.T) {
+	for slowCount, expectedCount := range []int{3, 2, 3, 3} {
+		members := listMembers(service.RoleGateway, 3)
+		// Another member's report does not count.
+		members[2].Impairments = []service.Impairment{{Cause: service.ImpairmentSlow, Reporter: members[0].Name}}
+		for index := range slowCount {
+			members[index].Impairments = []service.Impairment{{Cause: service.ImpairmentSlow, Reporter: members[index].Name}}
+		}
+		config := newConfig(servicetest.NewLog())
+		config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+		response, _ := dialNewServer(t, config).fetchMetadata()
+		isFirstListed := slices.ContainsFunc(response.Brokers, func(listed kmsg.MetadataResponseBroker) bool { return listed.Host == members[0].Name })
+		if len(response.Brokers) != expectedCount || isFirstListed != (slowCount != 1) {
+			t.Errorf("with %d slow gateways the brokers are %+v, expected %d", slowCount, response.Brokers, expectedCount)
+		}
+	}
+}
+
+func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {
+	log, listeners, members := servicetest.NewLog(), []net.Listener{openListener(t), openListener(t)}, listMembers(service.RoleGateway, 2)
+	for i, listener := range listeners {
+		members[i].KafkaAddress, members[i].State = listener.Addr().String(), service.Suspect
+	}
+	var isPartitioned atomic.Bool
+	for i, listener := range listeners {
+		config, view := newConfig(log), slices.Clone(members)
+		config.Name, view[i].State = members[i].Name, service.Alive
+		hasQuorum := func() bool { return i == 1 || !isPartitioned.Load() }
+		config.Backend.Inspector = quorumInspector{servicetest.Member{Members: view}, hasQuorum}
+		config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+			if hasQuorum() {
+				log.Append(request, deadline, callback)
+			} else {
+				callback(event.Receipt{}, problem.NoQuorum)
+			}
+		})
+		startServer(t, listener, config)
+	}
+	// Without idempotence, sarama reloads metadata after any error.
+	options := sarama.NewConfig()
+	options.Producer.Idempotent, options.Producer.RequiredAcks, options.Producer.Return.Successes, options.Net.MaxOpenRequests = true, sarama.WaitForAll, true, 1
+	producer, err := sarama.NewSyncProducer([]string{members[0].KafkaAddress}, options)
+	requireNoError(t, err)
+	defer producer.Close()
+	for _, value := range []string{"before", "after"} {
+		_, _, err = producer.SendMessage(&sarama.ProducerMessage{Topic: event.WholeLogTopic, Value: sarama.StringEncoder(value)})
+		requireNoError(t, err)
+		isPartitioned.Store(true)
+	}
+	requireValues(t, log, "before", "after")
+	if _, leader := dialServer(t, members[0].KafkaAddress).fetchMetadata(); leader != getNodeID(members[1]) {
+		t.Errorf("the partitioned gateway names the leader %d, expected %d", leader, getNodeID(members[1]))
+	}
+}
+
+type quorumInspector struct {
+	servicetest.Member
+	hasQuorum func() bool
+}
+
+func (q quorumInspector) GetStatus() service.Status { return service.Status{HasQuorum: q.hasQuorum()} }

@@ -1,0 +1,77 @@
+package kafkaapi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// minCreationFlagVersion is the first Metadata in which a client can forbid the creation of topics.
+const minCreationFlagVersion = 4
+
+// requestedTopic has only its name or its id if err is set.
+type requestedTopic struct {
+	service.Topic
+	id  topicID
+	err error
+}
+
+func (s *server) findRequestedTopics(ctx context.Context, received *request, body *kmsg.MetadataRequest) (topics []requestedTopic) {
+	if body.Topics == nil || body.Version == 0 && len(body.Topics) == 0 {
+		return s.listTopics(ctx, received)
+	}
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	filter, isAnswered := s.newPartitionFilter(received), map[topicID]bool{}
+	mayCreate := (body.AllowAutoTopicCreation || body.Version < minCreationFlagVersion) && received.grant.HasScope(auth.ScopeAppend)
+	for _, current := range body.Topics {
+		found := requestedTopic{id: current.TopicID}
+		isNamed := current.Topic != nil && (*current.Topic != "" || found.id == topicID{})
+		if isNamed {
+			found.id = getTopicID(*current.Topic)
+		}
+		if isAnswered[found.id] {
+			continue
+		}
+		if isAnswered[found.id] = true; isNamed {
+			found = s.findNamedTopic(ctx, filter, *current.Topic, mayCreate)
+		} else if name, err := filter.findTopicName(ctx, found.id); err != nil {
+			found.err = err
+		} else if found.err = received.authorizeTopic(name); found.err == nil {
+			found = s.findNamedTopic(ctx, filter, name, false)
+		}
+		topics = append(topics, found)
+	}
+	return topics
+}
+
+func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, name string, mayCreate bool) requestedTopic {
+	found, err := filter.admitTopic(ctx, name)
+	if errors.Is(err, kerr.UnknownTopicOrPartition) && mayCreate {
+		found, err = s.Backend.ResolveTopic(ctx, name)
+	}
+	if err != nil {
+		return requestedTopic{Topic: service.Topic{Name: name}, err: err}
+	}
+	return requestedTopic{Topic: found, id: getTopicID(name)}
+}
+
+// listTopics returns those that the token may use. Without a quorum it repeats its last list,
+// because the response has no field for an error, and its brokers are what moves the client.
+func (s *server) listTopics(ctx context.Context, received *request) (topics []requestedTopic) {
+	_ = s.topicList.refreshTopics(ctx)
+	for id, listed := range s.topicList.getTopicsByID() {
+		if received.grant.PermitsTopic(listed.Name) {
+			topics = append(topics, requestedTopic{Topic: listed, id: id})
+		}
+	}
+	slices.SortFunc(topics, func(a, b requestedTopic) int { return strings.Compare(a.Name, b.Name) })
+	return topics
+}

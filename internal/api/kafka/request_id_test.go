@@ -1,0 +1,106 @@
+package kafkaapi
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+func TestRestartedProducerStoresEachRequestIDOnce(t *testing.T) {
+	log := servicetest.NewLog()
+	overHTTP, err := event.NewAppend("h", "", event.Event{Topic: "scans", Data: []byte("0")})
+	requireNoError(t, err)
+	log.CommitBatch(overHTTP)
+	conn := dialNewServer(t, newConfig(log))
+	conn.sendBatch(testBatch{topic: "scans"}, "a=1", "b=2", "c=3").expectOffset(1)
+	conn.sendBatch(testBatch{topic: "scans", producerID: 1}, "c=3", "d=4").expectOffset(3)
+	conn.sendBatch(testBatch{topic: "scans", producerID: 2, unixMilli: 7, partition: 2}, "h=0", "a=1", "b=2").expectOffset(0)
+	conn.sendBatch(testBatch{topic: "scans", producerID: -1, unixMilli: 8}, "b=2", "e=5", "b=2", "e=5").expectOffset(unknownBaseOffset)
+	if requestIDs := log.ListRequestIDs(); !slices.Equal(requestIDs, []string{"h", "a", "b", "c", "d", "e"}) {
+		t.Errorf("the log has the request IDs %q", requestIDs)
+	}
+}
+
+func TestConflictNamesItsRecordsAndStoresTheOthers(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	conn.sendBatch(testBatch{topic: "scans"}, "a=1").expectOffset(0)
+	conn.sendBatch(testBatch{topic: "payments"}, "b=2").expectOffset(1)
+	result := conn.roundTrip(testBatch{topic: "scans", sequence: 1}.buildRequest("3", "4", "a=other", "c=5", "b=2")).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+	requireCode(t, result.ErrorCode, kerr.InvalidRecord)
+	if len(result.ErrorRecords) != 2 || result.ErrorRecords[0].RelativeOffset != 2 || result.ErrorRecords[1].RelativeOffset != 4 {
+		t.Errorf("the response names the records %+v, expected 2 and 4", result.ErrorRecords)
+	}
+	// franz-go reuses the sequences of a failed batch.
+	conn.sendBatch(testBatch{topic: "scans", sequence: 1}, "6", "7", "d=8").expectOffset(5)
+	requireValues(t, log, "1", "2", "3", "4", "5", "6", "7", "8")
+}
+
+func TestInvalidRequestIDStoresNothingOfItsBatch(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	for _, invalid := range []string{"=empty", "~kafka/v1/0/0/0=reserved", "a\n=control character", "a=b=two headers"} {
+		conn.sendBatch(testBatch{}, "valid=1", invalid).expectProduceError(kerr.InvalidRecord)
+	}
+	requireValues(t, log)
+}
+
+func TestMixedBatchIsStoredOnceThroughAnyGateway(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	for unixMilli := range int64(2) {
+		conn := dialNewServer(t, config).sendBatch(testBatch{unixMilli: unixMilli}, "1", "a=2", "3", "4", "b=5").sendBatch(testBatch{sequence: 5}, "6")
+		conn.expectOffset(0)
+		conn.expectOffset(5)
+	}
+	requireValues(t, log, "1", "2", "3", "4", "5", "6")
+}
+
+func TestBatchWithRequestIDsDoesNotOvertakeItsPredecessor(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	slow, next := dialNewServer(t, config), dialNewServer(t, config)
+	next.sendBatch(testBatch{sequence: 1}, "b=2").sendBatch(testBatch{sequence: 2}, "c=3")
+	next.expectProduceError(kerr.NotEnoughReplicas)
+	next.expectProduceError(kerr.NotEnoughReplicas)
+	slow.sendBatch(testBatch{}, "a=1").expectOffset(0)
+	next.sendBatch(testBatch{sequence: 1}, "b=2").sendBatch(testBatch{sequence: 2}, "c=3").expectOffset(1)
+	next.expectOffset(2)
+}
+
+func TestLargeBatchWithRequestIDsStaysWithinTheClientWindow(t *testing.T) {
+	log, value := servicetest.NewLog(), strings.Repeat("x", 3000)
+	config, unanswered := newConfig(log), make(chan func(), splitWindowBytes/len(value))
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		select {
+		case unanswered <- func() { log.Append(request, deadline, callback) }:
+		default:
+			callback(event.Receipt{}, problem.Overloaded)
+		}
+	})
+	var records []string
+	for number := range 1300 {
+		records = append(records, fmt.Sprint(number, "=", value))
+	}
+	conn := dialNewServer(t, config).sendBatch(testBatch{}, records...)
+	go func() {
+		// This leader is slower than the gateway.
+		for notify.Sleep(t.Context(), 50*time.Millisecond) {
+			for range len(unanswered) {
+				(<-unanswered)()
+			}
+		}
+	}()
+	conn.expectOffset(0)
+}

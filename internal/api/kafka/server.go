@@ -1,0 +1,74 @@
+// Package kafkaapi serves the log to Kafka clients from a service.Backend. Each partition is a view of the log,
+// with the log's offsets. docs/kafka.md describes it for users.
+package kafkaapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/api/metrics"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// Config holds the parameters of Serve.
+type Config struct {
+	// Name and Role are this member's.
+	Name    string
+	Role    service.Role
+	Backend service.Backend
+	Store   kafkastate.Store
+	Logger  *slog.Logger
+	// Registry gets the metrics.
+	Registry metrics.Registry
+}
+
+type server struct {
+	Config
+	topology        topologyCache
+	coordinator     *kafkagroup.Coordinator
+	partitionEnds   partitionEnds
+	metrics         *metrics.Kafka
+	connectionCount atomic.Uint32
+	topicList       *topicList
+}
+
+func newServer(config Config) *server {
+	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
+	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
+	s.metrics = config.Registry.RegisterKafka(s.coordinator)
+	return s
+}
+
+// Serve answers requests until ctx ends. It then closes listener, and answers the requests that it has read.
+func Serve(ctx context.Context, listener net.Listener, config Config) {
+	s := newServer(config)
+	defer s.coordinator.Close()
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		socket, err := transport.AcceptConn(listener)
+		if err != nil {
+			return
+		}
+		descriptor := budget.ClientDescriptors.NewReservation(nil)
+		if !descriptor.Resize(1) {
+			enableReset(socket)
+			socket.Close()
+			continue
+		}
+		connections.Go(func() {
+			defer descriptor.Release()
+			s.Backend.KafkaConnections.RecordAccept()
+			defer s.Backend.KafkaConnections.RecordClose()
+			s.Logger.Debug("closed a Kafka connection", "client", socket.RemoteAddr(), "error", s.serveConnection(ctx, socket))
+		})
+	}
+}

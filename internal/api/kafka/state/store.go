@@ -1,0 +1,60 @@
+// Package kafkastate keeps what Kafka clients need across members in the replicated state.
+//
+//	kafka/group/NAME               version u8 = 1 | coordinator name bytes
+//	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
+//
+// A group has an entry while it has consumers. ID is decimal.
+package kafkastate
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
+
+const (
+	formatVersion = 1
+
+	groupPrefix    = logstate.KafkaPrefix + "group/"
+	producerPrefix = logstate.KafkaPrefix + "producer/"
+)
+
+// State is the part of *logstate.Client that a Store uses.
+type State interface {
+	GetEntry(ctx context.Context, key string) (service.StateEntry, error)
+	ListState(ctx context.Context, prefix string) ([]service.StateEntry, error)
+	WriteState(ctx context.Context, write service.StateWrite) (event.Index, error)
+}
+
+// Store reads and writes the entries. All its operations are linearizable.
+type Store struct{ State State }
+
+// getEntry returns version 0 for an absent key.
+func (s Store) getEntry(ctx context.Context, key string) (service.StateEntry, error) {
+	entry, err := s.State.GetEntry(ctx, key)
+	if errors.Is(err, problem.NotFound) {
+		return service.StateEntry{Key: key}, nil
+	}
+	return entry, err
+}
+
+// replaceEntry returns problem.VersionConflict unless the key has the version of expected.
+func (s Store) replaceEntry(ctx context.Context, expected event.StateCondition, value []byte) (event.Index, error) {
+	for {
+		version, err := s.State.WriteState(ctx, service.StateWrite{Key: expected.Key, Value: value, Condition: expected})
+		if !errors.Is(err, problem.TooLarge) {
+			return version, err
+		}
+		if err := s.evictEntry(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func newCondition(entry service.StateEntry) event.StateCondition {
+	return event.StateCondition{Key: entry.Key, Version: entry.Version}
+}

@@ -1,0 +1,88 @@
+package kafkastate
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store, next := Store{servicetest.NewState(1)}, Sequence(0)
+		for range 100 {
+			next += Sequence(rapid.SampledFrom([]int{1, floorStep / 3, floorStep - 1, floorStep}).Draw(t, "advance"))
+			retried := max(next-Sequence(rapid.IntRange(0, floorStep).Draw(t, "retry distance")), 0)
+			for _, expected := range []Sequence{next, retried} {
+				if actual, isFenced, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, 0, expected.Wrap()); actual != expected || isFenced || err != nil {
+					t.Fatalf("LocateBatch returned %d, %v and %v, expected %d", actual, isFenced, err, expected)
+				}
+			}
+		}
+	})
+}
+
+func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
+	store, ctx := Store{servicetest.NewState(3)}, t.Context()
+	if _, _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, 1, 0); err != nil {
+		t.Fatal(err)
+	}
+	for index := range 3 {
+		absent, _ := store.GetClaim(ctx, fmt.Sprint(index))
+		if _, err := store.ReplaceClaim(ctx, absent, "gateway"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	oldest, _ := store.GetClaim(ctx, "0")
+	if _, isFenced, _ := store.LocateBatch(ctx, ProducerKey{ID: 7}, 0, 0); !isFenced || oldest.CoordinatorName != "" {
+		t.Errorf("the old epoch has isFenced=%v, and the oldest group the claim %+v", isFenced, oldest)
+	}
+}
+
+func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
+	store := Store{servicetest.NewState(retainedProducerCount + 1)}
+	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
+		if actual, _, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, epoch, expected.Wrap()); actual != expected || err != nil {
+			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual, err, expected)
+		}
+	}
+	for sequence := Sequence(0); sequence <= sequenceModulus; sequence += floorStep {
+		requireSequence(0, 0, sequence)
+	}
+	for producerID := range int64(retainedProducerCount + 2) {
+		requireSequence(1+producerID, 1, 0)
+	}
+	requireSequence(0, 0, sequenceModulus+1)
+}
+
+func TestEntriesHaveTheReleasedFormat(t *testing.T) {
+	claim, producer := encodeClaim("g"), Producer{Epoch: 3, Floor: floorStep}.encode()
+	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
+		t.Errorf("the claim is %x and the producer %x", claim, producer)
+	}
+	claim[0], producer[0] = formatVersion+1, formatVersion+1
+	_, claimError := decodeClaim(claim)
+	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
+		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
+	}
+}
+
+func FuzzDecodeClaim(f *testing.F) {
+	f.Add(encodeClaim("gateway-1"))
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if name, err := decodeClaim(value); err == nil && value != nil && string(encodeClaim(name)) != string(value) {
+			t.Errorf("%x decodes to %q, which has another encoding", value, name)
+		}
+	})
+}
+
+func FuzzDecodeProducer(f *testing.F) {
+	f.Add(Producer{Epoch: 3, Floor: 9 * floorStep}.encode())
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if decoded, err := decodeProducer(value); err == nil && value != nil && string(decoded.encode()) != string(value) {
+			t.Errorf("%x decodes to %+v, which has another encoding", value, decoded)
+		}
+	})
+}

@@ -1,0 +1,12 @@
+package kafkastate
+
+import "github.com/quorlog/quorlog/internal/state/logstate"
+
+// Producers.
+const (
+	// retainedProducerCount is the number of producer entries up to which only groups are evicted.
+	retainedProducerCount = logstate.MaxNamespaceKeys / 2
+	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
+	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
+	floorStep = sequenceModulus / 4
+)

@@ -1,0 +1,104 @@
+package kafkaapi
+
+import (
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// FollowerNodeID stands for whichever follower is the client's, so that new metadata moves a
+// consumer. With an ID for each follower, franz-go retries a dead one for 30 minutes.
+const FollowerNodeID = 1
+
+// broker is a member that serves this API.
+type broker struct {
+	kmsg.MetadataResponseBroker
+	name string
+}
+
+// topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
+type topology struct{ gateways, followers, coordinators, unreachableGateways, unreachableFollowers []broker }
+
+// getNodeID gives a gateway a permanent ID. If a second ID names the address that kafkajs was
+// started with, kafkajs sends an empty Produce and reports success.
+func getNodeID(member service.Member) int32 {
+	if member.Role == service.RoleFollower {
+		return FollowerNodeID
+	}
+	// Older Java clients name their coordinator connections by 2^31-1 minus the ID, so IDs stay below 2^30.
+	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
+}
+
+func newTopology(members []service.Member) (built topology) {
+	var slowGateways []broker
+	for _, member := range members {
+		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
+		port, err := strconv.ParseUint(portText, 10, 16)
+		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name}
+		switch isAlive := member.State == service.Alive; {
+		case err != nil:
+		case member.IsSlowGateway() && isAlive:
+			slowGateways = append(slowGateways, added)
+		case member.Role == service.RoleGateway && isAlive:
+			built.gateways = append(built.gateways, added)
+		case member.Role == service.RoleGateway:
+			built.unreachableGateways = append(built.unreachableGateways, added)
+		case isAlive:
+			built.followers = append(built.followers, added)
+		default:
+			built.unreachableFollowers = append(built.unreachableFollowers, added)
+		}
+	}
+	// The leader's limit on slow gateways also counts those that do not serve this API.
+	if len(slowGateways) > len(built.gateways) {
+		built.gateways = append(built.gateways, slowGateways...)
+	}
+	built.coordinators = selectBrokers(built.gateways, "coordinators", coordinatorCount)
+	return built
+}
+
+// selectGateways returns a client's gateways, its own first. The loss of the last follower changes
+// that one, because only a new leader moves franz-go from FollowerNodeID.
+func (t topology) selectGateways(routingKey string) []broker {
+	gateways := selectBrokers(t.gateways, routingKey, gatewaysPerClient)
+	if len(t.followers) == 0 {
+		slices.Reverse(gateways)
+	}
+	return gateways
+}
+
+type topologyCache struct {
+	inspector service.Inspector
+
+	mutex   sync.Mutex
+	current topology
+	expiry  time.Time
+}
+
+func (c *topologyCache) getTopology() topology {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); now.After(c.expiry) {
+		c.current, c.expiry = newTopology(c.inspector.ListMembers()), now.Add(topologyLifetime)
+	}
+	return c.current
+}
+
+func (c *topologyCache) listCoordinatorNames(groupName string) (names []string) {
+	for _, candidate := range selectBrokers(c.getTopology().coordinators, groupName, coordinatorCount) {
+		names = append(names, candidate.name)
+	}
+	return names
+}
+
+// getRoutingKey is the same on all connections of a client, so that it gets the same brokers from every member.
+func (c *connection) getRoutingKey(received *request) string {
+	return c.clientHost + " " + received.clientID
+}

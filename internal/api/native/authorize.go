@@ -1,0 +1,67 @@
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+// scopesByKind omits the requests that need the admin scope.
+var scopesByKind = [math.MaxUint8 + 1]auth.Scope{
+	clientproto.KindAppend:         auth.ScopeAppend,
+	clientproto.KindRead:           auth.ScopeRead,
+	clientproto.KindTail:           auth.ScopeRead,
+	clientproto.KindTicket:         auth.ScopeRead,
+	clientproto.KindGetCursor:      auth.ScopeRead,
+	clientproto.KindListCursors:    auth.ScopeRead,
+	clientproto.KindWriteCursor:    auth.ScopeRead,
+	clientproto.KindGetTopic:       auth.ScopeAny,
+	clientproto.KindListTopics:     auth.ScopeAny,
+	clientproto.KindFind:           auth.ScopeAny,
+	clientproto.KindStatus:         auth.ScopeAny,
+	clientproto.KindMembers:        auth.ScopeAny,
+	clientproto.KindDiscover:       auth.ScopeAny,
+	clientproto.KindPing:           auth.ScopeAny,
+	clientproto.KindElections:      auth.ScopeAny,
+	clientproto.KindElectionEvents: auth.ScopeAny,
+}
+
+// authorizeRequest closes a connection whose token has ended, before any reply. The client may have
+// a newer token for its next connection, and would take problem.Unauthenticated as final.
+func (c *connection) authorizeRequest(request *clientproto.Request) error {
+	err := c.conn.Grant().Authorize(scopesByKind[request.Kind])
+	if errors.Is(err, problem.Unauthenticated) {
+		c.conn.Abort()
+	} else if err == nil && request.Kind == clientproto.KindAppend {
+		err = c.conn.Grant().AuthorizeAppend(&request.Append)
+	}
+	return err
+}
+
+// readPermittedPage lets a token that is limited to topics find an offset by time and verify a
+// server's history. Clients do both with an unfiltered read of one event. A client of wire version 1
+// would report that page as empty, so it is refused.
+func (r *queryRunner) readPermittedPage(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if r.conn.Grant().HasTopicLimit() && request.Limit == 1 && request.Filter.IsZero() && r.conn.Version() >= wire.Version2 {
+		return r.pages.ReadPosition(ctx, request)
+	}
+	return r.pages.Read(ctx, request)
+}
+
+// findPermittedRequest confirms an offset that the client already knows without checking the token's
+// limits. Each producer asks for that on a new connection, and must not wait for a read of the log.
+func (r *queryRunner) findPermittedRequest(ctx context.Context, request *clientproto.Request) (event.Receipt, error) {
+	if request.ExpectedOffset != nil {
+		if receipt, err := r.server.backend.FindRequest(ctx, request.RequestID); err != nil || receipt.Offset == *request.ExpectedOffset {
+			return receipt, err
+		}
+	}
+	return r.client.FindRequest(ctx, &r.server.backend, request.RequestID)
+}

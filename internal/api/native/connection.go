@@ -1,0 +1,175 @@
+package nativeapi
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+var errDraining = problem.Errorf(problem.NoQuorum, "this member is shutting down; retry through another member")
+
+// connection is the state of one client. While it is idle, only its receiving goroutine exists.
+type connection struct {
+	server *Server
+	conn   *transport.Conn
+	id     uint32
+	// queries is nil until the first query. Only the receiving goroutine uses the field.
+	queries *queryRunner
+	// These four belong to the receiving goroutine. bufferedFrameCount counts the consecutive frames
+	// that had another behind them.
+	delayMeter         queueDelayMeter
+	bufferedFrameCount int
+	hasQueuedRefusal   bool
+	idBuffer           [binary.MaxVarintLen64]byte
+	// hasBufferedRequest is true while another request is already received, so more replies are due.
+	hasBufferedRequest atomic.Bool
+
+	mutex              sync.Mutex
+	hasAppended        bool
+	pendingAppendCount int
+	// answered, unless nil, is closed when pendingAppendCount reaches 0.
+	answered chan struct{}
+}
+
+func (c *connection) serveRequests() error {
+	defer func() {
+		if c.queries != nil {
+			c.queries.stop()
+		}
+	}()
+	for {
+		// A client that does not read its replies gets no further request served.
+		if err := c.conn.WaitForQueue(context.Background(), budget.UnreservedBytes); err != nil {
+			return err
+		}
+		frame, err := c.conn.Receive()
+		if err != nil {
+			return err
+		}
+		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
+		if !c.refuseIfStale(frame) {
+			c.handleFrame(frame)
+		}
+	}
+}
+
+func (c *connection) handleFrame(frame transport.Frame) {
+	// The timeout includes authorization, which takes up to auth.StartupTimeout in a new process.
+	arrivalTime := time.Now()
+	request, err := clientproto.DecodeRequest(frame)
+	if err == nil {
+		err = c.authorizeRequest(&request)
+	}
+	if err != nil {
+		c.sendError(request.ID, err, problem.InvalidRequest)
+		return
+	}
+	backend := &c.server.backend
+	switch request.Kind {
+	case clientproto.KindAppend:
+		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
+	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer,
+		clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
+		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
+		if c.queries == nil {
+			c.queries = newQueryRunner(c)
+		}
+		request.Timeout -= time.Since(arrivalTime)
+		c.queries.startQuery(request)
+	case clientproto.KindStatus:
+		status := backend.GetStatus()
+		status.AllowsUnpinnedReads = backend.HistoryGuard.AllowsUnpinnedReads
+		c.sendDocument(request.ID, status)
+	case clientproto.KindMembers:
+		c.sendDocument(request.ID, backend.ListMembers())
+	case clientproto.KindElectionEvents:
+		c.sendDocument(request.ID, backend.ListElectionEvents())
+	case clientproto.KindDiscover:
+		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
+	case clientproto.KindAttest:
+		if err := backend.Attest(request.Attestation); err != nil {
+			c.sendError(request.ID, err, problem.InvalidRequest)
+			return
+		}
+		c.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
+	case clientproto.KindPing:
+		c.answerPing(request.ID)
+	}
+}
+
+// answerPing reports a slow path to the leader, which a client cannot otherwise distinguish from a slow leader.
+func (c *connection) answerPing(id clientproto.CorrelationID) {
+	if getHealth := c.server.backend.GetGatewayHealth; getHealth != nil {
+		if evidence := getHealth().SlowEvidence; evidence != "" {
+			c.sendError(id, problem.Errorf(problem.Lagging, "%s: %s; use another gateway", service.SlowGatewayWarning, evidence), problem.Lagging)
+			return
+		}
+	}
+	c.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: id})
+}
+
+func (c *connection) startAppend(id clientproto.CorrelationID, request event.Append, link chain.Position, deadline time.Time) {
+	// Drain sets isDraining and then takes the mutex, so it sees every append that is accepted here.
+	c.mutex.Lock()
+	if c.server.isDraining.Load() {
+		c.mutex.Unlock()
+		c.sendError(id, errDraining, problem.NoQuorum)
+		return
+	}
+	c.hasAppended = true
+	c.pendingAppendCount++
+	c.mutex.Unlock()
+	request.ConnectionID = c.id
+	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
+		c.finishAppend(id, receipt, err)
+	})
+}
+
+func (c *connection) finishAppend(id clientproto.CorrelationID, receipt event.Receipt, err error) {
+	reply := clientproto.Reply{Kind: clientproto.KindReceipt, ID: id, Receipt: receipt}
+	if err != nil {
+		reply.Kind, reply.Problem = clientproto.KindProblem, problem.ConvertForUser(err, problem.OutcomeUnknown)
+		c.conn.CopyNextFrames()
+	}
+	c.queueReply(&reply)
+	c.mutex.Lock()
+	c.pendingAppendCount--
+	hasPendingAppend := c.pendingAppendCount > 0
+	if !hasPendingAppend && c.answered != nil {
+		close(c.answered)
+		c.answered = nil
+	}
+	c.mutex.Unlock()
+	c.flushReplies(hasPendingAppend)
+}
+
+// waitUntilAnswered waits until the kernel has the reply to every accepted append.
+func (c *connection) waitUntilAnswered(ctx context.Context) {
+	c.mutex.Lock()
+	if c.pendingAppendCount > 0 && c.answered == nil {
+		c.answered = make(chan struct{})
+	}
+	answered, hasAppended := c.answered, c.hasAppended
+	c.mutex.Unlock()
+	if answered != nil {
+		select {
+		case <-answered:
+		case <-c.conn.Context().Done():
+		case <-ctx.Done():
+		}
+	}
+	// The queue of a connection that only reads may never be empty, and holds no receipt.
+	if hasAppended {
+		_ = c.conn.WaitForQueue(ctx, 0) // After an error nothing more can be delivered.
+	}
+}

@@ -1,0 +1,46 @@
+package nativeapi
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+// discoveryCache keeps a storm of connecting clients from copying the member list once each.
+type discoveryCache struct {
+	mutex  sync.Mutex
+	sample clientproto.Discovery
+	expiry time.Time
+}
+
+// getSample returns a random, immutable sample of the live members.
+func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Discovery {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); now.After(c.expiry) {
+		addresses := make(map[service.Role][]string)
+		members := inspector.ListMembers()
+		for _, index := range rand.Perm(len(members)) {
+			member := &members[index]
+			if isRecommended(member) && len(addresses[member.Role]) < discoveryAddressesPerRole {
+				addresses[member.Role] = append(addresses[member.Role], member.Address)
+			}
+		}
+		status := inspector.GetStatus()
+		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin}
+		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil {
+			c.expiry = now.Add(leaderlessCacheLifetime)
+		}
+	}
+	return c.sample
+}
+
+// isRecommended includes slow voters, which are a client's last choice in any case.
+func isRecommended(member *service.Member) bool {
+	delaysClients := func(impairment service.Impairment) bool { return impairment.Cause != service.ImpairmentUDPBlocked }
+	return member.State == service.Alive && (member.Role == service.RoleVoter || !slices.ContainsFunc(member.Impairments, delaysClients))
+}

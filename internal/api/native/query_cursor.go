@@ -1,0 +1,27 @@
+package nativeapi
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+func (r *queryRunner) serveCursorRequest(request *clientproto.Request) (err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, request.Timeout)
+	defer cancel()
+	var document any
+	switch cursors := r.server.backend.CursorStore; request.Kind {
+	case clientproto.KindTicket:
+		document, err = cursors.IssueTicket(ctx)
+	case clientproto.KindGetCursor:
+		document, err = cursors.GetCursor(ctx, request.Cursor.Name)
+	case clientproto.KindListCursors:
+		document, err = cursors.ListCursors(ctx, request.Cursor.Name)
+	case clientproto.KindWriteCursor:
+		document, err = cursors.WriteCursor(ctx, *request.Cursor)
+	}
+	if err == nil {
+		r.sendDocument(request.ID, document)
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+package nativeapi
+
+import (
+	"encoding/json"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+func (c *connection) sendReply(reply *clientproto.Reply) {
+	c.queueReply(reply)
+	c.flushReplies(false)
+}
+
+// getUnreservedQueueBytes returns what may still be queued when the reservation for a reply of byteCount ends.
+func getUnreservedQueueBytes(byteCount int) int {
+	if byteCount >= budget.UnreservedBytes {
+		return 0 // The last unsent byte keeps the whole reply in memory.
+	}
+	return budget.UnreservedBytes
+}
+
+func (c *connection) sendDocument(id clientproto.CorrelationID, value any) {
+	document, err := json.Marshal(value)
+	if err != nil {
+		c.server.logger.Error("cannot encode a reply", "error", err)
+		c.conn.Close()
+		return
+	}
+	memory := c.server.backend.Resources.ClientMemory.NewReservation(c.conn.Abort)
+	defer memory.Release()
+	if !memory.Resize(len(document)) {
+		c.sendError(id, budget.ErrMemoryExhausted, problem.Overloaded)
+		return
+	}
+	c.sendReply(&clientproto.Reply{Kind: clientproto.KindDocument, ID: id, Document: document})
+	_ = c.conn.WaitForQueue(c.conn.Context(), getUnreservedQueueBytes(len(document))) // It fails only on a closed connection.
+}
+
+func (c *connection) sendError(id clientproto.CorrelationID, err error, defaultCode problem.Code) {
+	c.sendReply(&clientproto.Reply{Kind: clientproto.KindProblem, ID: id, Problem: problem.ConvertForUser(err, defaultCode)})
+}
+
+// queueReply closes the connection if it cannot queue reply, so that the client does not wait for it.
+func (c *connection) queueReply(reply *clientproto.Reply) {
+	if reply.Queue(c.conn) != nil {
+		c.conn.Close()
+	}
+}
+
+// flushReplies writes a single reply at once, which saves a goroutine wake-up, and lets the
+// replies of a burst share one write.
+func (c *connection) flushReplies(hasPendingAppend bool) {
+	if hasPendingAppend || c.hasBufferedRequest.Load() {
+		c.conn.FlushAsync()
+	} else {
+		c.conn.Flush()
+	}
+}

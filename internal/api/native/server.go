@@ -1,0 +1,72 @@
+// Package nativeapi serves the native client protocol from a service.Backend.
+package nativeapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/memory/capacity"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// Server serves connections of transport.ChannelClient.
+type Server struct {
+	backend          service.Backend
+	logger           *slog.Logger
+	discovery        discoveryCache
+	cpu              budget.CPUSaturation
+	lateAppends      lateAppendBudget
+	isDraining       atomic.Bool
+	lastConnectionID atomic.Uint32
+
+	mutex               sync.Mutex
+	connections         map[*connection]struct{}
+	peakConnectionCount int
+}
+
+// NewServer returns a Server. It starts no goroutine.
+func NewServer(backend service.Backend, logger *slog.Logger) *Server {
+	return &Server{backend: backend, logger: logger, connections: make(map[*connection]struct{})}
+}
+
+// ServeConn is the transport.Handler of transport.ChannelClient.
+func (s *Server) ServeConn(conn *transport.Conn) {
+	conn.SetReceiveBudget(s.backend.Resources.ClientMemory)
+	current := &connection{server: s, conn: conn, id: s.lastConnectionID.Add(1)}
+	s.mutex.Lock()
+	s.connections[current] = struct{}{}
+	s.peakConnectionCount = max(s.peakConnectionCount, len(s.connections))
+	s.mutex.Unlock()
+
+	if err := current.serveRequests(); errors.Is(err, io.EOF) {
+		// A client that has closed only its sending side still gets its receipts.
+		current.waitUntilAnswered(context.Background())
+	} else {
+		s.logger.Debug("closing a client connection", "error", err)
+	}
+
+	s.mutex.Lock()
+	delete(s.connections, current)
+	s.connections = capacity.TrimMap(s.connections, &s.peakConnectionCount)
+	s.mutex.Unlock()
+}
+
+// Drain refuses new appends from now on, and waits until the accepted ones are answered and
+// their replies are flushed, or until ctx ends.
+func (s *Server) Drain(ctx context.Context) {
+	s.isDraining.Store(true)
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, current := range connections {
+		current.waitUntilAnswered(ctx)
+	}
+}

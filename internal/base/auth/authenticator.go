@@ -1,0 +1,138 @@
+package auth
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+var errInvalidSignature = problem.Errorf(problem.Unauthenticated, "the token was not signed by a current key of this cluster; create another with `quorlog token create`")
+
+// Authenticator verifies tokens. It is safe for concurrent use.
+type Authenticator struct {
+	// grants maps the SHA-256 of each verified token to its *Grant, which saves a signature check
+	// on each HTTP request. Only the holder of the signing key can make it grow.
+	grants sync.Map
+
+	mutex       sync.Mutex
+	keysByID    map[string]ed25519.PublicKey
+	revocations revocationState
+}
+
+// NewAuthenticator returns an Authenticator that trusts keys and knows no revocation yet.
+func NewAuthenticator(keys []ed25519.PublicKey) *Authenticator {
+	a := &Authenticator{revocations: revocationState{
+		ids: map[TokenID]struct{}{}, received: newLatch(), confirmed: newLatch(),
+		outdated: notify.NewSignal(), startupEnded: newLatch(),
+		listedIDs: map[TokenID]struct{}{}, lease: leaseState{demand: notify.NewSignal()},
+	}}
+	time.AfterFunc(StartupTimeout, a.EndStartup)
+	a.SetKeys(keys)
+	return a
+}
+
+// SetKeys replaces the trusted keys, and ends the grants that depend on a removed one.
+func (a *Authenticator) SetKeys(keys []ed25519.PublicKey) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.keysByID = map[string]ed25519.PublicKey{}
+	for _, key := range keys {
+		a.keysByID[ComputeKeyID(key)] = key
+	}
+	a.cancelInvalidGrantsLocked()
+}
+
+// Authenticate returns the Grant of token, or problem.Unauthenticated. A nil Authenticator
+// belongs to a member without credentials, and returns the nil Grant. For a new token,
+// it can block as Grant.Authorize does.
+func (a *Authenticator) Authenticate(token string) (*Grant, error) {
+	if a == nil {
+		return nil, nil
+	}
+	digest := sha256.Sum256([]byte(token))
+	if cached, exists := a.grants.Load(digest); exists {
+		if grant := cached.(*Grant); grant.ctx.Err() == nil && !grant.needsListingCheck() {
+			return grant, nil
+		}
+	}
+	decoded, err := decodeToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if key := a.findKey(decoded.KeyID); key == nil || !ed25519.Verify(key, decoded.signedBytes, decoded.signature) {
+		return nil, errInvalidSignature
+	}
+	a.revocations.received.waitUntil(a.revocations.startupEnded)
+	grant, err := a.addGrant(digest, decoded.Claims)
+	if err != nil {
+		return nil, err
+	}
+	// Authorize reports the other errors, for each request.
+	if err := grant.checkListing(); errors.Is(err, problem.Unauthenticated) {
+		return nil, err
+	}
+	return grant, nil
+}
+
+// HasKey reports whether the key with id is trusted.
+func (a *Authenticator) HasKey(id string) bool { return a.findKey(id) != nil }
+
+func (a *Authenticator) findKey(id string) ed25519.PublicKey {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.keysByID[id]
+}
+
+// addGrant checks and caches under one lock, so that a concurrent revocation finds the Grant.
+func (a *Authenticator) addGrant(digest [sha256.Size]byte, claims Claims) (*Grant, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.checkClaimsLocked(claims); err != nil {
+		return nil, err
+	}
+	if cached, exists := a.grants.Load(digest); exists {
+		return cached.(*Grant), nil
+	}
+	grant := &Grant{claims: claims, authenticator: a}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	grant.ctx, grant.cancel = ctx, func(cause error) {
+		cancel(cause)
+		a.grants.CompareAndDelete(digest, grant)
+	}
+	a.grants.Store(digest, grant)
+	if !claims.ExpiresAt.IsZero() {
+		time.AfterFunc(time.Until(claims.ExpiresAt), func() { grant.cancel(newExpiryError(claims)) })
+	}
+	return grant, nil
+}
+
+func (a *Authenticator) checkClaimsLocked(claims Claims) error {
+	switch _, isRevoked := a.revocations.ids[claims.ID]; {
+	case isRevoked:
+		return problem.Errorf(problem.Unauthenticated, "the token %q with ID %s is revoked; create another with `quorlog token create`", claims.Name, claims.ID)
+	case a.keysByID[claims.KeyID] == nil:
+		return errInvalidSignature
+	case claims.HasExpired(time.Now()):
+		return newExpiryError(claims)
+	}
+	return nil
+}
+
+func newExpiryError(claims Claims) error {
+	return problem.Errorf(problem.Unauthenticated, "the token %q expired at %s; create another with `quorlog token create`", claims.Name, claims.ExpiresAt.Format(time.RFC3339))
+}
+
+func (a *Authenticator) cancelInvalidGrantsLocked() {
+	for _, cached := range a.grants.Range {
+		grant := cached.(*Grant)
+		if err := a.checkClaimsLocked(grant.claims); err != nil {
+			grant.cancel(err)
+		}
+	}
+}

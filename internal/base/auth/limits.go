@@ -1,0 +1,126 @@
+package auth
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Limits narrow what a token's scopes permit. An empty field is no limit.
+type Limits struct {
+	// Topics are the only ones whose events the token may append, read or look up.
+	Topics []string `json:"topics,omitempty"`
+	// RequestIDPrefix must start each request ID that the token appends or looks up.
+	RequestIDPrefix string `json:"request_id_prefix,omitempty"`
+	// CursorPrefix must start the name of each cursor and Kafka group that the token uses.
+	CursorPrefix string `json:"cursor_prefix,omitempty"`
+}
+
+// IsLimited reports whether any field is set.
+func (l Limits) IsLimited() bool {
+	return len(l.Topics) > 0 || l.RequestIDPrefix != "" || l.CursorPrefix != ""
+}
+
+// encode writes:
+//
+//	topic count uvarint | topic... | request ID prefix | cursor prefix
+func (l Limits) encode(encoder *wire.Encoder) {
+	encoder.PutUvarint(uint64(len(l.Topics)))
+	for _, topic := range l.Topics {
+		encoder.PutString(topic)
+	}
+	encoder.PutString(l.RequestIDPrefix)
+	encoder.PutString(l.CursorPrefix)
+}
+
+func decodeLimits(decoder *wire.Decoder) (decoded Limits) {
+	for range decoder.ReadCount() {
+		decoded.Topics = append(decoded.Topics, decoder.ReadString())
+	}
+	if decoded.RequestIDPrefix, decoded.CursorPrefix = decoder.ReadString(), decoder.ReadString(); !decoded.IsLimited() {
+		decoder.Failf("claims of version %d have no limit", limitedClaimsVersion)
+	}
+	return decoded
+}
+
+// The methods below check only the limits, so Authorize must precede them. They never block, and
+// allocate only for an error, which is problem.Forbidden.
+
+// GetTokenName returns the name that events record as their writer and cursors as their owner.
+// It is empty for the nil Grant.
+func (g *Grant) GetTokenName() string {
+	if g == nil {
+		return ""
+	}
+	return g.claims.Name
+}
+
+// HasTopicLimit reports whether the token may use only some topics.
+func (g *Grant) HasTopicLimit() bool { return g != nil && len(g.claims.Topics) > 0 }
+
+// PermitsTopic is AuthorizeTopic without the error, for filtering a list.
+func (g *Grant) PermitsTopic(topic string) bool {
+	return !g.HasTopicLimit() || slices.Contains(g.claims.Topics, topic)
+}
+
+// AuthorizeTopic checks the topic of an event or of a read. A token with a topic limit may use
+// neither the whole log nor events without a topic.
+func (g *Grant) AuthorizeTopic(topic string) error {
+	switch {
+	case g.PermitsTopic(topic):
+		return nil
+	case topic == "":
+		return problem.Errorf(problem.Forbidden, "the token %q is limited to the topics %q, and the request has no topic; name one of them", g.claims.Name, g.claims.Topics)
+	}
+	return problem.Errorf(problem.Forbidden, "the token %q is limited to the topics %q, and may not use the topic %.300q", g.claims.Name, g.claims.Topics, topic)
+}
+
+// AuthorizeRequestID checks the request ID of an append or of a lookup. It permits the IDs that
+// members generate for Kafka batches, which no client can give to an append.
+func (g *Grant) AuthorizeRequestID(requestID string) error {
+	if g == nil || strings.HasPrefix(requestID, g.claims.RequestIDPrefix) || strings.HasPrefix(requestID, event.KafkaIDPrefix) {
+		return nil
+	}
+	return problem.Errorf(problem.Forbidden, "the token %q is limited to request IDs that start with %q, and may not use %.300q", g.claims.Name, g.claims.RequestIDPrefix, requestID)
+}
+
+// AuthorizeAppend checks the request ID and the topics of a valid append, and sets its Writer.
+// Its After may be any request ID, so that an append can follow another application's.
+func (g *Grant) AuthorizeAppend(request *event.Append) error {
+	if request.Writer = g.GetTokenName(); g.HasTopicLimit() {
+		for topic := range request.IterateTopics {
+			if err := g.AuthorizeTopic(topic); err != nil {
+				return err
+			}
+		}
+	}
+	return g.AuthorizeRequestID(request.RequestID)
+}
+
+// PermitsCursorName is AuthorizeCursorName without the error, for filtering a list.
+func (g *Grant) PermitsCursorName(name string) bool {
+	return g == nil || strings.HasPrefix(name, g.claims.CursorPrefix)
+}
+
+// AuthorizeCursorName checks the name of a cursor or of a Kafka group.
+func (g *Grant) AuthorizeCursorName(name string) error {
+	if g.PermitsCursorName(name) {
+		return nil
+	}
+	return problem.Errorf(problem.Forbidden, "the token %q is limited to cursors and groups whose names start with %q, and may not use %.300q", g.claims.Name, g.claims.CursorPrefix, name)
+}
+
+// AuthorizeCursorOwner checks a change of the cursor with name. owner is empty if the cursor has none.
+func (g *Grant) AuthorizeCursorOwner(name, owner string) error {
+	if owner == "" || g.IsAdmin() || owner == g.claims.Name {
+		return nil
+	}
+	return problem.Errorf(problem.Forbidden, "cursor %q belongs to the token name %q, and this token is %q; use another cursor, or have an admin run `quorlog cursors set-owner`",
+		name, owner, g.claims.Name)
+}
+
+// IsAdmin reports whether the token has ScopeAdmin. It is true for the nil Grant.
+func (g *Grant) IsAdmin() bool { return g == nil || slices.Contains(g.claims.Scopes, ScopeAdmin) }

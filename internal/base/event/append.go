@@ -1,0 +1,218 @@
+package event
+
+import (
+	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Limits on one append.
+const (
+	MaxRequestIDBytes = 255
+	MaxEventBytes     = 1 << 20
+	MaxAppendBytes    = 4 << 20
+	MaxAppendEvents   = 10_000
+	// MaxPayloadBytes bounds Append.Payload: MaxAppendBytes plus flags, length prefixes and topics.
+	MaxPayloadBytes = MaxAppendBytes + 10*MaxAppendEvents
+)
+
+// ContentHash distinguishes a resent append from different events under the same request ID.
+type ContentHash uint64
+
+// Append is a request ID with encoded events that commit atomically at consecutive offsets.
+// Values from NewAppend and DecodeAppend are within all limits.
+type Append struct {
+	RequestID string
+	// After is a request ID that must precede this one in the log, or empty.
+	After      string
+	EventCount int
+	// Payload is the encoded events and their topics. It is immutable.
+	Payload []byte
+	// Writer is the name of the client's token, or empty. The member that authenticated the client sets it.
+	// Encode omits it, so no client can. It may alias the same memory as Payload.
+	Writer string
+	// AttemptNumber counts the client's attempts from 1, or is 0 if the client does not count them.
+	// It only orders admission in an overload, and is not stored.
+	AttemptNumber uint32
+	// ConnectionID identifies the client's connection within the member that received the append, or is 0.
+	// It only shares admission among clients, and is neither stored nor encoded.
+	ConnectionID uint32
+}
+
+// Receipt locates a committed append.
+type Receipt struct {
+	Offset Offset
+	Count  int
+	// Duplicate is true when an earlier attempt stored the events.
+	Duplicate bool
+}
+
+// NewAppend validates and encodes events. Its errors are *problem.Error.
+func NewAppend(requestID, after string, events ...Event) (Append, error) {
+	if err := CheckUnreserved(requestID); err != nil {
+		return Append{}, err
+	}
+	return NewReservedAppend(requestID, after, events...)
+}
+
+// NewReservedAppend is NewAppend for a requestID that may start with KafkaIDPrefix.
+func NewReservedAppend(requestID, after string, events ...Event) (Append, error) {
+	request := Append{RequestID: requestID, After: after, EventCount: len(events)}
+	totalBytes, err := request.validate(func(index int) (int, bool) {
+		view := RecordView{Record: Record{Event: events[index]}}
+		return view.Size(), view.hasValidHeaderNames()
+	})
+	if err != nil {
+		return Append{}, err
+	}
+	for i := range events {
+		if err := events[i].getTopicPartition().validate(); err != nil {
+			return Append{}, err
+		}
+	}
+	request.Payload = AppendPayload(make([]byte, 0, totalBytes+4*len(events)+len(events[0].Topic)+4), events)
+	if err := request.checkPayloadSize(); err != nil {
+		return Append{}, err
+	}
+	return request, nil
+}
+
+// ValidateRequestID returns a *problem.Error that names field unless id is a valid request ID.
+func ValidateRequestID(field, id string) error {
+	switch {
+	case len(id) == 0 || len(id) > MaxRequestIDBytes:
+		return problem.Errorf(problem.InvalidRequest, "%s has %d bytes; use 1 to %d", field, len(id), MaxRequestIDBytes)
+	case isPrintableASCII(id):
+	case !utf8.ValidString(id):
+		return problem.Errorf(problem.InvalidRequest, "%s %q is not valid UTF-8", field, id)
+	case strings.ContainsFunc(id, unicode.IsControl):
+		return problem.Errorf(problem.InvalidRequest, "%s %q contains a control character; remove it", field, id)
+	}
+	return nil
+}
+
+// isPrintableASCII is several times faster than the checks of all of Unicode.
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+// validate calls inspectEvent once for each index in order, and returns the events' total size.
+func (a Append) validate(inspectEvent func(index int) (size int, hasValidHeaderNames bool)) (totalBytes int, err error) {
+	if err := ValidateRequestID("request ID", a.RequestID); err != nil {
+		return 0, err
+	}
+	if a.After != "" {
+		if err := ValidateRequestID("after", a.After); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case a.After == a.RequestID:
+		return 0, problem.Errorf(problem.InvalidRequest, "after equals the request ID %q; name an earlier append", a.After)
+	case a.EventCount == 0:
+		return 0, problem.Errorf(problem.InvalidRequest, "the append has no events; send at least one")
+	case a.EventCount > a.getMaxEventCount():
+		return 0, problem.Errorf(problem.TooLarge, "the append has %d events and the limit is %d; split it", a.EventCount, a.getMaxEventCount())
+	}
+	for index := range a.EventCount {
+		size, hasValidHeaderNames := inspectEvent(index)
+		if size > MaxEventBytes {
+			return 0, problem.Errorf(problem.TooLarge, "event %d has %d bytes and the limit is %d; send a smaller event", index, size, MaxEventBytes)
+		}
+		if !hasValidHeaderNames {
+			return 0, problem.Errorf(problem.InvalidRequest, "event %d has a header name that is not valid UTF-8", index)
+		}
+		totalBytes += size
+	}
+	if totalBytes > MaxAppendBytes {
+		return 0, problem.Errorf(problem.TooLarge, "the append has %d bytes and the limit is %d; split it", totalBytes, MaxAppendBytes)
+	}
+	return totalBytes, nil
+}
+
+func (a Append) checkPayloadSize() error {
+	if len(a.Payload) > MaxPayloadBytes {
+		return problem.Errorf(problem.TooLarge, "the payload has %d bytes and the limit is %d; split the append", len(a.Payload), MaxPayloadBytes)
+	}
+	return nil
+}
+
+// HashContent hashes the events and their topics. It does not cover RequestID, After or Writer.
+func (a Append) HashContent() ContentHash { return ContentHash(xxh3.Hash(a.Payload)) }
+
+// Size returns an upper bound on the bytes that the append takes in a frame or in a batch.
+func (a Append) Size() int {
+	return len(a.RequestID) + len(a.After) + len(a.Payload) + len(a.Writer) + 16
+}
+
+// Encode writes:
+//
+//	request ID bytes | after bytes | event count uvarint | payload bytes | attempt number uvarint
+func (a Append) Encode(encoder *wire.Encoder) {
+	encoder.PutString(a.RequestID)
+	encoder.PutString(a.After)
+	encoder.PutUvarint(uint64(a.EventCount))
+	encoder.PutBytes(a.Payload)
+	encoder.PutUvarint(uint64(a.AttemptNumber))
+}
+
+// DecodeAppend reads and validates what Append.Encode wrote. Payload aliases the decoder's
+// buffer. Its errors are *problem.Error.
+func DecodeAppend(decoder *wire.Decoder) (Append, error) {
+	request := Append{
+		RequestID:     decoder.ReadString(),
+		After:         decoder.ReadString(),
+		EventCount:    decoder.ReadCount(),
+		Payload:       decoder.ReadBytes(),
+		AttemptNumber: uint32(min(decoder.ReadUvarint(), math.MaxUint32)),
+	}
+	if err := decoder.Err(); err != nil {
+		return Append{}, problem.Convert(err, problem.InvalidRequest)
+	}
+	if err := request.Validate(); err != nil {
+		return Append{}, err
+	}
+	return request, nil
+}
+
+// Validate returns a *problem.Error unless the append is well formed and within all limits.
+// It accepts a reserved request ID, and allocates nothing.
+func (a Append) Validate() error {
+	events := wire.NewDecoder(a.Payload)
+	var view RecordView
+	if _, err := a.validate(func(int) (int, bool) {
+		view.scanEvent(events)
+		return view.Size(), view.hasValidHeaderNames()
+	}); err != nil {
+		return err
+	}
+	if err := a.checkPayloadSize(); err != nil {
+		return err
+	}
+	return validateTopicRuns(events, a.EventCount)
+}
+
+// Encode writes:
+//
+//	offset uvarint | count uvarint | duplicate bool
+func (r Receipt) Encode(encoder *wire.Encoder) {
+	encoder.PutUvarint(uint64(r.Offset))
+	encoder.PutUvarint(uint64(r.Count))
+	encoder.PutBool(r.Duplicate)
+}
+
+// DecodeReceipt reads what Receipt.Encode wrote.
+func DecodeReceipt(decoder *wire.Decoder) Receipt {
+	return Receipt{Offset: Offset(decoder.ReadUvarint()), Count: int(decoder.ReadUvarint()), Duplicate: decoder.ReadBool()}
+}

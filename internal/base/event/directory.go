@@ -1,0 +1,74 @@
+package event
+
+import (
+	"iter"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// DirectoryEntry describes one append of a batch.
+type DirectoryEntry struct {
+	// RequestID aliases the batch.
+	RequestID   []byte
+	Offset      Offset
+	EventCount  int
+	ContentHash ContentHash
+
+	payloadLength int
+}
+
+// directoryEncoder is reusable memory.
+type directoryEncoder struct {
+	entries wire.Encoder
+	topics  topicListEncoder
+}
+
+func (e *directoryEncoder) appendDirectory(buffer []byte, writerRunsLength int, appends []Append) []byte {
+	defer e.topics.reset()
+	e.entries.Buffer = e.entries.Buffer[:0]
+	for i := range appends {
+		request := &appends[i]
+		e.entries.PutString(request.RequestID)
+		finishDirectoryEntry(&e.entries, request.EventCount, len(request.Payload), request.HashContent())
+		// Hashing has loaded the payload into the CPU's cache. A separate pass would wait for memory twice for each append.
+		e.topics.addTopics(request)
+	}
+	encoder := wire.Encoder{Buffer: buffer}
+	if len(e.topics.Buffer) > 0 || writerRunsLength > 0 {
+		encoder.PutBytes(e.topics.Buffer)
+		finishDirectoryEntry(&encoder, 0, writerRunsLength, 0)
+	}
+	return append(encoder.Buffer, e.entries.Buffer...)
+}
+
+func finishDirectoryEntry(encoder *wire.Encoder, eventCount, payloadLength int, hash ContentHash) {
+	encoder.PutUvarint(uint64(eventCount))
+	encoder.PutUvarint(uint64(payloadLength))
+	encoder.PutUint64(uint64(hash))
+}
+
+func decodeDirectoryEntry(decoder *wire.Decoder, offset Offset) DirectoryEntry {
+	return DirectoryEntry{
+		RequestID:     decoder.ReadBytes(),
+		Offset:        offset,
+		EventCount:    int(decoder.ReadUvarint()),
+		payloadLength: int(decoder.ReadUvarint()),
+		ContentHash:   ContentHash(decoder.ReadUint64()),
+	}
+}
+
+func (b Batch) getDirectoryEnd() int { return BatchHeaderBytes + b.readUint32(directoryLengthField) }
+
+// Directory iterates over the batch's appends in log order, without decoding events.
+func (b Batch) Directory() iter.Seq[DirectoryEntry] {
+	return func(yield func(DirectoryEntry) bool) {
+		decoder := wire.NewDecoder(b[BatchHeaderBytes:b.getDirectoryEnd()])
+		for offset := b.FirstOffset(); decoder.Len() > 0; {
+			entry := decodeDirectoryEntry(decoder, offset)
+			if decoder.Err() != nil || entry.EventCount != 0 && !yield(entry) {
+				return
+			}
+			offset += Offset(entry.EventCount)
+		}
+	}
+}

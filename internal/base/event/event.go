@@ -1,0 +1,120 @@
+package event
+
+import "github.com/quorlog/quorlog/internal/base/wire"
+
+// Header is one named value of an event. Names may repeat.
+type Header struct {
+	Name  string
+	Value []byte
+	// IsValueNull distinguishes a null Value from an empty one. It is ignored unless Value is empty.
+	IsValueNull bool
+}
+
+// Event is what a producer stores.
+type Event struct {
+	Data []byte
+	// Key is nil when the event has no key. An empty key is distinct from none.
+	Key     []byte
+	Headers []Header
+	// Topic is optional, and part of the content. WholeLogTopic is stored as none.
+	Topic string
+	// ProducerTime is optional. It is part of the content, so a retry must repeat it.
+	ProducerTime ProducerTime
+	// ProducerPartition is optional, and part of the content. It is ignored without a Topic.
+	ProducerPartition ProducerPartition
+	// IsDataNull distinguishes null Data, which is a tombstone in Kafka, from empty Data. It is
+	// ignored unless Data is empty.
+	IsDataNull bool
+}
+
+// Record is a committed event with what the log assigned to it.
+type Record struct {
+	Event
+	Offset    Offset
+	RequestID string
+	Timestamp Timestamp
+	// Writer is the Append.Writer of the attempt that stored the event.
+	Writer string
+}
+
+// An encoded event, whose topic and partition are in the topic runs of its payload:
+//
+//	flags u8 | [producer time in ms uvarint] | [key bytes] | [header count, header...] | [data bytes]
+//	header: name bytes | [is null bool] | [value bytes]
+//
+// The bracketed parts are present when their flag is set, and data and values unless they are null.
+// Other flag bits must be zero.
+// Each event has one encoding, so equal events have equal content hashes.
+const (
+	flagKey = 1 << iota
+	flagHeaders
+	flagNullHeaderValue
+	flagNullData
+	flagProducerTime
+	firstUnknownFlag
+)
+
+// HeaderOverheadBytes is charged for each header, so that empty headers are not free.
+const HeaderOverheadBytes = 8
+
+const maxProducerTimeBytes = 9
+
+// Size returns the byte count that MaxEventBytes and MaxAppendBytes limit. It excludes the topic.
+func (e Event) Size() int {
+	size := len(e.Data) + len(e.Key)
+	if !e.ProducerTime.IsZero() {
+		size += maxProducerTimeBytes
+	}
+	for _, header := range e.Headers {
+		size += header.getSize()
+	}
+	return size
+}
+
+func (e *Event) getFlags() (flags uint8) {
+	if e.Key != nil {
+		flags |= flagKey
+	}
+	for i := range e.Headers {
+		if flags |= flagHeaders; e.Headers[i].hasNullValue() {
+			flags |= flagNullHeaderValue
+		}
+	}
+	if e.IsDataNull && len(e.Data) == 0 {
+		flags |= flagNullData
+	}
+	if !e.ProducerTime.IsZero() {
+		flags |= flagProducerTime
+	}
+	return flags
+}
+
+func (h *Header) getSize() int { return len(h.Name) + len(h.Value) + HeaderOverheadBytes }
+
+func (h *Header) hasNullValue() bool { return h.IsValueNull && len(h.Value) == 0 }
+
+func (e *Event) encode(encoder *wire.Encoder) {
+	flags := e.getFlags()
+	encoder.PutUint8(flags)
+	if flags&flagProducerTime != 0 {
+		encoder.PutUvarint(uint64(e.ProducerTime.UnixMilli()))
+	}
+	if flags&flagKey != 0 {
+		encoder.PutBytes(e.Key)
+	}
+	if flags&flagHeaders != 0 {
+		encoder.PutUvarint(uint64(len(e.Headers)))
+		for _, header := range e.Headers {
+			encoder.PutString(header.Name)
+			if flags&flagNullHeaderValue != 0 {
+				encoder.PutBool(header.hasNullValue())
+			}
+			if !header.hasNullValue() {
+				encoder.PutBytes(header.Value)
+			}
+		}
+	}
+	if flags&flagNullData == 0 {
+		encoder.PutBytes(e.Data)
+	}
+}

@@ -1,0 +1,75 @@
+package event
+
+import (
+	"iter"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Selection holds copies of the events that a Filter selected from consecutive batches.
+type Selection struct {
+	// Tip describes the last scanned batch that has events, so that a reader can pin the history.
+	Tip Tip
+	// Encoded is a concatenation of:
+	//
+	//	offset uvarint | timestamp i64 | request ID bytes | [extensionMarker u8 | topicPartition | writer bytes] | event
+	//
+	// The extension is present if the event has a topic or a writer. It needs wire version 2.
+	Encoded []byte
+}
+
+// extensionMarker is invalid as the flags that start an event.
+const extensionMarker = 1 << 7
+
+// Add copies record.
+func (s *Selection) Add(record *RecordView) {
+	encoder := wire.Encoder{Buffer: s.Encoded}
+	encoder.PutUvarint(uint64(record.Offset))
+	encoder.PutUint64(uint64(record.Timestamp))
+	encoder.PutString(record.RequestID)
+	if target := record.getTopicPartition(); target.topic != "" || record.Writer != "" {
+		encoder.PutUint8(extensionMarker)
+		target.encode(&encoder)
+		encoder.PutString(record.Writer)
+	}
+	if encoder.PutRaw(record.encoded); record.encoded == nil {
+		record.encode(&encoder)
+	}
+	s.Encoded = encoder.Buffer
+}
+
+// Records iterates over the events, whose byte slices alias Encoded. It yields an error, and
+// ends, unless their offsets ascend within [from, end).
+func (s *Selection) Records(from, end Offset) iter.Seq2[Record, error] {
+	return DecodeRecords(s.IterateViews(from, end))
+}
+
+// IterateViews is Records that yields the same RecordView with new content each time.
+func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error] {
+	return func(yield func(*RecordView, error) bool) {
+		var view RecordView
+		for decoder, next := wire.NewDecoder(s.Encoded), from; decoder.Len() > 0; {
+			if view.scanSelected(decoder); view.Offset < next || view.Offset >= end {
+				decoder.Failf("offset %d is outside [%d, %d)", view.Offset, next, end)
+			}
+			if next = view.Offset + 1; !yield(&view, decoder.Err()) {
+				return
+			}
+		}
+	}
+}
+
+// scanSelected reads what Selection.Add wrote.
+func (v *RecordView) scanSelected(decoder *wire.Decoder) {
+	v.Offset, v.Timestamp, v.RequestID, v.Writer = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadAliasedString(), ""
+	var target topicPartition
+	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == extensionMarker {
+		decoder.ReadUint8()
+		target, v.Writer = decodeTopicPartition(decoder), decoder.ReadAliasedString()
+		if target.topic == WholeLogTopic || target.topic == "" && (v.Writer == "" || !target.partition.IsZero()) {
+			decoder.Failf("the event at offset %d has a redundant topic or partition", v.Offset)
+		}
+	}
+	v.scanEvent(decoder)
+	v.Topic, v.ProducerPartition = target.topic, target.partition
+}

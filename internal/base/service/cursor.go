@@ -1,0 +1,57 @@
+package service
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// Cursor is a reader's named position in the log.
+type Cursor struct {
+	Name string `json:"name"`
+	// NextOffset is the first offset that the reader has not processed.
+	NextOffset event.Offset `json:"next_offset"`
+	// Version rises with each write, and is never reused.
+	Version event.Index `json:"version"`
+	// Owner is the token name that may change the cursor, besides admins. If it is empty, any may.
+	Owner string `json:"owner,omitempty"`
+}
+
+// CursorStatus is a Cursor with the number of events from it to the end of the log.
+type CursorStatus struct {
+	Cursor
+	Lag uint64 `json:"lag"`
+}
+
+// CursorWrite saves or deletes a cursor.
+type CursorWrite struct {
+	Name       string
+	NextOffset event.Offset
+	IsDeletion bool
+	// Owner, unless nil, replaces the cursor's Owner. Only an admin may change it.
+	Owner *string
+	// ExpectedVersion, unless nil, must be the cursor's Version, or 0 if it does not exist.
+	ExpectedVersion *event.Index
+	// Fence is a condition on another key of the replicated state, such as a consumer group's
+	// generation. It applies only if ExpectedVersion is nil. Clients cannot set it.
+	Fence event.StateCondition
+	// Ticket, unless zero, is from IssueTicket and makes repetitions take effect once. The
+	// caller then handles problem.StaleTicket.
+	Ticket event.WriteTicket
+}
+
+// CursorStore is what every API uses for cursors. Its operations are linearizable, and limited by
+// the auth.Grant of their context.
+type CursorStore interface {
+	// GetCursor returns problem.NotFound if the cursor does not exist.
+	GetCursor(ctx context.Context, name string) (Cursor, error)
+	// ListCursors returns the cursors whose names start with prefix, sorted by name.
+	ListCursors(ctx context.Context, prefix string) ([]CursorStatus, error)
+	// WriteCursor returns problem.InvalidRequest for an offset beyond the end of the log, and
+	// problem.VersionConflict if a condition fails. Deleting an absent cursor succeeds.
+	WriteCursor(ctx context.Context, write CursorWrite) (Cursor, error)
+	IssueTicket(ctx context.Context) (event.WriteTicket, error)
+}
+
+// ValidateCursorName applies the rules of request IDs.
+func ValidateCursorName(name string) error { return event.ValidateRequestID("the cursor name", name) }

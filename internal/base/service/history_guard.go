@@ -1,0 +1,50 @@
+package service
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+// HistoryGuard keeps a reader from resuming at an offset that it reached in another history. A
+// restored cluster reuses the offsets that its source had not archived, so such a reader would
+// skip events. The zero value admits every reader.
+type HistoryGuard struct {
+	// GetClusterID returns zero until the member has heard of a leader.
+	GetClusterID func() event.ClusterID
+	// AllowsUnpinnedReads states that no reader has an offset from before a restore any more.
+	AllowsUnpinnedReads bool
+}
+
+// FindClusterID returns this member's cluster ID, or zero.
+func (g HistoryGuard) FindClusterID() event.ClusterID {
+	if g.GetClusterID == nil {
+		return event.ClusterID{}
+	}
+	return g.GetClusterID()
+}
+
+// CheckPosition returns problem.HistoryMismatch unless the events before nextOffset are known to be
+// this cluster's. pinned is the cluster that the reader named in parameter, or zero. The check
+// proves nothing while FindClusterID is zero.
+func (g HistoryGuard) CheckPosition(nextOffset event.Offset, pinned event.ClusterID, parameter string) error {
+	actual := g.FindClusterID()
+	restoreOffset, isRestored := actual.GetRestoreOffset()
+	var cause string
+	switch {
+	case actual.IsZero() || pinned == actual:
+		return nil
+	case !pinned.IsZero():
+		cause = fmt.Sprintf("%s is %s, which is another cluster", parameter, pinned)
+	case isRestored && nextOffset > restoreOffset && !g.AllowsUnpinnedReads:
+		cause = fmt.Sprintf("offset %d comes without %s, and may be from before a restore", nextOffset, parameter)
+	default:
+		return nil
+	}
+	if isRestored {
+		cause += fmt.Sprintf("; this log was first restored from an archive that ends at offset %d, and a reader must go back to "+
+			"the end offset of the earliest restore that it missed, if it was beyond that", restoreOffset)
+	}
+	return problem.Errorf(problem.HistoryMismatch, "%s; for a position in this cluster's log, pass %s=%s", cause, parameter, actual)
+}

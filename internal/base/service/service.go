@@ -1,0 +1,96 @@
+// Package service defines what a member offers to its APIs. The roles implement these
+// interfaces, and each API package translates one protocol to them.
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// DefaultTimeout is the deadline of a request that does not set one.
+const DefaultTimeout = 5 * time.Second
+
+// Backend is everything that an API can ask of a member. Errors are *problem.Error.
+type Backend struct {
+	Appender
+	Reader
+	RequestFinder
+	CursorStore
+	TopicRegistry
+	Inspector
+	ElectionReporter
+	ReplicaReporter
+	Recoverer
+	LeadershipTransferrer
+	HistoryGuard HistoryGuard
+	Resources    *budget.Resources
+	// ReadSupport may be nil.
+	ReadSupport *ReadSupport
+	// GetGatewayHealth is nil except on a gateway.
+	GetGatewayHealth func() GatewayHealth
+	// HTTPConnections and KafkaConnections may be nil.
+	HTTPConnections, KafkaConnections *ConnectionCounter
+	// Authenticator is nil on a member without credentials.
+	Authenticator *auth.Authenticator
+}
+
+// AppendCallback receives the result of an append, exactly once. It may run on any goroutine,
+// also before Append returns, and must not block.
+type AppendCallback func(receipt event.Receipt, err error)
+
+// Appender stores appends.
+type Appender interface {
+	// Append calls callback by deadline. It never blocks, except for 1 ms on a saturated leader.
+	// With any error code other than problem.OutcomeUnknown, this attempt will never be stored.
+	Append(request event.Append, deadline time.Time, callback AppendCallback)
+}
+
+// RequestFinder looks up committed request IDs.
+type RequestFinder interface {
+	// FindRequest sees every append acknowledged before the call. It returns
+	// problem.NotFound if requestID has not committed.
+	FindRequest(ctx context.Context, requestID string) (event.Receipt, error)
+}
+
+// CommitConfirmer obtains the commit position from a leader that a quorum has confirmed.
+type CommitConfirmer interface {
+	// ConfirmCommit returns a committed tip that covers everything committed before the call.
+	ConfirmCommit(ctx context.Context) (event.Tip, error)
+}
+
+// Reader serves committed events.
+type Reader interface {
+	// Read returns an empty page only after confirming the end of the log with the leader.
+	// The deadline of ctx must allow for request.Wait.
+	Read(ctx context.Context, request ReadRequest) (Page, error)
+	// Tail calls deliver with consecutive pages that start at from, and with an empty page
+	// about once a second while the log is idle. It returns deliver's error, ctx's error, or
+	// problem.Lagging once the member has been partitioned from the leader for 5 s.
+	Tail(ctx context.Context, from event.Offset, deliver func(Page) error) error
+}
+
+// Inspector reports the member's own view. It needs no quorum and never blocks.
+type Inspector interface {
+	GetStatus() Status
+	ListMembers() []Member
+}
+
+// Attestation is an operator's statement that lets a waiting voter proceed.
+type Attestation string
+
+// The attestations of `quorlog recover`.
+const (
+	// AttestNotRestored states that the voter's disk was not restored from an image.
+	AttestNotRestored Attestation = "not_restored"
+	// AttestTakeover states that the machine that had this voter's name is permanently lost.
+	AttestTakeover Attestation = "takeover"
+)
+
+// Recoverer accepts attestations. Members other than waiting voters return problem.InvalidRequest.
+type Recoverer interface {
+	Attest(attestation Attestation) error
+}

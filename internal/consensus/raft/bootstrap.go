@@ -1,0 +1,211 @@
+package raft
+
+import (
+	"crypto/sha256"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// bootstrap forms a new cluster, which requires every voter to be new:
+//
+//  1. Each voter draws a fresh nonce, learns the others', and proposes their hash as the cluster ID.
+//  2. Once all propose the same ID, each makes it durable.
+//  3. Once all have made it durable, each is verified.
+//
+// The fresh nonce makes messages from an earlier attempt useless, so wiped voters cannot form a
+// second cluster with voters that missed the first election.
+//
+// Voters that were restored from an archive are new too, and start with a log. The hash covers
+// its end, so they form a cluster only if all were restored to the same batch.
+type bootstrap struct {
+	restoredFrom event.ClusterID
+	founders     Vector
+	proposals    [MaxVoters]event.ClusterID
+	isHeld       bool
+	isSynced     [MaxVoters]bool
+	// hasOtherLog is true for a founder whose log ends differently from this voter's.
+	hasOtherLog [MaxVoters]bool
+	// A peer's nonce is replaced only by a message that repeats the challenge drawn when the
+	// previous nonce arrived. A delayed message thus cannot bring back an earlier proposal, which
+	// others may have overwritten on the strength of the later one.
+	sentChallenges, receivedChallenges [MaxVoters]Nonce
+	// establishedIDs has the cluster of each peer that has one.
+	establishedIDs [MaxVoters]event.ClusterID
+	// hasAnswered is true for a peer that was still without a cluster after the last of those was stated.
+	hasAnswered [MaxVoters]bool
+	written     barrier
+	resendAt    clock.Instant
+}
+
+func (r *Replica) startBootstrap() {
+	r.phase = PhaseBootstrapping
+	r.bootstrap.founders[r.config.Self] = Incarnation{Number: 1, Nonce: r.nonce, Address: r.config.Address}
+	r.updateProposal()
+	r.advanceBootstrap()
+}
+
+// admitCluster handles bootstrap, and reports whether message belongs to this voter's cluster.
+func (r *Replica) admitCluster(message *Message) bool {
+	if message.Kind == KindBootstrap {
+		if !r.state.IsEstablished {
+			r.handleBootstrap(message)
+		}
+		if r.phase != PhaseBootstrapping {
+			r.replyToProcess(message, Message{Kind: KindPresence})
+		}
+		return false
+	}
+	if r.state.IsEstablished || message.ClusterID.IsZero() {
+		return r.state.IsEstablished && message.ClusterID == r.state.ClusterID
+	}
+	// Any other message under the proposed ID proves that its sender saw all voters sync that ID.
+	isFounder := message.ClusterID == r.bootstrap.proposals[r.config.Self]
+	if isFounder && r.phase == PhaseBootstrapping {
+		r.finishBootstrap()
+	}
+	if !message.Flags.Has(FlagEstablished) {
+		return isFounder
+	}
+	r.recordEstablishedPeer(message)
+	if !isFounder && !r.mayJoin(message.ClusterID) {
+		return false
+	}
+	r.state.IsEstablished = true
+	if isFounder {
+		r.persistState()
+		return true
+	}
+	if r.state.ClusterID != message.ClusterID {
+		// A provisional ID proves no loss. It may have replaced the sender's ID in a later bootstrap,
+		// after the only voter that had campaigned was wiped.
+		hasLostData := r.state.HasLostData || r.state.ClusterID.IsZero()
+		var vector Vector
+		vector[r.config.Self] = Incarnation{Number: r.state.Vector[r.config.Self].Number}
+		r.state = HardState{ClusterID: message.ClusterID, IsEstablished: true, HasLostData: hasLostData, Vector: vector}
+	}
+	r.announced = r.state.Vector[r.config.Self]
+	r.startAsking()
+	return true
+}
+
+// recordEstablishedPeer challenges the other peers again, which may have formed another cluster since their last message.
+func (r *Replica) recordEstablishedPeer(message *Message) {
+	b := &r.bootstrap
+	if b.establishedIDs[message.From] != message.ClusterID {
+		b.establishedIDs[message.From], b.hasAnswered = message.ClusterID, [MaxVoters]bool{}
+		for _, id := range r.peerIDs {
+			b.sentChallenges[id] = r.drawNonce()
+		}
+	}
+}
+
+// mayJoin reports whether a voter that founded no cluster adopts the ID of one. The first peer to state
+// an ID may have another cluster's directory, so the ID needs a majority, or else no dissent from any voter.
+func (r *Replica) mayJoin(clusterID event.ClusterID) bool {
+	b := &r.bootstrap
+	isUndisputed := func(id VoterID) bool {
+		return b.establishedIDs[id] == clusterID || b.establishedIDs[id].IsZero() && b.hasAnswered[id]
+	}
+	return !r.isForeignTo(clusterID) && (clusterID == r.state.ClusterID || r.countPeers(isUndisputed) == len(r.peerIDs) ||
+		r.countPeers(func(id VoterID) bool { return b.establishedIDs[id] == clusterID }) >= r.majority)
+}
+
+// isForeignTo reports whether this directory is the result of a restore from which clusterID did not start.
+// A restored log has left its source's history too, so a surviving voter must not draw it back.
+func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
+	source := r.bootstrap.restoredFrom
+	if source.IsZero() || clusterID.IsZero() {
+		return false
+	}
+	return clusterID == source || !r.state.HasLostData && clusterID != source.DeriveSuccessor(clusterID, r.log.getLast())
+}
+
+func (r *Replica) handleBootstrap(message *Message) {
+	b, from := &r.bootstrap, message.From
+	b.receivedChallenges[from], b.establishedIDs[from] = Nonce(message.Round), event.ClusterID{}
+	if message.RequesterNonce != 0 && message.RequesterNonce == b.sentChallenges[from] {
+		b.hasAnswered[from] = true
+	}
+	if b.founders[from] != message.Vector[from] {
+		if b.sentChallenges[from] != 0 && message.RequesterNonce != b.sentChallenges[from] {
+			return
+		}
+		b.founders[from], b.sentChallenges[from] = message.Vector[from], r.drawNonce()
+		r.updateProposal()
+	}
+	b.hasOtherLog[from] = !message.ClusterID.IsZero() && message.Last != r.log.getLast()
+	b.proposals[from], b.isSynced[from] = message.ClusterID, message.Flags.Has(FlagSynced)
+	r.advanceBootstrap()
+}
+
+func (r *Replica) updateProposal() {
+	b, self := &r.bootstrap, r.config.Self
+	// A voter that knows that it lost data is not new, so it only waits for an established peer.
+	if !r.state.HasLostData && r.countPeers(func(id VoterID) bool { return b.founders[id].Nonce == 0 }) == 0 {
+		b.proposals[self], b.isSynced[self], b.written = b.hashFounders(r.log.getLast()), false, 0
+		r.phase = PhaseBootstrapping
+		r.leaveRoles()
+	}
+	r.broadcastProposal()
+}
+
+func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
+	var encoder wire.Encoder
+	b.founders.encode(&encoder)
+	start.Encode(&encoder)
+	digest := sha256.Sum256(encoder.Buffer)
+	return b.restoredFrom.DeriveSuccessor([16]byte(digest[:]), start)
+}
+
+// HoldBootstrap keeps a new cluster from forming while isHeld. This voter can still join an established one.
+func (r *Replica) HoldBootstrap(now clock.Instant, isHeld bool) {
+	r.advanceTime(now)
+	r.bootstrap.isHeld = isHeld
+	r.advanceBootstrap()
+}
+
+func (r *Replica) advanceBootstrap() {
+	b, self := &r.bootstrap, r.config.Self
+	proposal := b.proposals[self]
+	if r.phase != PhaseBootstrapping || b.isHeld || proposal.IsZero() || r.countPeers(func(id VoterID) bool { return b.proposals[id] != proposal }) > 0 {
+		return
+	}
+	if b.written == 0 {
+		r.state = HardState{ClusterID: proposal, Term: r.log.getLast().Term, Vector: b.founders}
+		b.written = r.persistState()
+	}
+	if !r.isPassed(b.written) {
+		return
+	}
+	if !b.isSynced[self] {
+		b.isSynced[self] = true
+		r.broadcastProposal()
+	}
+	if r.countPeers(func(id VoterID) bool { return !b.isSynced[id] }) == 0 {
+		r.finishBootstrap()
+	}
+}
+
+func (r *Replica) finishBootstrap() {
+	r.phase, r.announced = PhaseVerified, r.state.Vector[r.config.Self]
+	r.awaitLeader(0)
+}
+
+func (r *Replica) tickBootstrap() {
+	if r.now >= r.bootstrap.resendAt {
+		r.broadcastProposal()
+	}
+}
+
+func (r *Replica) broadcastProposal() {
+	b, self := &r.bootstrap, r.config.Self
+	b.resendAt = r.now.Add(resendInterval)
+	for _, id := range r.peerIDs {
+		r.effects.Messages = append(r.effects.Messages, Message{
+			Kind: KindBootstrap, To: id, From: self, Nonce: r.nonce, Round: uint64(b.sentChallenges[id]), RequesterNonce: b.receivedChallenges[id],
+			ClusterID: b.proposals[self], Vector: b.founders, Last: r.log.getLast(), Flags: flagIf(b.isSynced[self], FlagSynced),
+		})
+	}
+}

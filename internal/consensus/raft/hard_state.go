@@ -1,0 +1,51 @@
+package raft
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// HardState is the durable state of a voter, apart from its log.
+type HardState struct {
+	ClusterID event.ClusterID
+	// IsEstablished is true once this voter knows that the cluster has held an election.
+	// Until then ClusterID is provisional, and every start bootstraps again.
+	IsEstablished bool
+	Term          event.Term
+	// HasVoted is true when the vote of Term is spent. VotedFor is then its recipient, or
+	// NoVoter if an earlier incarnation may have cast it.
+	HasVoted bool
+	VotedFor VoterID
+	Vector   Vector
+	// HasLostData is true from the discovery of a loss until recovery completes.
+	HasLostData bool
+	// IsSuperseded is true from the discovery that another data directory, or a later state of this one, has
+	// a higher incarnation and may have acknowledged batches, until recovery completes.
+	IsSuperseded bool
+}
+
+// Encode writes the fields in declaration order. The file that holds them has the format version.
+func (s *HardState) Encode(encoder *wire.Encoder) {
+	s.ClusterID.Encode(encoder)
+	encoder.PutBool(s.IsEstablished)
+	encoder.PutUvarint(uint64(s.Term))
+	encoder.PutBool(s.HasVoted)
+	encoder.PutUint8(uint8(s.VotedFor))
+	s.Vector.encode(encoder)
+	encoder.PutBool(s.HasLostData)
+	encoder.PutBool(s.IsSuperseded)
+}
+
+// DecodeHardState reads what HardState.Encode wrote.
+func DecodeHardState(decoder *wire.Decoder) HardState {
+	return HardState{
+		ClusterID:     event.DecodeClusterID(decoder),
+		IsEstablished: decoder.ReadBool(),
+		Term:          event.Term(decoder.ReadUvarint()),
+		HasVoted:      decoder.ReadBool(),
+		VotedFor:      VoterID(decoder.ReadUint8()),
+		Vector:        decodeVector(decoder),
+		HasLostData:   decoder.ReadBool(),
+		IsSuperseded:  decoder.ReadBool(),
+	}
+}

@@ -1,0 +1,46 @@
+package raft
+
+import "github.com/quorlog/quorlog/internal/base/wire"
+
+// MaxVoters is the size of the largest voter set.
+const MaxVoters = 5
+
+// VoterID is a voter's index in the sorted list of voter names.
+type VoterID int8
+
+// NoVoter denotes the absence of a leader, a vote or a transfer target.
+const NoVoter VoterID = -1
+
+// Nonce is a random non-zero number that distinguishes the processes that run under one name.
+type Nonce uint64
+
+// Incarnation identifies a period during which a voter lost no state. A voter that may have
+// lost data takes a higher one, which cancels whatever others counted from the previous one.
+type Incarnation struct {
+	Number uint64
+	Nonce  Nonce
+	// Address is where the process that chose this incarnation listens.
+	Address string
+}
+
+func (i Incarnation) isBefore(other Incarnation) bool {
+	return i.Number < other.Number || i.Number == other.Number && i.Nonce < other.Nonce
+}
+
+// Vector holds the highest known incarnation of each voter.
+type Vector [MaxVoters]Incarnation
+
+func (v *Vector) encode(encoder *wire.Encoder) {
+	for _, incarnation := range v {
+		encoder.PutUvarint(incarnation.Number)
+		encoder.PutUint64(uint64(incarnation.Nonce))
+		encoder.PutString(incarnation.Address)
+	}
+}
+
+func decodeVector(decoder *wire.Decoder) (vector Vector) {
+	for id := range vector {
+		vector[id] = Incarnation{Number: decoder.ReadUvarint(), Nonce: Nonce(decoder.ReadUint64()), Address: decoder.ReadString()}
+	}
+	return vector
+}

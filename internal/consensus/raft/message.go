@@ -1,0 +1,207 @@
+package raft
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// MessageKind is the type of a Message. Its values are part of the wire format.
+type MessageKind uint8
+
+// The message kinds.
+const (
+	// KindPresence carries only the common fields. It is periodic, and tells outdated senders.
+	KindPresence MessageKind = iota + 1
+	// KindBootstrap proposes ClusterID, which is zero until the sender knows every voter's nonce.
+	KindBootstrap
+	// KindAsk requests the receiver's vector.
+	KindAsk
+	KindAskReply
+	// KindFence requests that the receiver make the sender's new incarnation durable.
+	KindFence
+	KindFenceReply
+	// KindCopy requests batches after Previous, or else after Commit, while there is no leader.
+	KindCopy
+	KindCopyReply
+	KindPreVote
+	KindPreVoteReply
+	KindVote
+	KindVoteReply
+	KindAppend
+	KindAppendReply
+	KindAppendRejection
+	KindHeartbeat
+	KindHeartbeatReply
+	// KindResign ends the sender's leadership, and may name a Successor.
+	KindResign
+	// KindForwardRequest is a KindAppend for Peer without its batches, which end at End.
+	KindForwardRequest
+	// KindForwardedAppend is that request with the batches. Peer sends it, and the sender's fields still describe the leader.
+	KindForwardedAppend
+)
+
+// IsForwarding reports whether messages of this kind have Peer and End, and so need wire.Version2.
+func (k MessageKind) IsForwarding() bool { return k == KindForwardRequest || k == KindForwardedAppend }
+
+// isFromFencedSender reports whether only fenced voters send this kind. Any voter may send a KindCopyReply.
+func (k MessageKind) isFromFencedSender() bool { return k > KindCopyReply }
+
+// Flags is a set of boolean message fields.
+type Flags uint16
+
+// The flags up to FlagStorageFull describe the sender and are on every message.
+const (
+	FlagEstablished Flags = 1 << iota
+	// FlagTrusted means that the sender has lost no state: it is verified, or attested.
+	FlagTrusted
+	FlagLostData
+	// FlagProvisional means that the sender replaced a provisional cluster ID with this cluster's.
+	FlagProvisional
+	// FlagCanLead means that the sender would accept a leadership transfer.
+	FlagCanLead
+	// FlagBacklogged means that the sender's disk queue is full.
+	FlagBacklogged
+	FlagStorageFull
+	// FlagSynced, on KindBootstrap, means that the proposed cluster ID is durable at the sender.
+	FlagSynced
+	// FlagGranted is the answer of KindPreVoteReply and KindVoteReply.
+	FlagGranted
+	// FlagLagging, on KindHeartbeat, tells the receiver to pull committed batches from others.
+	FlagLagging
+	// FlagUrgent, on KindHeartbeat, means that commits wait for the lagging receiver.
+	FlagUrgent
+	// FlagUnanswered, on KindHeartbeat, means that no majority has replied within recentReplyAge.
+	FlagUnanswered
+	// FlagCommitStalled, on KindHeartbeat, is the leader's Summary.IsCommitStalled.
+	FlagCommitStalled
+	// FlagOwner, on every message, means that the sender has announced an incarnation of its own.
+	FlagOwner
+	// FlagNameInUse, on KindAskReply, means that the sender hears another process that owns the receiver's name.
+	FlagNameInUse
+	// FlagForwarding, on every message, means that the sender knows the forwarding kinds. Release v0.1.0 does not.
+	FlagForwarding
+)
+
+// All 16 bits are assigned, so these flags reuse bits that their message kinds do not have. Release v0.1.0 ignores them there.
+const (
+	// FlagReportedIncarnation, on every kind but KindBootstrap, means that the sender's own entry in Vector
+	// is what a peer reported, and not what the sender's disk holds.
+	FlagReportedIncarnation = FlagSynced
+	// FlagSuperseded, on KindPresence, means that the receiver's entry in Vector was stated to the sending
+	// process by its owner or by a trusted voter, and so does not come from the sender's disk.
+	FlagSuperseded = FlagNameInUse
+)
+
+// Has reports whether flag is set.
+func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
+
+func flagIf(condition bool, flag Flags) Flags {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+// Message passes between voters. The network may lose, delay, reorder and duplicate it.
+type Message struct {
+	Kind MessageKind
+	To   VoterID
+
+	// These fields describe the sender at the moment of sending.
+	From      VoterID
+	Nonce     Nonce
+	ClusterID event.ClusterID
+	Vector    Vector
+	Term      event.Term
+	Flags     Flags
+	Last      event.Tip
+	Commit    event.Tip
+
+	// Round numbers a request, and its reply repeats it.
+	Round uint64
+	// RequesterNonce, on KindAskReply, names the process that asked. On KindBootstrap it repeats
+	// the Round that the receiver last sent.
+	RequesterNonce Nonce
+	// AcceptedIndex and DurableIndex, on replies to the leader, end the prefix of the leader's
+	// log that the sender holds in memory and on disk.
+	AcceptedIndex, DurableIndex event.Index
+	// Rank is the receiver's on KindHeartbeat and the sender's on KindPreVote.
+	Rank      uint8
+	Successor VoterID
+	// Batches extend the log that ends at Previous.
+	Previous event.Tip
+	Batches  []event.Batch
+	// Peer and End are encoded only if Kind.IsForwarding.
+	Peer VoterID
+	End  event.Tip
+}
+
+// GetLastHop returns the voter on whose connection the message arrives.
+func (m *Message) GetLastHop() VoterID {
+	if m.Kind == KindForwardedAppend {
+		return m.Peer
+	}
+	return m.From
+}
+
+// Encode writes the fields in declaration order, except Batches: the frame holds their
+// concatenation after these bytes, so that the driver can send them without a copy.
+func (m *Message) Encode(encoder *wire.Encoder) {
+	encoder.PutUint8(uint8(m.Kind))
+	encoder.PutUint8(uint8(m.To))
+	encoder.PutUint8(uint8(m.From))
+	encoder.PutUint64(uint64(m.Nonce))
+	m.ClusterID.Encode(encoder)
+	m.Vector.encode(encoder)
+	encoder.PutUvarint(uint64(m.Term))
+	encoder.PutUvarint(uint64(m.Flags))
+	m.Last.Encode(encoder)
+	m.Commit.Encode(encoder)
+	encoder.PutUvarint(m.Round)
+	encoder.PutUvarint(uint64(m.RequesterNonce))
+	encoder.PutUvarint(uint64(m.AcceptedIndex))
+	encoder.PutUvarint(uint64(m.DurableIndex))
+	encoder.PutUint8(m.Rank)
+	encoder.PutUint8(uint8(m.Successor))
+	m.Previous.Encode(encoder)
+	if m.Kind.IsForwarding() {
+		encoder.PutUint8(uint8(m.Peer))
+		m.End.Encode(encoder)
+	}
+}
+
+// DecodeMessage reads an encoded message and verifies the batches that follow it, which alias payload.
+func DecodeMessage(payload []byte) (Message, error) {
+	decoder := wire.NewDecoder(payload)
+	message := Message{
+		Kind:           MessageKind(decoder.ReadUint8()),
+		To:             VoterID(decoder.ReadUint8()),
+		From:           VoterID(decoder.ReadUint8()),
+		Nonce:          Nonce(decoder.ReadUint64()),
+		ClusterID:      event.DecodeClusterID(decoder),
+		Vector:         decodeVector(decoder),
+		Term:           event.Term(decoder.ReadUvarint()),
+		Flags:          Flags(decoder.ReadUvarint()),
+		Last:           event.DecodeTip(decoder),
+		Commit:         event.DecodeTip(decoder),
+		Round:          decoder.ReadUvarint(),
+		RequesterNonce: Nonce(decoder.ReadUvarint()),
+		AcceptedIndex:  event.Index(decoder.ReadUvarint()),
+		DurableIndex:   event.Index(decoder.ReadUvarint()),
+		Rank:           decoder.ReadUint8(),
+		Successor:      VoterID(decoder.ReadUint8()),
+		Previous:       event.DecodeTip(decoder),
+	}
+	if message.Kind.IsForwarding() {
+		message.Peer, message.End = VoterID(decoder.ReadUint8()), event.DecodeTip(decoder)
+	}
+	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))
+	if err != nil {
+		return Message{}, err
+	}
+	if len(batches) > 0 && !batches[0].Follows(message.Previous) {
+		decoder.Failf("batch %d does not follow index %d", batches[0].Index(), message.Previous.Index)
+	}
+	message.Batches = batches
+	return message, decoder.Err()
+}

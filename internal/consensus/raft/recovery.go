@@ -1,0 +1,264 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// recovery lets a voter that may have lost votes and batches rejoin. A disk restored from
+// an old image looks like a clean restart, so every start without a freshness marker runs it.
+//
+//  1. Ask a sufficient set of voters for this voter's highest incarnation, and choose a higher one.
+//  2. Fence: a sufficient set of those same processes makes it durable, and each then reports
+//     its term and the end of its log.
+//  3. Adopt the highest term with its vote spent, and restore the log to the highest end (restore.go).
+//
+// A sufficient set intersects every quorum that counted the earlier incarnation in a voter that
+// lost no state. If that voter answered the quorum before the fence, its report covers the vote
+// or batch. If afterwards, its answer carried the new incarnation, which cancelled the old answer.
+//
+// A trusted majority of other voters suffices for an empty disk. The voter then relies on nothing
+// that only its own disk states, because that may come from a copy of the cluster.
+type recovery struct {
+	attempt  uint64
+	resendAt clock.Instant
+	// isIntact is true when a marker or an operator attests that the disk lost nothing.
+	isIntact bool
+	// vouched holds the highest incarnations that trusted peers, or their owners, have stated to this process.
+	vouched Vector
+
+	asked, fenced      [MaxVoters]report
+	incarnationWritten barrier
+	fenceDeadline      clock.Instant
+	// fenceRequests holds, for each peer, the write that must be durable before its fence is answered.
+	fenceRequests [MaxVoters]barrier
+
+	restore restore
+}
+
+// report is one process's reply to an ask or a fence. The zero value is no reply.
+type report struct {
+	nonce        Nonce
+	flags        Flags
+	term         event.Term
+	last, commit event.Tip
+	// isDisputed is true if this voter's disk has a higher incarnation of the sender.
+	isDisputed bool
+	receivedAt clock.Instant
+}
+
+func (r *Replica) newReport(message *Message) report {
+	return report{
+		nonce: message.Nonce, flags: message.Flags, term: message.Term, last: message.Last, commit: message.Commit, receivedAt: r.now,
+		isDisputed: message.Vector[message.From].isBefore(r.state.Vector[message.From]),
+	}
+}
+
+// AttestIntact records an operator's statement that this disk was not restored from an image.
+// A majority of intact voters then suffices.
+func (r *Replica) AttestIntact() { r.recovery.isIntact = true }
+
+func (r *Replica) isTrusted() bool {
+	return r.phase == PhaseVerified || r.recovery.isIntact && !r.state.HasLostData && !r.state.IsSuperseded
+}
+
+func (r *Replica) startAsking() {
+	r.leaveRoles()
+	r.phase = PhaseAsking
+	r.recovery.attempt++
+	r.recovery.asked, r.recovery.fenced = [MaxVoters]report{}, [MaxVoters]report{}
+	r.takeover.inUseSince = clock.Never
+	r.persistState()
+	r.sendRecoveryRequests()
+	r.finishAsking()
+}
+
+func (r *Replica) tickRecovery() {
+	switch {
+	case r.phase == PhaseFencing && r.now >= r.recovery.fenceDeadline:
+		r.startAsking()
+	case r.now >= r.recovery.resendAt:
+		r.sendRecoveryRequests()
+	}
+	r.tickTakeover()
+}
+
+func (r *Replica) sendRecoveryRequests() {
+	r.recovery.resendAt = r.now.Add(resendInterval)
+	if r.phase == PhaseAsking {
+		r.broadcastMessage(Message{Kind: KindAsk, Round: r.recovery.attempt})
+	} else if r.recovery.incarnationWritten == 0 {
+		r.broadcastMessage(Message{Kind: KindFence})
+	}
+}
+
+// hasTrustedPeers reports whether the other voters that have replied and lost no state are a majority of all.
+func (r *Replica) hasTrustedPeers(reports *[MaxVoters]report) bool {
+	return r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagTrusted) }) >= r.majority
+}
+
+// hasTrustedMajority reports whether a majority of all voters has replied and lost no state.
+func (r *Replica) hasTrustedMajority(reports *[MaxVoters]report) bool {
+	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagTrusted) })
+	if r.isTrusted() {
+		count++
+	}
+	return count >= r.majority
+}
+
+// countsAsLost is true for a superseded disk too, which may be an old image. It may as well be intact
+// beside a replacement that stored nothing, so an operator can attest that.
+func (r *Replica) countsAsLost() bool {
+	return r.state.HasLostData || r.state.IsSuperseded && !r.takeover.isAttested
+}
+
+func (r *Replica) wasProvisional() bool { return r.state.Vector[r.config.Self].Nonce == 0 }
+
+// hasLostMajority counts a provisional ID as a loss if the cluster has a batch: it has then had
+// an election, and no bootstrap follows one.
+func (r *Replica) hasLostMajority(reports *[MaxVoters]report) bool {
+	hasBatch := r.log.getLastIndex() > 0 || r.countPeers(func(id VoterID) bool { return reports[id].last.Index > 0 }) > 0
+	count := r.countPeers(func(id VoterID) bool { return reports[id].flags.Has(FlagLostData | flagIf(hasBatch, FlagProvisional)) })
+	if r.countsAsLost() || hasBatch && r.wasProvisional() {
+		count++
+	}
+	return count >= r.majority
+}
+
+// isSufficient accepts a trusted majority, or all voters: while only a minority of disks is
+// lost, every earlier quorum then includes an intact one.
+func (r *Replica) isSufficient(reports [MaxVoters]report) bool {
+	if r.hasTrustedPeers(&reports) {
+		return true
+	}
+	r.discardReports(&reports, func(id VoterID) bool { return reports[id].isDisputed })
+	isComplete := r.countPeers(func(id VoterID) bool { return reports[id].nonce == 0 || !r.isInContact(id) }) == 0
+	return r.hasTrustedMajority(&reports) || isComplete && !r.hasLostMajority(&reports) && r.mayReport()
+}
+
+func (r *Replica) discardReports(reports *[MaxVoters]report, isDiscarded func(VoterID) bool) {
+	for _, id := range r.peerIDs {
+		if isDiscarded(id) {
+			reports[id] = report{}
+		}
+	}
+}
+
+// mayReport reports whether this voter may be part of a set of all voters. Beside a peer with
+// another history it may not: an empty voter could not tell which of the two to copy.
+func (r *Replica) mayReport() bool {
+	return !r.isUnattestedTakeover() && (r.isTrusted() || !r.health.HasDivergedPeer && r.countPeers(r.isContradicted) == 0)
+}
+
+func (r *Replica) handleAsk(message *Message, flags Flags) {
+	if r.mayReport() {
+		r.replyToProcess(message, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
+	}
+}
+
+func (r *Replica) handleAskReply(message *Message) {
+	if r.phase == PhaseAsking && message.RequesterNonce == r.nonce && message.Round == r.recovery.attempt {
+		r.recovery.asked[message.From] = r.newReport(message)
+		r.finishAsking()
+	}
+}
+
+func (r *Replica) finishAsking() {
+	replies := r.recovery.asked
+	if r.discardReports(&replies, r.reportsNameInUse); !r.isSufficient(replies) {
+		r.takeover.copyIndex = 0
+		return
+	}
+	if r.deferClaim() || r.isAheadOfTrustedPeers(&replies) {
+		return
+	}
+	r.phase = PhaseFencing
+	r.state.Vector[r.config.Self] = r.chooseIncarnation()
+	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
+}
+
+// untrustedNonceBit makes an incarnation win a tie against that of a process which counts its own disk.
+const untrustedNonceBit Nonce = 1 << 63
+
+// chooseIncarnation keeps a trusted process below every replacement: it loses ties, and it takes only one number.
+// Otherwise it could supersede a replacement without hearing of it, and count a disk that lacks what the replacement acknowledged.
+func (r *Replica) chooseIncarnation() Incarnation {
+	stored := r.state.Vector[r.config.Self]
+	chosen := Incarnation{Number: max(r.announced.Number, stored.Number) + 1, Nonce: r.nonce | untrustedNonceBit, Address: r.config.Address}
+	if r.isTrusted() {
+		if chosen.Nonce &^= untrustedNonceBit; chosen.Nonce == stored.Nonce {
+			return stored
+		}
+	}
+	return chosen
+}
+
+// announceIncarnation starts the fence once the new incarnation is durable here. Announced
+// earlier, a crash would leave a disk that looks rolled back.
+func (r *Replica) announceIncarnation() {
+	if r.isPassed(r.recovery.incarnationWritten) {
+		r.recovery.incarnationWritten, r.announced, r.isAnnouncedReported = 0, r.state.Vector[r.config.Self], false
+		r.recovery.fenceDeadline = r.now.Add(fenceTimeout * time.Duration(min(r.recovery.attempt, maxFenceTimeoutFactor)))
+		r.sendRecoveryRequests()
+		r.finishFencing()
+	}
+}
+
+// handleFence answers once the merged vector and every batch accepted so far are durable.
+// An untrusted reply counts only in a set of all voters, so it can wait until each had a chance to contradict it.
+func (r *Replica) handleFence(message *Message) {
+	if r.mayReport() && (r.isTrusted() || r.countPeers(r.isInContact) == len(r.peerIDs)) && r.recovery.fenceRequests[message.From] == 0 {
+		r.provenance.isSettled = true
+		r.recovery.fenceRequests[message.From] = r.persistState()
+	}
+}
+
+func (r *Replica) releaseFenceReplies() {
+	for _, id := range r.peerIDs {
+		if r.isPassed(r.recovery.fenceRequests[id]) {
+			r.recovery.fenceRequests[id] = 0
+			r.sendMessage(id, Message{Kind: KindFenceReply})
+		}
+	}
+}
+
+// handleFenceReply counts only processes that answered the ask. They all ran at one moment
+// between the two steps, so the limit on simultaneously lost disks applies to their reports.
+func (r *Replica) handleFenceReply(message *Message) {
+	self := r.config.Self
+	if r.phase == PhaseFencing && message.Vector[self] == r.state.Vector[self] && message.Nonce == r.recovery.asked[message.From].nonce {
+		r.recovery.fenced[message.From] = r.newReport(message)
+		r.finishFencing()
+	}
+}
+
+func (r *Replica) finishFencing() {
+	if !r.isSufficient(r.recovery.fenced) {
+		return
+	}
+	if r.isAheadOfTrustedPeers(&r.recovery.fenced) {
+		r.startAsking()
+		return
+	}
+	replies, own := r.recovery.fenced, r.log.getLast()
+	target := own
+	if r.hasTrustedPeers(&replies) {
+		r.discardReports(&replies, func(id VoterID) bool { return !replies[id].flags.Has(FlagTrusted) })
+		for _, id := range r.peerIDs {
+			r.state.Vector[id] = r.recovery.vouched[id]
+		}
+	}
+	term := max(r.state.Term, own.Term)
+	for _, reply := range replies {
+		term = max(term, reply.term)
+		if target.IsBehind(reply.last) {
+			target = reply.last
+		}
+	}
+	r.enterTerm(term)
+	r.state.HasVoted, r.state.VotedFor = true, NoVoter
+	r.phase = PhaseRestoring
+	r.recovery.restore = restore{target: target, termWritten: r.persistState(), cursor: own, sourceSeenAt: r.now}
+}

@@ -1,0 +1,95 @@
+package raft
+
+import "github.com/quorlog/quorlog/internal/base/event"
+
+// tail is the end of the log, in memory. It holds every batch that is uncommitted or not yet
+// durable, so the protocol never reads the disk.
+//
+// Invariant: base.Index <= commitIndex <= last index, and commitIndex never falls.
+// Invariant: base.Index <= durableIndex <= last index.
+type tail struct {
+	base         event.Tip
+	basePosition int64
+	entries      []tailEntry
+	commitIndex  event.Index
+	durableIndex event.Index
+}
+
+type tailEntry struct {
+	batch event.Batch
+	// endPosition is the total length of the batches through this one, from an arbitrary origin.
+	endPosition int64
+}
+
+func newTail(image DiskImage) tail {
+	log := tail{base: image.Committed, commitIndex: image.Committed.Index}
+	log.appendBatches(image.Tail)
+	log.durableIndex = log.getLastIndex()
+	return log
+}
+
+func (t *tail) getLastIndex() event.Index { return t.base.Index + event.Index(len(t.entries)) }
+func (t *tail) getLast() event.Tip        { return t.getTip(t.getLastIndex()) }
+func (t *tail) getCommit() event.Tip      { return t.getTip(t.commitIndex) }
+
+func (t *tail) getEntry(index event.Index) *tailEntry { return &t.entries[index-t.base.Index-1] }
+
+// getTip requires base.Index <= index <= last index.
+func (t *tail) getTip(index event.Index) event.Tip {
+	if index == t.base.Index {
+		return t.base
+	}
+	return t.getEntry(index).batch.Tip()
+}
+
+// contains reports whether the log that ends at tip is known to be a prefix of this one.
+func (t *tail) contains(tip event.Tip) bool {
+	return t.base.Index <= tip.Index && tip.Index <= t.getLastIndex() && t.getTip(tip.Index) == tip
+}
+
+func (t *tail) getPosition(index event.Index) int64 {
+	if index <= t.base.Index {
+		return t.basePosition
+	}
+	return t.getEntry(index).endPosition
+}
+
+// countBytes measures the retained batches in (after, through]. It is negative if after > through.
+func (t *tail) countBytes(after, through event.Index) int64 {
+	return t.getPosition(through) - t.getPosition(after)
+}
+
+// listBatches returns a prefix of the batches in (after, through]: the first, and more up to maxBytes.
+func (t *tail) listBatches(after, through event.Index, maxBytes int64) []event.Batch {
+	var batches []event.Batch
+	for index := after + 1; index <= through && (batches == nil || t.countBytes(after, index) <= maxBytes); index++ {
+		batches = append(batches, t.getEntry(index).batch)
+	}
+	return batches
+}
+
+func (t *tail) appendBatches(batches []event.Batch) {
+	position := t.getPosition(t.getLastIndex())
+	for _, batch := range batches {
+		position += int64(len(batch))
+		t.entries = append(t.entries, tailEntry{batch: batch, endPosition: position})
+	}
+}
+
+func (t *tail) truncateAfter(index event.Index) {
+	if index < t.commitIndex {
+		panic("raft: truncation of a committed batch")
+	}
+	clear(t.entries[index-t.base.Index:])
+	t.entries = t.entries[:index-t.base.Index]
+	t.durableIndex = min(t.durableIndex, index)
+}
+
+// releaseOldBatches releases durable batches that are more than retainedBytes behind the commit index.
+func (t *tail) releaseOldBatches(retainedBytes int64) {
+	for t.base.Index < t.durableIndex && t.countBytes(t.base.Index, t.commitIndex) > retainedBytes {
+		t.base, t.basePosition = t.entries[0].batch.Tip(), t.entries[0].endPosition
+		t.entries[0] = tailEntry{}
+		t.entries = t.entries[1:]
+	}
+}

@@ -1,0 +1,120 @@
+package raft
+
+import (
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// takeover decides when a process may take its name from another data directory. The owner of a
+// name is the process that fenced its highest incarnation.
+//
+//  1. While other voters hear the owner, their replies to an ask do not count, so two running
+//     processes never alternate.
+//  2. A process at another address first copies what is committed, so it retires no voter whose
+//     data it lacks.
+//  3. A process that finds its own name with a new owner retires until it is restarted.
+//
+// These rules only delay a fence, so no safety argument depends on them.
+type takeover struct {
+	// isAttested is true when an operator attests that the previous owner is gone.
+	isAttested bool
+	// inUseSince is when a majority began to report the owner, or clock.Never.
+	inUseSince clock.Instant
+	// earliestClaimAt delays the fence of a process that has waited for an owner.
+	earliestClaimAt clock.Instant
+	// disputedUntil is in the future while a peer's messages are quarantined; see isQuarantined.
+	disputedUntil clock.Instant
+	// copyIndex, unless 0, is the commit index that the log must reach before the fence.
+	copyIndex event.Index
+}
+
+// AttestTakeover records an operator's statement that the other process with this voter's name
+// is permanently lost, with whatever only it stored.
+func (r *Replica) AttestTakeover() {
+	r.takeover.isAttested = true
+	if r.phase == PhaseRetired {
+		r.startAsking()
+	}
+}
+
+// ReportDisconnect tells the replica that a connection to process nonce of voter id has ended, so that
+// its successor need not wait for the name. The next message of that process cancels the report.
+func (r *Replica) ReportDisconnect(id VoterID, nonce Nonce) {
+	if r.contacts[id].nonce == nonce {
+		r.contacts[id].flags &^= FlagOwner
+	}
+}
+
+// isOwner reports whether this process has announced an incarnation of its own.
+func (r *Replica) isOwner() bool {
+	return r.isFenced() || r.phase == PhaseFencing && r.recovery.incarnationWritten == 0
+}
+
+// isNameInUse reports whether another process owns the sender's name and is running. An owner that
+// is still recovering yields to a sender with a longer log.
+func (r *Replica) isNameInUse(message *Message) bool {
+	owner := &r.contacts[message.From]
+	return r.isInContact(message.From) && owner.flags.Has(FlagOwner) && owner.nonce != message.Nonce && !message.Flags.Has(FlagOwner) &&
+		(owner.flags.Has(FlagTrusted) || !owner.last.IsBehind(message.Last)) &&
+		(message.Kind == KindAsk || !r.state.Vector[message.From].isBefore(message.Vector[message.From]))
+}
+
+func (r *Replica) reportsNameInUse(id VoterID) bool {
+	return r.phase == PhaseAsking && !r.takeover.isAttested && r.recovery.asked[id].flags.Has(FlagNameInUse)
+}
+
+// isUnattestedTakeover reports whether this voter's latest incarnation belongs to another
+// machine. That machine may only be partitioned, with the last copy of a committed batch, so this
+// one must not substitute for it in a set of all voters.
+func (r *Replica) isUnattestedTakeover() bool {
+	return r.phase == PhaseAsking && !r.takeover.isAttested &&
+		(r.now < r.takeover.disputedUntil || r.lacksProvenance() || r.announced != r.state.Vector[r.config.Self] && r.announced.Address != r.config.Address)
+}
+
+// isCopyingFirst reports whether this voter pulls committed batches before its fence.
+func (r *Replica) isCopyingFirst() bool {
+	return r.phase == PhaseAsking && !r.isTrusted() && r.hasTrustedPeers(&r.recovery.asked) &&
+		(r.announced.Address != r.config.Address || r.isAheadOfTrustedPeers(&r.recovery.asked))
+}
+
+// deferClaim reports whether the name became free only recently, or the log still lacks what was committed then.
+func (r *Replica) deferClaim() bool {
+	t := &r.takeover
+	if r.now < t.earliestClaimAt && !t.isAttested {
+		return true
+	}
+	if !r.isCopyingFirst() {
+		return false
+	}
+	if t.copyIndex == 0 {
+		for _, reply := range r.recovery.asked {
+			if reply.flags.Has(FlagTrusted) {
+				t.copyIndex = max(t.copyIndex, reply.commit.Index)
+			}
+		}
+	}
+	return r.log.commitIndex < t.copyIndex
+}
+
+func (r *Replica) isDisplaced() bool {
+	return r.phase == PhaseRetired || r.phase == PhaseAsking && r.now < r.takeover.earliestClaimAt
+}
+
+func (r *Replica) tickTakeover() {
+	t := &r.takeover
+	// A peer that has stopped answering may no longer hear the owner, or be trusted.
+	r.discardReports(&r.recovery.asked, func(id VoterID) bool {
+		return r.phase == PhaseAsking && r.now.Sub(r.recovery.asked[id].receivedAt) > PauseTimeout
+	})
+	if r.countPeers(r.reportsNameInUse) < r.majority {
+		t.inUseSince = clock.Never
+		return
+	}
+	if t.inUseSince = min(t.inUseSince, r.now); r.now.Sub(t.inUseSince) < displacementDelay {
+		return
+	}
+	t.earliestClaimAt = r.now.Add(displacementDelay)
+	if stored := r.state.Vector[r.config.Self]; stored.Nonce != 0 && stored != r.announced {
+		r.phase = PhaseRetired
+	}
+}

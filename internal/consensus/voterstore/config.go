@@ -1,0 +1,56 @@
+package voterstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// Config holds the arguments of Open.
+type Config struct {
+	// FS holds DataDirectory, and RuntimeFS holds RuntimeDirectory.
+	FS, RuntimeFS vfs.FS
+	DataDirectory string
+	// RuntimeDirectory holds the freshness marker. It must never be restored with DataDirectory.
+	RuntimeDirectory string
+	// BootID identifies the current boot of the kernel; see ReadBootID.
+	BootID string
+	// Name is one of VoterNames, whose order does not matter.
+	Name       string
+	VoterNames []string
+	// SegmentBytes is the size of a segment file, or 0 for segment.DefaultSegmentBytes.
+	SegmentBytes int64
+	// MinReservedBytes is a lower bound on the reserve of HasFreeSpace.
+	MinReservedBytes int64
+}
+
+func (c *Config) validate() error {
+	switch {
+	case len(c.VoterNames) > raft.MaxVoters:
+		return fmt.Errorf("the voter set has %d names and the limit is %d; check --voters", len(c.VoterNames), raft.MaxVoters)
+	case !slices.Contains(c.VoterNames, c.Name):
+		return fmt.Errorf("name %q is not in the voter set %q; check --name and --voters", c.Name, c.VoterNames)
+	case c.BootID == "":
+		return errors.New("BootID is empty; use ReadBootID")
+	}
+	if relativePath, err := filepath.Rel(c.DataDirectory, c.RuntimeDirectory); err == nil && c.FS == c.RuntimeFS && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("runtime directory %s is inside data directory %s, so a restored backup would look current; move --runtime-dir",
+			c.RuntimeDirectory, c.DataDirectory)
+	}
+	return nil
+}
+
+// ReadBootID returns the ID that the kernel draws at each boot.
+func ReadBootID() (string, error) {
+	contents, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", fmt.Errorf("read the kernel's boot ID: %w", err)
+	}
+	return strings.TrimSpace(string(contents)), nil
+}

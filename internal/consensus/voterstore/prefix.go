@@ -1,0 +1,61 @@
+package voterstore
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+)
+
+func (s *Store) readIndexCheckpoint() dedup.Checkpoint {
+	index, _ := dedup.ReadCheckpoint(s.config.FS, s.getPath(dedup.DirectoryName)) // An unreadable index covers nothing.
+	return index
+}
+
+// FindIndexedPrefix returns the last batch that the durable request ID index will not read again.
+func (s *Store) FindIndexedPrefix() event.Index { return max(s.readIndexCheckpoint().Tip.Index, 1) - 1 }
+
+// MeasureIndexBytes returns the size of the durable request ID index, or 0 if it ends before the first segment.
+func (s *Store) MeasureIndexBytes() (byteCount int64) {
+	base := s.log.Base()
+	index := s.readIndexCheckpoint()
+	if index.Tip.EndOffset < base.EndOffset {
+		return 0
+	}
+	for _, run := range index.Runs {
+		byteCount += run.Size
+	}
+	return byteCount
+}
+
+// RemovePrefix deletes the sealed segments that end at or before limit, as far as the durable
+// request ID index covers them. The stored batches through limit must be committed and archived.
+// Its errors are those of Repair.
+func (s *Store) RemovePrefix(limit event.Index) error {
+	return s.removeSegmentsThrough(min(limit, s.FindIndexedPrefix()))
+}
+
+func (s *Store) removeSegmentsThrough(limit event.Index) error {
+	removeFiles := func() error { return nil }
+	err := s.runRepair(func() error {
+		base := s.log.Base()
+		for _, candidate := range s.log.ListSegmentBases() {
+			if candidate.Index <= limit {
+				base = candidate
+			}
+		}
+		if base == s.log.Base() {
+			return nil
+		}
+		if record := s.state.current; base.Index > record.logBase.Index {
+			record.logBase = base
+			if err := s.state.write(record); err != nil {
+				return err
+			}
+		}
+		removeFiles = s.log.DetachPrefix(base)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return removeFiles()
+}

@@ -1,0 +1,79 @@
+package voterstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+const (
+	retainedDirectoryName = "retained"
+	retainedNameFormat    = "%d-%d"
+)
+
+// RetainedSegments is hard links to the segments that a checkpoint has replaced. They hold the
+// committed batches after index After, through index Through.
+type RetainedSegments struct {
+	// Directory has the layout of a data directory without state files, so OpenSurvivor reads it.
+	Directory      string
+	After, Through event.Index
+}
+
+// RetainSegments durably links the segments of the log in dataDirectory. It can be repeated.
+func RetainSegments(dataDirectory string, after, through event.Index) error {
+	logDirectory := filepath.Join(dataDirectory, LogDirectoryName)
+	linkDirectory := filepath.Join(dataDirectory, retainedDirectoryName, fmt.Sprintf(retainedNameFormat, after, through), LogDirectoryName)
+	entries, err := os.ReadDir(logDirectory)
+	if err = errors.Join(err, vfs.OS.MkdirAll(linkDirectory)); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); segment.IsLogSegment(name) {
+			err := os.Link(filepath.Join(logDirectory, name), filepath.Join(linkDirectory, name))
+			// A segment that is gone was removed by retention, which found it in the archive.
+			if err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return vfs.OS.SyncDirectory(linkDirectory)
+}
+
+// ListRetainedSegments returns the results of RetainSegments that have not been deleted.
+func ListRetainedSegments(dataDirectory string) (listed []RetainedSegments) {
+	entries, _ := os.ReadDir(filepath.Join(dataDirectory, retainedDirectoryName)) // It is normally missing.
+	for _, entry := range entries {
+		retained := RetainedSegments{Directory: filepath.Join(dataDirectory, retainedDirectoryName, entry.Name())}
+		_, nameError := fmt.Sscanf(entry.Name(), retainedNameFormat, &retained.After, &retained.Through)
+		// A crash can leave an empty directory.
+		if _, err := os.Stat(filepath.Join(retained.Directory, LogDirectoryName)); err == nil && nameError == nil {
+			listed = append(listed, retained)
+		}
+	}
+	return listed
+}
+
+// ReadBatches returns all batches after index after, through index through.
+func (r RetainedSegments) ReadBatches(_ context.Context, after, through event.Index) (batches []event.Batch, _ error) {
+	log, err := segment.NewSalvager(vfs.OS, filepath.Join(r.Directory, LogDirectoryName), event.Tip{Index: after}, min(through, r.Through)+1)
+	if err != nil {
+		return nil, err
+	}
+	for batch, err := range log.ListBatches() {
+		if err != nil {
+			return nil, err
+		}
+		batches = append(batches, batch)
+	}
+	if event.Index(len(batches)) != through-after {
+		return nil, fmt.Errorf("%s has %d of the batches %d to %d", r.Directory, len(batches), after+1, through)
+	}
+	return batches, nil
+}

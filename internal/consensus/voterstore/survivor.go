@@ -1,0 +1,55 @@
+package voterstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// Survivor is the data directory of a stopped voter, locked and open only for reading.
+type Survivor struct {
+	*segment.Salvager
+	io.Closer
+	// Name, VoterCount and Term are zero unless a state file is intact.
+	Name       string
+	VoterCount int
+	Term       event.Term
+}
+
+// OpenSurvivor tolerates damage to any file. A restored directory that has not joined a cluster
+// reports the ID of its source.
+func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err error) {
+	lock, err := lockDataDirectory(fileSystem, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			lock.Close()
+		}
+	}()
+	copies, err := readStateCopies(fileSystem, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	state := copies.getNewestRecord()
+	restored, _ := loadOrigin(fileSystem, dataDirectory, &state) // Without it, the segments' names and headers suffice.
+	log, err := segment.NewSalvager(fileSystem, filepath.Join(dataDirectory, LogDirectoryName), state.logBase, state.truncateFrom)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no voter's log; name the directory that was a voter's --data-dir", dataDirectory)
+	} else if err != nil {
+		return nil, err
+	}
+	if log.ClusterID.IsZero() && state.hardState.IsEstablished {
+		log.ClusterID = state.hardState.ClusterID
+	}
+	log.ClusterID = cmp.Or(log.ClusterID, restored.source)
+	return &Survivor{Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term}, nil
+}

@@ -1,0 +1,120 @@
+package voterstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// Report is the result of Verify.
+type Report struct {
+	Role service.Role `json:"role"`
+	// Name is the voter's name, if a state file is intact.
+	Name      string `json:"name,omitempty"`
+	ClusterID string `json:"cluster_id,omitempty"`
+	// SegmentCount and TotalBytes cover the segment files.
+	SegmentCount int   `json:"segment_count"`
+	TotalBytes   int64 `json:"total_bytes"`
+	// LastIndex and EndOffset describe the last intact batch.
+	LastIndex event.Index  `json:"last_index"`
+	EndOffset event.Offset `json:"end_offset"`
+	// HasTornTail is true if the log ends with an incomplete write. The voter removes it.
+	HasTornTail bool `json:"has_torn_tail"`
+	// Damage is empty if the directory is intact.
+	Damage []segment.Damage `json:"damage"`
+}
+
+// Verify checks every checksum and the checksum chain in the data directory of a stopped voter
+// or follower, and writes nothing. Damage is part of the Report and not an error.
+func Verify(fileSystem vfs.FS, dataDirectory string) (Report, error) {
+	lock, err := lockDataDirectory(fileSystem, dataDirectory)
+	if err != nil {
+		return Report{}, err
+	}
+	defer lock.Close()
+	names, err := fileSystem.List(dataDirectory)
+	if err != nil {
+		return Report{}, err
+	}
+	switch {
+	case slices.ContainsFunc(names, func(name string) bool { return name == LogDirectoryName || slices.Contains(stateFileNames[:], name) }):
+		return verifyVoter(fileSystem, dataDirectory)
+	case slices.Contains(names, segment.CacheDirectoryName):
+		segments, err := segment.Verify(fileSystem, filepath.Join(dataDirectory, segment.CacheDirectoryName), event.Tip{}, 0)
+		return newReport(service.RoleFollower, &segments), err
+	}
+	segments, err := segment.Verify(fileSystem, dataDirectory, event.Tip{}, 0)
+	if err == nil && !segments.IsCache {
+		err = fmt.Errorf("%s holds neither a voter's log nor a follower's cache; name the directory that was given to --data-dir", dataDirectory)
+	}
+	return newReport(service.RoleFollower, &segments), err
+}
+
+func newReport(role service.Role, segments *segment.Report) Report {
+	report := Report{
+		Role:         role,
+		SegmentCount: segments.SegmentCount,
+		TotalBytes:   segments.TotalBytes,
+		LastIndex:    segments.Tip.Index,
+		EndOffset:    segments.Tip.EndOffset,
+		HasTornTail:  segments.HasTornTail,
+		Damage:       append([]segment.Damage{}, segments.Damage...),
+	}
+	if !segments.ClusterID.IsZero() {
+		report.ClusterID = segments.ClusterID.String()
+	}
+	return report
+}
+
+func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
+	copies, err := readStateCopies(fileSystem, dataDirectory)
+	if err = cmp.Or(err, logstate.CheckFormat(fileSystem, dataDirectory)); err != nil {
+		return Report{}, err
+	}
+	state := copies.getNewestRecord()
+	logDirectory := filepath.Join(dataDirectory, LogDirectoryName)
+	if _, err := loadOrigin(fileSystem, dataDirectory, &state); err != nil {
+		return Report{}, err
+	}
+	segments, err := segment.Verify(fileSystem, logDirectory, state.logBase, state.truncateFrom)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Report{}, err
+	}
+	addDamage := func(path, detail string) {
+		segments.Damage = append(segments.Damage, segment.Damage{File: path, Detail: detail})
+	}
+	if err != nil && state.stateCounter > 0 {
+		addDamage(logDirectory, "the log directory is missing")
+	}
+	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
+		return Report{}, err
+	}
+	if clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID); !clusterID.IsZero() {
+		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
+	}
+	for i := range copies {
+		switch {
+		case copies[i].isDamaged:
+			addDamage(copies[i].path, "the state file fails verification")
+		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || !segments.ClusterID.IsZero() || segments.SegmentCount > 0 && state.logBase.Index == 0):
+			addDamage(copies[i].path, "the state file is missing or blank")
+		}
+	}
+	stateID := state.hardState.ClusterID
+	if segments.ClusterID = cmp.Or(segments.ClusterID, stateID); !stateID.IsZero() && stateID != segments.ClusterID {
+		addDamage(logDirectory, fmt.Sprintf("the log belongs to cluster %v and the state files to cluster %v", segments.ClusterID, stateID))
+	}
+	report := newReport(service.RoleVoter, &segments)
+	report.Name = state.name
+	return report, nil
+}

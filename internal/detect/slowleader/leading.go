@@ -1,0 +1,161 @@
+package slowleader
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+)
+
+// noTrialResult is the trialDelay before the result.
+const noTrialResult = 2 * maxDuration
+
+// leading is the state of one term's leader.
+type leading struct {
+	// latest is the last comparison with a Cause.
+	latest   Comparison
+	latestAt clock.Instant
+	// slowSince is clock.Never unless some voter has been better since then.
+	// eligibleSince also requires that neither the leader's CPU load nor a hold-down forbade a transfer.
+	slowSince, eligibleSince clock.Instant
+	// initialCommittedBytes is load.committedBytes at eligibleSince.
+	initialCommittedBytes uint64
+	// ownPauses are from the leader's own clock.
+	ownPauses series
+
+	// requested is the comparison before the trial that began at requestedAt. Its Cause is empty without one.
+	requested   Comparison
+	requestedAt clock.Instant
+	trialDelay  time.Duration
+	// maxTrialDelays has each voter's delay limit at the first trial since eligibleSince. Later, the
+	// bursts of forwarders on small links can raise those limits above the delay of a full link.
+	maxTrialDelays []time.Duration
+	// attemptCounts is indexed by the candidate's raft.VoterID.
+	attemptCounts [raft.MaxVoters]int
+	retryAt       clock.Instant
+	retryDelay    time.Duration
+}
+
+func (l *leading) recordOwnPause(now clock.Instant, pause time.Duration) {
+	if pause >= minPause {
+		l.ownPauses.addSample(now, min(pause, maxCountedPause), pauseWindow)
+	}
+	if pause >= minIsolatedPause {
+		l.slowSince, l.eligibleSince, l.requested = clock.Never, clock.Never, Comparison{}
+	}
+}
+
+// isPausing reports whether the leader's own clock confirms recent pauses in its term. Otherwise the
+// silences that the others saw were the network's, and may be the result of overload.
+func (l *leading) isPausing(now clock.Instant) bool {
+	total, _ := l.ownPauses.sumSamples(now, pauseWindow)
+	_, recentCount := l.ownPauses.sumSamples(now, pauseEvidenceLifetime)
+	return total >= minPauseDuration && recentCount > 0
+}
+
+func (l *leading) finishAttempt(now clock.Instant, candidate raft.VoterID) {
+	if now.Sub(l.retryAt) > retryBackoff.Max {
+		l.retryDelay = 0
+	}
+	l.retryDelay = retryBackoff.GetDelay(l.retryDelay)
+	l.requested, l.retryAt = Comparison{}, now.Add(l.retryDelay)
+	l.attemptCounts[candidate]++
+}
+
+// SetLeading reports that this voter has started or stopped serving as the leader.
+func (p *Policy) SetLeading(isLeading bool) {
+	if p.leading = nil; isLeading {
+		p.leading = &leading{slowSince: clock.Never, eligibleSince: clock.Never}
+	}
+}
+
+// Decide returns a Comparison with a Cause if the leader should now transfer to its Alternative.
+// canSucceed reports whether a voter may take over.
+func (p *Policy) Decide(canSucceed func(raft.VoterID) bool) Comparison {
+	l := p.leading
+	current := p.findAlternative(p.self, canSucceed)
+	if current.Cause == "" {
+		if p.now.Sub(l.latestAt) > maxEvidenceGap {
+			l.slowSince, l.eligibleSince, l.requested = clock.Never, clock.Never, Comparison{}
+		}
+		return Comparison{}
+	}
+	l.latest, l.latestAt, l.slowSince = current, p.now, min(l.slowSince, p.now)
+	if p.load.isCPUBound() || p.GetHoldDown() > 0 {
+		l.eligibleSince, l.requested = clock.Never, Comparison{}
+		return Comparison{}
+	}
+	if l.eligibleSince == clock.Never {
+		l.eligibleSince, l.initialCommittedBytes, l.maxTrialDelays = p.now, p.load.committedBytes, nil
+	}
+	switch {
+	case p.now < l.retryAt:
+	case current.Cause == service.SlowPauses:
+		// A process that did not run was not delayed by its load, so no trial is needed.
+		l.finishAttempt(p.now, current.Alternative)
+		return current
+	case l.requested.Cause != "":
+		return p.checkTrial(canSucceed)
+	case p.now.Sub(l.eligibleSince) >= trialStartDelay:
+		p.requestTrial(current)
+	}
+	return Comparison{}
+}
+
+func (p *Policy) requestTrial(comparison Comparison) {
+	l := p.leading
+	l.requested, l.requestedAt, l.trialDelay = comparison, p.now, noTrialResult
+	for id := len(l.maxTrialDelays); id < p.voterCount; id++ {
+		l.maxTrialDelays = append(l.maxTrialDelays, p.getStanding(raft.VoterID(id), Link{Delay: maxDuration}).getDelayLimit())
+	}
+	// The rate from before the leader became slow would be too low if a rise of the load is the cause.
+	bytesPerSecond := float64(p.load.committedBytes-l.initialCommittedBytes) / p.now.Sub(l.eligibleSince).Seconds()
+	request := p.newUrgentProbe(comparison.Alternative)
+	request.TrialID, request.TrialBytesPerSecond = uint64(p.now), 1+uint64(trialLoadFactor*bytesPerSecond)
+	p.probes = append(p.probes, request)
+}
+
+// checkTrial holds the candidate under load to the limit that the leader exceeded.
+func (p *Policy) checkTrial(canSucceed func(raft.VoterID) bool) Comparison {
+	l := p.leading
+	requested, candidate := l.requested, l.requested.Alternative
+	isReady := l.trialDelay != noTrialResult && canSucceed(candidate) && p.now.Sub(l.eligibleSince) >= minSlowDuration
+	if !isReady && p.now.Sub(l.requestedAt) < trialTimeout {
+		return Comparison{}
+	}
+	l.finishAttempt(p.now, candidate)
+	ownLossRatio, maxLossRatio := l.latest.slow.lossRatio, p.sumPackets(requested).getMaxLossRatio()
+	isAsLossy := lossFactor*maxLossRatio > ownLossRatio &&
+		(requested.Cause == service.SlowPacketLoss || min(ownLossRatio, maxLossRatio) >= minLossRatio)
+	if !isReady || l.trialDelay > min(requested.alternative.getDelayLimit(), l.maxTrialDelays[candidate]) || isAsLossy {
+		return Comparison{}
+	}
+	return requested
+}
+
+// WaitReason is why a slow leader has not transferred.
+type WaitReason uint8
+
+// The wait reasons.
+const (
+	WaitReasonNone WaitReason = iota
+	WaitReasonHoldDown
+	WaitReasonCPUBound
+	// WaitReasonNoSuccessor means that the trials or the transfers have failed.
+	WaitReasonNoSuccessor
+)
+
+// FindWaitReason returns WaitReasonNone unless this voter leads, and has been slow for minReportedDuration.
+func (p *Policy) FindWaitReason() (Comparison, WaitReason) {
+	switch l := p.leading; {
+	case l == nil || l.slowSince > p.now.Add(-minReportedDuration):
+		return Comparison{}, WaitReasonNone
+	case p.GetHoldDown() > 0:
+		return l.latest, WaitReasonHoldDown
+	case p.load.isCPUBound():
+		return l.latest, WaitReasonCPUBound
+	default:
+		return l.latest, WaitReasonNoSuccessor
+	}
+}

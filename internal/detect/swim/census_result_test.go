@@ -1,0 +1,62 @@
+package swim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// silenceThird returns a cluster of maxRaceProcesses whose last third has just gone silent.
+func silenceThird(t *testing.T, prepare func(*process)) (w *network, failed []*process) {
+	w = newCluster(t, maxRaceProcesses)
+	for _, p := range w.processes {
+		prepare(p)
+	}
+	w.runFor(5 * time.Second)
+	w.mayListDead = func(_, listed *process) bool { return listed.isPaused }
+	failed = slices.Clone(w.processes[2*maxRaceProcesses/3:])
+	for _, p := range failed {
+		w.silenceProcess(p)
+	}
+	return w, failed
+}
+
+func TestCensusResultsSavePackets(t *testing.T) {
+	t.Parallel()
+	measureRate := func(level wire.FeatureLevel) float64 {
+		w, failed := silenceThird(t, func(p *process) { p.SetFeatureLevel(level) })
+		rate := w.measurePacketRate(3 * time.Second)
+		w.runUntilListed(2*time.Second, 1, stateDead, failed...)
+		return rate
+	}
+	// Feature level 1 has no results.
+	if shared, unshared := measureRate(wire.FeatureLevel2), measureRate(wire.FeatureLevel1); shared > 0.8*unshared {
+		t.Errorf("%.0f packets per member and second with results, expected at most 80%% of the %.0f without", shared, unshared)
+	}
+}
+
+// A bitmap that was applied to another roster would spare failed members, and omit live ones.
+func TestCensusIgnoresTheResultOfAnotherRoster(t *testing.T) {
+	t.Parallel()
+	w, failed := silenceThird(t, func(p *process) {
+		p.addPeer(record{Profile: getTestProfile(maxRaceProcesses + p.index), state: stateLeft})
+	})
+	w.runUntilListed(5*time.Second, 1, stateDead, failed...)
+}
+
+func TestCensusOutlivesItsRequesters(t *testing.T) {
+	t.Parallel()
+	w, failed := silenceThird(t, func(*process) {})
+	w.lossRate = 0.05
+	w.runFor(1500 * time.Millisecond)
+	requesters := slices.DeleteFunc(w.listRunning(), func(p *process) bool { return p.census.pingTarget != censusRequest })
+	if len(requesters) == 0 {
+		t.Fatal("no member has requested a census")
+	}
+	for _, p := range requesters {
+		w.silenceProcess(p)
+	}
+	w.runUntilListed(3500*time.Millisecond, 1, stateDead, failed...)
+}

@@ -1,0 +1,44 @@
+package clientproto
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// encodeCursorWrite writes:
+//
+//	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
+//	has expected version bool | [expected version uvarint] | [true bool | owner bytes]
+//
+// Release v0.1.0 refuses a write with an owner as malformed.
+func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
+	encoder.PutString(write.Name)
+	encoder.PutUvarint(uint64(write.NextOffset))
+	encoder.PutBool(write.IsDeletion)
+	write.Ticket.Encode(encoder)
+	if encoder.PutBool(write.ExpectedVersion != nil); write.ExpectedVersion != nil {
+		encoder.PutUvarint(uint64(*write.ExpectedVersion))
+	}
+	if write.Owner != nil {
+		encoder.PutBool(true)
+		encoder.PutString(*write.Owner)
+	}
+}
+
+func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
+	write := &service.CursorWrite{
+		Name: decoder.ReadString(), NextOffset: event.Offset(decoder.ReadUvarint()), IsDeletion: decoder.ReadBool(),
+		Ticket: event.DecodeWriteTicket(decoder),
+	}
+	if decoder.ReadBool() {
+		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
+	}
+	if decoder.Len() > 0 {
+		if !decoder.ReadBool() {
+			decoder.Failf("the flag before a cursor's owner is false")
+		}
+		write.Owner = new(decoder.ReadString())
+	}
+	return write
+}

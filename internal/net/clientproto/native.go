@@ -1,0 +1,77 @@
+// Package clientproto has the codecs of the client protocol, transport.ChannelClient.
+//
+// Every payload starts with a correlation ID. The client chooses it, and the server repeats it
+// in the reply, so requests can be pipelined and answered in any order:
+//
+//	correlation ID uvarint | body
+//
+// A pipelined append looks like this:
+//
+//	request := native.Request{Kind: native.KindAppend, ID: 1, Timeout: timeout, Append: scan}
+//	err := conn.Send(request.Kind, request.Encode(nil))
+//	...
+//	frame, err := conn.Receive()
+//	reply, err := native.DecodeReply(frame) // reply.ID, and reply.Receipt or reply.Problem
+//
+// The protocol version in the transport handshake covers these formats.
+package clientproto
+
+import (
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// CorrelationID pairs replies with a request on one connection.
+type CorrelationID uint64
+
+// The kinds of request, each with the kind of its successful reply.
+const (
+	KindAppend         transport.Kind = iota + 1 // KindReceipt
+	KindRead                                     // KindPage
+	KindTail                                     // any number of KindPage; KindProblem ends the stream
+	KindFind                                     // KindReceipt
+	KindStatus                                   // KindDocument: service.Status
+	KindMembers                                  // KindDocument: []service.Member
+	KindDiscover                                 // KindDocument: Discovery
+	KindAttest                                   // KindDone
+	KindPing                                     // KindDone, or problem.Lagging from a slow gateway
+	KindElections                                // KindDocument: service.ElectionReport
+	KindElectionEvents                           // KindDocument: []service.ElectionEvent
+	KindTransfer                                 // KindDocument: the new leader's name
+	KindTicket                                   // KindDocument: event.WriteTicket
+	KindGetCursor                                // KindDocument: service.Cursor
+	KindListCursors                              // KindDocument: []service.CursorStatus
+	KindWriteCursor                              // KindDocument: service.Cursor
+)
+
+// The requests about topics, from wire version 2.
+const (
+	KindCreateTopic transport.Kind = iota + 24 // KindDocument: service.Topic
+	KindGetTopic                               // KindDocument: service.Topic
+	KindListTopics                             // KindDocument: []service.Topic
+)
+
+// IsTopicRequest reports whether kind is one of those.
+func IsTopicRequest(kind transport.Kind) bool {
+	return KindCreateTopic <= kind && kind <= KindListTopics
+}
+
+// The kinds of reply. Any request may be answered with KindProblem.
+const (
+	KindReceipt transport.Kind = iota + 64
+	KindPage
+	KindDocument
+	KindDone
+	KindProblem
+)
+
+// Discovery tells a client where else it can connect. Unlike the member list, its size does not
+// grow with the cluster.
+type Discovery struct {
+	// Role is that of the answering member.
+	Role service.Role `json:"role"`
+	// Addresses holds a few live members of each role.
+	Addresses map[service.Role][]string `json:"addresses"`
+	// Origin is nil while the member follows no leader, and from v0.1.0.
+	Origin *service.Origin `json:"origin,omitempty"`
+}

@@ -1,0 +1,106 @@
+package clientproto
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// Reply is a message from a server. Kind selects which of the last four fields is used.
+//
+//	correlation ID uvarint | body
+//
+//	KindReceipt   event.Receipt
+//	KindPage      from uvarint | next offset uvarint | end offset uvarint | flags u8 |
+//	              to the end of the payload: consecutive event.Batch values,
+//	              or if filtered, the tip and the records of an event.Selection
+//	KindDocument  JSON, to the end of the payload
+//	KindDone      empty
+//	KindProblem   problem.Error
+type Reply struct {
+	Kind transport.Kind
+	ID   CorrelationID
+
+	Receipt  event.Receipt
+	Page     service.Page
+	Document []byte
+	Problem  *problem.Error
+}
+
+// Err returns Problem as an error, which is nil for a successful reply.
+func (r *Reply) Err() error {
+	if r.Problem == nil {
+		return nil
+	}
+	return r.Problem
+}
+
+// Answers reports whether the reply has a kind that a request of requestKind can get.
+func (r *Reply) Answers(requestKind transport.Kind) bool {
+	switch r.Kind {
+	case KindReceipt:
+		return requestKind == KindAppend || requestKind == KindFind
+	case KindPage:
+		return requestKind == KindRead || requestKind == KindTail
+	case KindDocument:
+		return requestKind == KindStatus || requestKind == KindMembers || requestKind == KindDiscover ||
+			requestKind >= KindTicket && requestKind <= KindWriteCursor || IsTopicRequest(requestKind) ||
+			requestKind == KindElections || requestKind == KindElectionEvents || requestKind == KindTransfer
+	case KindDone:
+		return requestKind == KindAttest || requestKind == KindPing
+	}
+	return r.Kind == KindProblem
+}
+
+// Queue adds the reply to the send queue of conn, without copying large batches.
+// A page must fit one frame; see SplitPage.
+func (r *Reply) Queue(conn *transport.Conn) error {
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 32)}
+	encoder.PutUvarint(uint64(r.ID))
+	switch r.Kind {
+	case KindReceipt:
+		r.Receipt.Encode(&encoder)
+	case KindDocument:
+		return conn.Queue(r.Kind, encoder.Buffer, r.Document)
+	case KindProblem:
+		r.Problem.Encode(&encoder)
+	case KindPage:
+		encoder.PutUvarint(uint64(r.Page.From))
+		encoder.PutUvarint(uint64(r.Page.NextOffset))
+		encoder.PutUvarint(uint64(r.Page.EndOffset))
+		encoder.PutUint8(getPageFlags(&r.Page))
+		if selection := r.Page.Selection; selection != nil {
+			selection.Tip.Encode(&encoder)
+			return conn.Queue(r.Kind, encoder.Buffer, selection.Encoded)
+		}
+		parts := append(make([][]byte, 0, 1+len(r.Page.Batches)), encoder.Buffer)
+		for _, batch := range r.Page.Batches {
+			parts = append(parts, batch)
+		}
+		return conn.Queue(r.Kind, parts...)
+	}
+	return conn.Queue(r.Kind, encoder.Buffer)
+}
+
+// DecodeReply decodes a frame, which the result aliases. For a page it verifies the checksums,
+// their checksum chain, and that the batches cover the page's offsets.
+func DecodeReply(frame transport.Frame) (Reply, error) {
+	decoder := wire.NewDecoder(frame.Payload)
+	reply := Reply{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}
+	switch frame.Kind {
+	case KindReceipt:
+		reply.Receipt = event.DecodeReceipt(decoder)
+	case KindPage:
+		reply.Page = decodePage(decoder)
+	case KindDocument:
+		reply.Document = decoder.ReadRaw(decoder.Len())
+	case KindProblem:
+		reply.Problem = problem.Decode(decoder)
+	case KindDone:
+	default:
+		decoder.Failf("frame kind %d is not a reply", frame.Kind)
+	}
+	return reply, decoder.Finish()
+}

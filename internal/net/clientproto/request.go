@@ -1,0 +1,207 @@
+package clientproto
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// Request is a message from a client. Kind selects which of the fields after Timeout are used.
+//
+//	correlation ID uvarint | timeout ms uvarint | body
+//
+//	KindAppend  send time ms uvarint | event.Append | [chain.Position]
+//	KindRead    from uvarint | has since bool | [since, Unix ns i64] | limit uvarint |
+//	            wait ms uvarint | consistency u8 | min end offset uvarint | see encodeReadConditions
+//	KindTail    from uvarint | see encodeReadConditions
+//	KindFind    request ID bytes | [expected offset plus 1, uvarint; wire version 2]
+//	KindAttest  attestation bytes
+//	KindTransfer  successor bytes
+//	KindGetCursor, KindListCursors  name or prefix bytes
+//	KindWriteCursor  see encodeCursorWrite
+//	KindCreateTopic, KindGetTopic  name bytes | partition count uvarint
+//	other kinds have an empty body
+type Request struct {
+	Kind transport.Kind
+	ID   CorrelationID
+	// Timeout counts from the request's arrival and excludes Read.Wait. Zero selects
+	// service.DefaultTimeout, and values above service.MaxTimeout are lowered to it.
+	Timeout time.Duration
+
+	Append        event.Append
+	ChainPosition chain.Position
+	// SendTime, unless 0, is from any monotonic clock of the client. It lets an overloaded member
+	// refuse an append that has been queued for too long.
+	SendTime clock.Instant
+	// Read must be normalized for KindRead. KindTail uses only From, Until and Filter.
+	Read service.ReadRequest
+	// RequestID is the subject of KindFind.
+	RequestID string
+	// ExpectedOffset, unless nil, is the offset in the client's receipt for RequestID.
+	ExpectedOffset *event.Offset
+	Attestation    service.Attestation
+	// Cursor is set for KindWriteCursor, and with only Name for KindGetCursor and KindListCursors.
+	Cursor *service.CursorWrite
+	// Topic is set for KindCreateTopic, and with only Name for KindGetTopic.
+	Topic     *service.Topic
+	Successor string
+}
+
+// Encode appends the frame payload to buffer.
+func (r *Request) Encode(buffer []byte) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	encoder.PutUvarint(uint64(r.ID))
+	encodeDuration(&encoder, r.Timeout)
+	switch r.Kind {
+	case KindAppend:
+		encodeDuration(&encoder, r.SendTime.Sub(0))
+		r.Append.Encode(&encoder)
+		r.ChainPosition.Encode(&encoder)
+	case KindRead:
+		encodeRead(&encoder, &r.Read)
+	case KindTail:
+		encoder.PutUvarint(uint64(r.Read.From))
+		encodeReadConditions(&encoder, &r.Read)
+	case KindGetCursor, KindListCursors:
+		encoder.PutString(r.Cursor.Name)
+	case KindWriteCursor:
+		encodeCursorWrite(&encoder, r.Cursor)
+	case KindCreateTopic, KindGetTopic:
+		encoder.PutString(r.Topic.Name)
+		encoder.PutUvarint(uint64(r.Topic.PartitionCount))
+	case KindFind:
+		encoder.PutString(r.RequestID)
+		if r.ExpectedOffset != nil {
+			encoder.PutUvarint(uint64(*r.ExpectedOffset) + 1)
+		}
+	case KindTransfer:
+		encoder.PutString(r.Successor)
+	case KindAttest:
+		encoder.PutString(string(r.Attestation))
+	}
+	return encoder.Buffer
+}
+
+// DecodeRequest decodes and validates a frame. Append.Payload aliases it. An error is a
+// *problem.Error, and comes with the correlation ID (0 if unreadable) to send it to.
+func DecodeRequest(frame transport.Frame) (Request, error) {
+	decoder := wire.NewDecoder(frame.Payload)
+	request := Request{Kind: frame.Kind, ID: CorrelationID(decoder.ReadUvarint())}
+	request.Timeout = decodeTimeout(decoder)
+	var err error
+	switch frame.Kind {
+	case KindAppend:
+		request.SendTime = decodeSendTime(decoder)
+		if request.Append, err = event.DecodeAppend(decoder); err == nil {
+			err = event.CheckUnreserved(request.Append.RequestID)
+		}
+		request.ChainPosition = chain.DecodePosition(decoder)
+	case KindRead:
+		request.Read, err = decodeRead(decoder).Normalize()
+	case KindTail:
+		request.Read.From = event.Offset(decoder.ReadUvarint())
+		decodeReadConditions(decoder, &request.Read)
+		err = request.Read.Filter.Validate()
+	case KindGetCursor, KindListCursors:
+		request.Cursor = &service.CursorWrite{Name: decoder.ReadString()}
+	case KindWriteCursor:
+		request.Cursor = decodeCursorWrite(decoder)
+	case KindCreateTopic, KindGetTopic:
+		request.Topic = &service.Topic{Name: decoder.ReadString(), PartitionCount: int(min(decoder.ReadUvarint(), math.MaxInt32))}
+	case KindFind:
+		request.RequestID, request.ExpectedOffset = decoder.ReadString(), decodeExpectedOffset(decoder)
+		err = event.ValidateRequestID("request ID", request.RequestID)
+	case KindTransfer:
+		request.Successor = decoder.ReadString()
+	case KindAttest:
+		request.Attestation = service.Attestation(decoder.ReadString())
+		if request.Attestation != service.AttestNotRestored && request.Attestation != service.AttestTakeover {
+			err = problem.Errorf(problem.InvalidRequest, "attestation is %.64q; use %q or %q",
+				request.Attestation, service.AttestNotRestored, service.AttestTakeover)
+		}
+	case KindTicket, KindListTopics, KindStatus, KindMembers, KindDiscover, KindPing, KindElections, KindElectionEvents:
+	default:
+		decoder.Failf("frame kind %d is not a request", frame.Kind)
+	}
+	// A truncated body also fails validation, but the truncation is the cause.
+	if (err == nil || decoder.Err() != nil) && decoder.Finish() != nil {
+		err = problem.Convert(decoder.Err(), problem.InvalidRequest)
+	}
+	return request, err
+}
+
+// AppendHeader holds the first fields of a Request of KindAppend.
+type AppendHeader struct {
+	ID       CorrelationID
+	Timeout  time.Duration
+	SendTime clock.Instant
+}
+
+// PeekAppend returns false unless frame is an append with a send time.
+func PeekAppend(frame transport.Frame) (header AppendHeader, hasSendTime bool) {
+	if frame.Kind != KindAppend {
+		return header, false
+	}
+	decoder := wire.NewDecoder(frame.Payload)
+	header = AppendHeader{ID: CorrelationID(decoder.ReadUvarint()), Timeout: decodeTimeout(decoder), SendTime: decodeSendTime(decoder)}
+	return header, decoder.Err() == nil && header.SendTime != 0
+}
+
+func decodeExpectedOffset(decoder *wire.Decoder) *event.Offset {
+	if decoder.Len() == 0 {
+		return nil
+	}
+	offsetPlusOne := decoder.ReadUvarint()
+	if offsetPlusOne == 0 {
+		decoder.Failf("the expected offset plus 1 is 0")
+	}
+	return new(event.Offset(offsetPlusOne - 1))
+}
+
+func decodeTimeout(decoder *wire.Decoder) time.Duration {
+	return cmp.Or(min(decodeDuration(decoder), service.MaxTimeout), service.DefaultTimeout)
+}
+
+func decodeSendTime(decoder *wire.Decoder) clock.Instant {
+	const maxMilliseconds = 1 << 42
+	return clock.Instant(time.Duration(min(decoder.ReadUvarint(), maxMilliseconds)) * time.Millisecond)
+}
+
+// encodeRead takes a pointer, because a copy would enlarge the stack of every goroutine that encodes an append.
+func encodeRead(encoder *wire.Encoder, request *service.ReadRequest) {
+	encoder.PutUvarint(uint64(request.From))
+	encodeOptionalTime(encoder, request.Since)
+	encoder.PutUvarint(uint64(request.Limit))
+	encodeDuration(encoder, request.Wait)
+	encoder.PutUint8(uint8(request.Consistency))
+	encoder.PutUvarint(uint64(request.MinEndOffset))
+	encodeReadConditions(encoder, request)
+}
+
+func decodeRead(decoder *wire.Decoder) (request service.ReadRequest) {
+	request.From = event.Offset(decoder.ReadUvarint())
+	request.Since = decodeOptionalTime(decoder)
+	request.Limit = int(min(decoder.ReadUvarint(), math.MaxInt32))
+	request.Wait = decodeDuration(decoder)
+	request.Consistency = service.Consistency(decoder.ReadUint8())
+	request.MinEndOffset = event.Offset(decoder.ReadUvarint())
+	decodeReadConditions(decoder, &request)
+	return request
+}
+
+// encodeDuration rounds up, so that a short timeout does not become 0, the default.
+func encodeDuration(encoder *wire.Encoder, duration time.Duration) {
+	encoder.PutUvarint((uint64(max(duration, 0)) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond))
+}
+
+func decodeDuration(decoder *wire.Decoder) time.Duration {
+	return time.Duration(min(decoder.ReadUvarint(), math.MaxUint32)) * time.Millisecond
+}

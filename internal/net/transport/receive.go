@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+)
+
+type receiver struct {
+	// pending holds received bytes that Receive has not returned. Its spare capacity is unshared.
+	pending      []byte
+	payloadLimit int
+	deadline     time.Time
+	// allocatedBytes is the size of the allocation that pending keeps in memory.
+	allocatedBytes int
+	// memory covers allocatedBytes while a frame is incomplete.
+	memory budget.Reservation
+	// remainingCopiedBytes is positive while frames get allocations of their own.
+	remainingCopiedBytes atomic.Int64
+
+	scratchReader scratchReader
+}
+
+// SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
+// Only the receiving goroutine may call it.
+func (c *Conn) SetReceiveDeadline(deadline time.Time) {
+	c.receiver.deadline = deadline
+	_ = c.socket.SetReadDeadline(deadline) // Fails only on a closed socket, which Receive reports.
+}
+
+// SetReceiveBudget charges incomplete frames to memory. Receive fails if it has no capacity, and an
+// eviction aborts the connection. Only the receiving goroutine may call it.
+func (c *Conn) SetReceiveBudget(memory *budget.Budget) {
+	c.receiver.memory = memory.NewReservation(c.Abort)
+}
+
+// CopyNextFrames gives each of the next frames its own allocation. Frames otherwise share that of their
+// read, so a request that waits would keep up to 256 KiB of refused ones in memory, which no queue counts.
+// A server calls it, from any goroutine, whenever it refuses a request.
+func (c *Conn) CopyNextFrames() { c.receiver.remainingCopiedBytes.Store(copiedFrameBytes) }
+
+// HasBufferedFrame reports whether Receive would return without reading the socket.
+// Receivers use it to flush once for all frames of one read.
+func (c *Conn) HasBufferedFrame() bool {
+	return len(c.receiver.pending) >= getFrameLength(c.receiver.pending)
+}
+
+// Receive blocks until the next frame has arrived. It returns io.EOF if the peer closed the
+// connection between frames. After any error the caller must Close.
+func (c *Conn) Receive() (Frame, error) {
+	r := &c.receiver
+	defer r.memory.Release()
+	hasFrameDeadline := false
+	for {
+		length := getFrameLength(r.pending)
+		if payloadLength := length - frameHeaderBytes; payloadLength > r.payloadLimit {
+			return Frame{}, fmt.Errorf("%w: payload has %d bytes and the limit is %d", ErrMalformedFrame, payloadLength, r.payloadLimit)
+		}
+		if len(r.pending) >= length {
+			if hasFrameDeadline {
+				c.SetReceiveDeadline(r.deadline)
+			}
+			encoded := r.pending[:length]
+			if r.pending = r.pending[length:]; len(r.pending) == 0 {
+				r.pending = nil
+			}
+			if r.remainingCopiedBytes.Load() > 0 {
+				if r.remainingCopiedBytes.Add(-int64(length)); r.allocatedBytes > length {
+					encoded = slices.Clone(encoded)
+				}
+			}
+			return parseFrame(encoded)
+		}
+		if len(r.pending) > 0 && !r.reserveMemory(length) {
+			return Frame{}, budget.ErrMemoryExhausted
+		}
+		if len(r.pending) > 0 && !hasFrameDeadline {
+			if deadline := time.Now().Add(frameTimeout); r.deadline.IsZero() || deadline.Before(r.deadline) {
+				hasFrameDeadline = true
+				_ = c.socket.SetReadDeadline(deadline) // A closed socket fails the read below.
+			}
+		}
+		if err := c.readSocket(); err != nil {
+			return Frame{}, err
+		}
+	}
+}
+
+// reserveMemory covers the incomplete frame of frameLength bytes. A small one is first copied out
+// of the large read that it ended, so that pipelined small requests never need the budget.
+func (r *receiver) reserveMemory(frameLength int) bool {
+	if frameLength < budget.UnreservedBytes && r.allocatedBytes >= budget.UnreservedBytes {
+		r.pending, r.allocatedBytes = slices.Clip(slices.Clone(r.pending)), len(r.pending)
+	}
+	return r.memory.Resize(r.allocatedBytes)
+}
+
+// extendPending calls read once. read returns a positive count or an error.
+func (r *receiver) extendPending(read func([]byte) (int, error)) (err error) {
+	var count int
+	if target := r.pending[len(r.pending):cap(r.pending)]; len(target) == 0 {
+		err = r.reallocatePending(read)
+	} else if count, err = read(target); err == nil {
+		r.pending = r.pending[:len(r.pending)+count]
+	}
+	if len(r.pending) > 0 && errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// reallocatePending is extendPending without spare capacity. It allocates only once read has succeeded.
+func (r *receiver) reallocatePending(read func([]byte) (int, error)) error {
+	data, scratch, err := r.scratchReader.readIntoScratch(read)
+	if err != nil {
+		return err
+	}
+	defer scratch.returnToPool()
+	length := len(r.pending) + len(data)
+	r.allocatedBytes = max(length, min(getFrameLength(r.pending), growthFactor*length))
+	r.pending = append(append(make([]byte, 0, r.allocatedBytes), r.pending...), data...)
+	return nil
+}

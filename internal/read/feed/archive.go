@@ -1,0 +1,65 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// Archive is implemented by a Store whose oldest batches are in an archive. Archive reads take
+// none of the Store's slots, so an outage of the archive delays no read of the disk.
+type Archive interface {
+	// IsArchived reports, without I/O, whether the batch at position has left the disk.
+	IsArchived(position feedplan.Position) bool
+	// ReadArchive returns a non-empty prefix of what query selects.
+	ReadArchive(ctx context.Context, query feedplan.Query) ([]event.Batch, error)
+}
+
+// findArchive returns nil unless the batch at position is archived.
+func (l *Log) findArchive(position feedplan.Position) Archive {
+	if archive, hasArchive := l.config.Store.(Archive); hasArchive && archive.IsArchived(position) {
+		return archive
+	}
+	return nil
+}
+
+// IsArchived reports whether the event at offset has left this member's disk for the archive.
+func (l *Log) IsArchived(offset event.Offset) bool {
+	return l.findArchive(feedplan.AtOffset(offset)) != nil
+}
+
+// readArchive asks other members after a failure: a follower may have cached the batches, and
+// another voter may still store them or reach the archive.
+func (l *Log) readArchive(ctx context.Context, archive Archive, request fetchRequest) ([]event.Batch, error) {
+	batches, archiveError := archive.ReadArchive(ctx, request.Query)
+	if archiveError == nil {
+		return batches, nil
+	}
+	if batches, err := l.readRemote(ctx, request); err == nil {
+		return batches, nil
+	}
+	return nil, archiveError
+}
+
+// readArchiveForPeer returns nil on failure. An archive is often slower than the timeout of a hedge,
+// so without the kindPending frames the receiver would make every voter repeat the read.
+func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query feedplan.Query) []event.Batch {
+	result := make(chan []event.Batch, 1)
+	go func() {
+		batches, _ := archive.ReadArchive(conn.Context(), query) // The archive's owner reports its failures.
+		result <- batches
+	}()
+	for {
+		select {
+		case batches := <-result:
+			return batches
+		case <-time.After(feedplan.PendingInterval):
+			if conn.Send(kindPending) != nil {
+				return nil
+			}
+		}
+	}
+}

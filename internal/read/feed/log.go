@@ -1,0 +1,268 @@
+// Package feed gives every member a view of the committed log, and moves committed batches
+// between members: new ones down a tree of subscriptions, and cold ones in paced fetches.
+// Package feedplan makes its decisions.
+package feed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// Config configures a Log.
+type Config struct {
+	Role service.Role
+	// Store is nil on gateways.
+	Store Store
+	// Committed is the tip through which a voter's Store is known to be committed.
+	Committed event.Tip
+	// TailBytes bounds the newest batches that are kept in memory.
+	TailBytes int64
+	// ColdBatchBytes bounds each use of cold batches in memory. Zero selects the most that the role uses.
+	ColdBatchBytes int
+	// Dialer's Identity names this member. Sources must have its cluster ID.
+	Dialer    transport.Dialer
+	Confirmer service.CommitConfirmer
+	// GetLeadership, GetLeaderHash and ListEndpoints are called with no lock of the Log held.
+	GetLeadership func() service.Leadership
+	GetLeaderHash func() uint64
+	ListEndpoints func(service.Role) []service.Endpoint
+	// Scheduler receives the latency of each commit, and tells when fetches must yield.
+	Scheduler *background.Scheduler
+	Logger    *slog.Logger
+}
+
+// Log is a member's view of the committed log: the tail in memory, then the Store, then other
+// members. It implements service.Reader and is safe for concurrent use.
+type Log struct {
+	config      Config
+	storedIndex atomic.Uint64
+	store       *storeReader
+	fetcher     *fetcher
+	sendGate    *gate
+	// pageSlots bounds the pages that are being assembled from cold batches. No slot waits for a reader.
+	pageSlots *semaphore.Weighted
+	// readAheadBudget is only ever tried, so a slow reader that holds a part of it blocks nobody.
+	readAheadBudget *semaphore.Weighted
+	prefetcher      prefetcher
+	sharedFetcher   sharedFetcher
+	catchUpProgress atomic.Pointer[service.CatchUpProgress]
+	// storedEventBytes is the mean of the latest page. It sizes the next page's first query.
+	storedEventBytes atomic.Int64
+
+	// childCount counts the feeds that this member sends, without watches.
+	childCount atomic.Int32
+	// lastLeaderHash is the last nonzero result of GetLeaderHash.
+	lastLeaderHash atomic.Uint64
+
+	// confirmSignal wakes Run, and selectSignal wakes followParents.
+	confirmSignal, selectSignal notify.Signal
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex          sync.Mutex
+	view           *feedplan.View
+	foreignSources feedplan.ForeignSources
+	// changed, unless nil, is closed when the view next changes.
+	changed chan struct{}
+	// confirmTime is when the leader last answered a confirmation, and confirmStartTime when that one began.
+	confirmTime, confirmStartTime clock.Instant
+	// isSubscribed is true while followParents runs.
+	isSubscribed bool
+	// waiterCount counts the readers that wait for new batches; the last one left at waiterExitTime.
+	waiterCount    int
+	waiterExitTime clock.Instant
+}
+
+// New returns a Log. Readers that wait for new events need Run.
+func New(config Config) *Log {
+	budgetBytes := coldBatchBytes
+	if config.Role == service.RoleGateway {
+		budgetBytes = gatewayColdBatchBytes
+	}
+	budgetBytes = cmp.Or(config.ColdBatchBytes, budgetBytes)
+	l := &Log{
+		config:          config,
+		store:           newStoreReader(config.Store, config.Logger),
+		sendGate:        newGate(budgetBytes),
+		pageSlots:       semaphore.NewWeighted(int64(budgetBytes / feedplan.ChunkBytes)),
+		readAheadBudget: semaphore.NewWeighted(int64(budgetBytes)),
+		confirmSignal:   notify.NewSignal(),
+		selectSignal:    notify.NewSignal(),
+		view:            feedplan.NewView(config.Committed, config.TailBytes),
+	}
+	l.fetcher = &fetcher{log: l, pool: connectionPool{dialer: config.Dialer}, gate: newGate(budgetBytes), hedger: feedplan.NewHedger()}
+	l.prefetcher = prefetcher{budget: l.readAheadBudget, readSpan: l.readSpan, pages: make(map[offsetSpan]*prefetchedPage)}
+	l.sharedFetcher = sharedFetcher{fetchBatches: l.fetchUnshared, maxBytes: budgetBytes}
+	l.SetStoredIndex(config.Committed.Index)
+	return l
+}
+
+// Publish adds a voter's newly committed batches, which must continue the log. It never blocks.
+func (l *Log) Publish(batches []event.Batch) {
+	if err := l.appendBatches(batches); err != nil {
+		panic(fmt.Sprintf("feed: published batches do not continue the committed log: %v", err))
+	}
+}
+
+// SetStoredIndex states that what the Store holds through index is committed. Nothing above
+// index is read from it.
+func (l *Log) SetStoredIndex(index event.Index) { l.storedIndex.Store(uint64(index)) }
+
+// Tip returns the end of the committed log as this member has it. It never moves backward.
+func (l *Log) Tip() event.Tip {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.view.Tip()
+}
+
+// IsReady reports whether the member has reached a tip that the leader confirmed to this process.
+func (l *Log) IsReady() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.view.IsReady()
+}
+
+// CheckProgress returns an error while no source supplies the batches that the leader has confirmed.
+func (l *Log) CheckProgress() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.view.IsStalled(clock.Now()) {
+		return nil
+	}
+	return fmt.Errorf("the feed has been stalled for over %s at offset %d, and the leader's log ends at %d; check that this member can resolve and reach the addresses that `quorlog members` lists",
+		feedplan.StallTimeout, l.view.Tip().EndOffset, l.view.GetConfirmedTip().EndOffset)
+}
+
+// CheckDivergence returns an error once the member's batches have contradicted the leader's
+// checksum. The Log then serves nothing.
+func (l *Log) CheckDivergence() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.view.CheckDivergence(); err != nil {
+		return problem.Errorf(problem.Lagging, "this member's log differs from the leader's (%v); use another member, and restart this one, a voter with its original or an empty data directory", err)
+	}
+	return nil
+}
+
+func (l *Log) appendBatches(batches []event.Batch) (err error) {
+	l.sendGate.observeCommit(feedplan.CountBytes(batches))
+	isFetchTrafficNegligible := l.sendGate.isTrafficNegligible() && l.fetcher.gate.isTrafficNegligible()
+	l.updateView(func(now clock.Instant) {
+		if err = l.view.Append(now, batches); err != nil {
+			return
+		}
+		for _, batch := range batches {
+			l.config.Scheduler.ObserveCommit(now, background.Commit{
+				Latency: l.view.MeasureCommitLatency(batch), HasEvents: batch.EventCount() > 0, IsFetchTrafficNegligible: isFetchTrafficNegligible,
+			})
+		}
+	})
+	return err
+}
+
+// updateView calls update under the mutex, and wakes the waiters if it changed what they see.
+func (l *Log) updateView(update func(now clock.Instant)) {
+	now := clock.Now()
+	var changed chan struct{}
+	l.mutex.Lock()
+	previousIndex, hadDiverged := l.view.Tip().Index, l.view.CheckDivergence() != nil
+	update(now)
+	isNewDivergence := !hadDiverged && l.view.CheckDivergence() != nil
+	if isNewDivergence || l.view.Tip().Index != previousIndex {
+		changed, l.changed = l.changed, nil
+	}
+	l.mutex.Unlock()
+	if changed != nil {
+		close(changed)
+	}
+	if isNewDivergence {
+		l.config.Logger.Error("reads are disabled", "error", l.CheckDivergence())
+	}
+}
+
+// watchViewLocked returns a channel that is closed at the next change. The caller holds the mutex.
+func (l *Log) watchViewLocked() <-chan struct{} {
+	if l.changed == nil {
+		l.changed = make(chan struct{})
+	}
+	return l.changed
+}
+
+// memoryResult is one atomic read of the tail. With neither batches nor changed, the query
+// starts at or before base.
+type memoryResult struct {
+	batches   []event.Batch
+	base, tip event.Tip
+	// changed is set if the query starts after tip.
+	changed <-chan struct{}
+}
+
+func (l *Log) readMemory(query feedplan.Query) (memoryResult, error) {
+	l.mutex.Lock()
+	result := memoryResult{batches: l.view.ReadMemory(query), base: l.view.Base(), tip: l.view.Tip()}
+	if !query.Start.IsReachedBy(result.tip) {
+		result.changed = l.watchViewLocked()
+	}
+	hasDiverged := l.view.CheckDivergence() != nil
+	l.mutex.Unlock()
+	if hasDiverged {
+		return memoryResult{}, l.CheckDivergence()
+	}
+	return result, nil
+}
+
+// awaitMemory is readMemory that first waits until the log reaches the query's start.
+func (l *Log) awaitMemory(ctx context.Context, query feedplan.Query) (memoryResult, error) {
+	for {
+		result, err := l.readMemory(query)
+		if result.changed == nil {
+			return result, err
+		}
+		if !notify.Wait(ctx, result.changed) {
+			return result, ctx.Err()
+		}
+	}
+}
+
+func (l *Log) checkTip(tip event.Tip) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.view.CheckTip(tip)
+}
+
+func (l *Log) isCommitSlow(priority feedplan.Priority) bool {
+	if priority == feedplan.PriorityReplay {
+		return l.config.Scheduler.IsCommitSlow(background.ToleranceLow)
+	}
+	return l.config.Scheduler.IsCommitSlow(background.ToleranceHigh)
+}
+
+// getTopology omits the members that hold another history.
+func (l *Log) getTopology() feedplan.Topology {
+	topology := feedplan.Topology{
+		Name:      l.config.Dialer.Identity.Name,
+		Role:      l.config.Role,
+		Leader:    l.config.GetLeadership().Leader,
+		Voters:    l.config.ListEndpoints(service.RoleVoter),
+		Followers: l.config.ListEndpoints(service.RoleFollower),
+	}
+	now := clock.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	topology.Voters, topology.Followers = l.foreignSources.RemoveExcluded(now, topology.Voters), l.foreignSources.RemoveExcluded(now, topology.Followers)
+	return topology
+}

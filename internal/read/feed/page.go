@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
+	"github.com/quorlog/quorlog/internal/base/service"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// offsetSpan is the events with offsets in [from, end).
+type offsetSpan struct{ from, end event.Offset }
+
+// readPage returns the batches of up to limit events, and the offset after those events.
+// from is below tip.EndOffset.
+func (l *Log) readPage(ctx context.Context, from event.Offset, limit int, tip event.Tip) ([]event.Batch, event.Offset, error) {
+	span := offsetSpan{from, min(from+event.Offset(limit), tip.EndOffset)}
+	batches, err := l.prefetcher.takeSpan(ctx, span)
+	if err != nil {
+		return nil, 0, err
+	}
+	batches = event.LimitUncompressedBytes(batches, uncompressedPageBytes)
+	nextOffset := min(span.end, feedplan.GetLastTip(batches).EndOffset)
+	next := offsetSpan{nextOffset, nextOffset + event.Offset(limit)}
+	if limit > 1 && next.end <= tip.EndOffset && feedplan.CountBytes(batches) >= minPrefetchBytes && l.IsCold(next.from) {
+		l.prefetcher.startSpan(ctx, next)
+	}
+	return batches, nextOffset, nil
+}
+
+// IsCold reports whether offset precedes the batches in memory.
+func (l *Log) IsCold(offset event.Offset) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return offset < l.view.Base().EndOffset
+}
+
+// readSpan returns the batches that cover a committed span, or its first pageBytes.
+func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
+	if l.IsCold(span.from) {
+		if err := l.pageSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer l.pageSlots.Release(1)
+	}
+	var batches []event.Batch
+	query := feedplan.NewQuery(feedplan.AtOffset(span.from), 0)
+	query.EndOffset = span.end
+	eventBytes := cmp.Or(int(l.storedEventBytes.Load())*9/8, assumedEventBytes)
+	for next, byteCount := span.from, 0; next < span.end && byteCount < fullPageBytes; {
+		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
+		part, err := l.readForReader(ctx, query, span.from)
+		if err == nil && batches != nil {
+			err = feedplan.CheckContinuity(feedplan.GetLastTip(batches), part[0])
+		}
+		if err != nil {
+			return nil, err
+		}
+		last := feedplan.GetLastTip(part)
+		batches, byteCount = append(batches, part...), byteCount+feedplan.CountBytes(part)
+		query.Start, next = feedplan.AtIndex(last.Index+1), last.EndOffset
+		meanEventBytes := byteCount / int(next-batches[0].FirstOffset())
+		l.storedEventBytes.Store(int64(meanEventBytes))
+		eventBytes = 2 * meanEventBytes
+	}
+	return batches, nil
+}
+
+// readForReader is a paced readQuery that fails once the member counts as partitioned.
+func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset) ([]event.Batch, error) {
+	batches, err := l.readQuery(ctx, fetchRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
+	if l.config.Role == service.RoleFollower {
+		ballast.ObserveBytes(feedplan.CountBytes(batches))
+	}
+	return batches, err
+}

@@ -1,0 +1,160 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// pendingRead drives a feedplan.Read.
+type pendingRead struct {
+	feedplan.Read
+	waiter
+	waitEndTime time.Time
+}
+
+// Read implements service.Reader. Its errors are problem.NoQuorum if a leader read cannot be
+// confirmed, and otherwise problem.Lagging.
+func (l *Log) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	request, err := request.Normalize()
+	if err != nil {
+		return service.Page{}, err
+	}
+	read := l.beginRead(ctx, request)
+	tip, err := read.awaitAnswer(ctx)
+	from := request.From
+	if err == nil && !request.Since.IsZero() {
+		from, tip, err = read.resolveTimestamp(ctx, tip)
+	}
+	if err != nil {
+		return service.Page{}, err
+	}
+	page := service.Page{From: from, NextOffset: from, EndOffset: tip.EndOffset, EndTimestamp: tip.Timestamp, IsLeaderRead: read.IsLeaderRead}
+	if from < tip.EndOffset && !request.OmitsEvents {
+		if page.Batches, page.NextOffset, err = l.readPage(ctx, from, request.Limit, tip); err != nil {
+			return service.Page{}, l.convertReadError(err)
+		}
+	}
+	return page, nil
+}
+
+func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendingRead {
+	now := time.Now()
+	read := &pendingRead{waiter: waiter{log: l, startTime: now}, waitEndTime: now.Add(request.Wait), Read: feedplan.Read{
+		Start:        feedplan.AtOffset(request.From),
+		MinEndOffset: request.MinEndOffset,
+		MayWait:      request.Wait > 0,
+		IsLeaderRead: request.Consistency == service.ConsistencyLeader ||
+			request.Consistency == service.ConsistencyDefault && l.config.Role != service.RoleFollower,
+	}}
+	if !request.Since.IsZero() {
+		read.Start = feedplan.AtTimestamp(event.Timestamp(request.Since.UnixNano()))
+	}
+	// The tip of an unsubscribed gateway advances only by confirmations. Without this one,
+	// its follower reads would return the same short page indefinitely.
+	l.mutex.Lock()
+	isReceiving, endOffset := l.isReceivingLocked(), l.view.Tip().EndOffset
+	l.mutex.Unlock()
+	hasFullPage := request.Since.IsZero() && endOffset >= max(request.From+event.Offset(request.Limit), request.MinEndOffset)
+	needsNewEnd := request.OmitsEvents && request.MinEndOffset == 0
+	if !isReceiving && (!hasFullPage || needsNewEnd) && !read.IsLeaderRead {
+		if tip, err := l.confirmCommitBy(ctx, now.Add(refreshTimeout)); err == nil {
+			read.Confirmed = &tip
+		}
+	}
+	return read
+}
+
+// awaitAnswer returns a tip with which the read may be answered, by an empty page if the tip
+// does not reach Start.
+func (r *pendingRead) awaitAnswer(ctx context.Context) (event.Tip, error) {
+	l := r.log
+	for {
+		l.mutex.Lock()
+		step, tip, changed := l.view.DecideRead(r.Read), l.view.Tip(), l.watchViewLocked()
+		l.mutex.Unlock()
+		var err error
+		switch step {
+		case feedplan.StepServe, feedplan.StepAnswerEmpty:
+			return tip, nil
+		case feedplan.StepFail:
+			err = l.CheckDivergence()
+		case feedplan.StepConfirm:
+			err = r.confirmCommit(ctx)
+		case feedplan.StepAwaitTip:
+			if err = r.awaitChange(ctx, changed, noTimeout); err != nil {
+				err = r.newLagError(tip)
+			}
+		case feedplan.StepAwaitEvent:
+			if remaining := time.Until(r.waitEndTime); remaining <= 0 {
+				r.EndWait()
+			} else if err = r.awaitChange(ctx, changed, remaining); err != nil {
+				err = r.newConfirmationError(err)
+			}
+		}
+		if err != nil {
+			return event.Tip{}, err
+		}
+	}
+}
+
+func (r *pendingRead) confirmCommit(ctx context.Context) error {
+	// The time that ctx allows for the wait is not spent on a leader that does not answer.
+	deadline := time.Now().Add(service.DefaultTimeout)
+	if requestDeadline, ok := ctx.Deadline(); ok && !r.MayWait {
+		deadline = requestDeadline
+	}
+	tip, err := r.log.confirmCommitBy(ctx, deadline)
+	if err != nil {
+		return r.newConfirmationError(err)
+	}
+	r.Confirmed = &tip
+	return nil
+}
+
+// resolveTimestamp converts a read by timestamp, which tip may answer, to a read by offset.
+func (r *pendingRead) resolveTimestamp(ctx context.Context, tip event.Tip) (event.Offset, event.Tip, error) {
+	if !r.Start.IsReachedBy(tip) {
+		return tip.EndOffset, tip, nil
+	}
+	batches, err := r.log.readForReader(ctx, feedplan.NewQuery(r.Start, 1), 0)
+	if err != nil {
+		return 0, tip, r.log.convertReadError(err)
+	}
+	// That batch and its successors may have no events, so the read rules apply again.
+	from := batches[0].FirstOffset()
+	r.Start = feedplan.AtOffset(from)
+	tip, err = r.awaitAnswer(ctx)
+	return from, tip, err
+}
+
+func (r *pendingRead) newLagError(tip event.Tip) error {
+	r.log.mutex.Lock()
+	required := max(r.MinEndOffset, r.log.view.GetConfirmedTip().EndOffset)
+	r.log.mutex.Unlock()
+	return problem.Errorf(problem.Lagging, "this member has not caught up: its end offset is %d, and the read needs %d; retry, or use another member", tip.EndOffset, required)
+}
+
+func (r *pendingRead) newConfirmationError(cause error) error {
+	code := problem.Lagging
+	if r.IsLeaderRead {
+		code = problem.NoQuorum
+	}
+	return problem.Errorf(code, "this member cannot confirm the end of the log with a leader (%s); retry, or use another member", problem.Convert(cause, code).Detail)
+}
+
+func (l *Log) convertReadError(err error) error {
+	l.logHistoryMismatch(err)
+	return problem.Errorf(problem.Lagging, "this member cannot obtain the events (%s); retry, or use another member", problem.Convert(err, problem.Lagging).Detail)
+}
+
+func (l *Log) logHistoryMismatch(err error) {
+	if errors.Is(err, feedplan.ErrHistoryMismatch) {
+		l.config.Logger.Error("members hold different histories", "error", err)
+	}
+}

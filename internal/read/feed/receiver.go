@@ -1,0 +1,48 @@
+package feed
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// receiver is the state of the goroutine that serves one subscription. A proven watch is a standby:
+// it becomes a feed in one round trip, where a new connection and its proof take eleven.
+// See journal/parent-selection.md.
+type receiver struct {
+	cancel context.CancelFunc
+
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	subscription feedplan.Subscription
+	isWatch      bool
+	// standby is the connection of a proven watch, or nil.
+	standby *transport.Conn
+}
+
+func (r *receiver) getSubscription() (subscription feedplan.Subscription, isWatch bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.subscription, r.isWatch
+}
+
+func (r *receiver) setStandby(conn *transport.Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.standby = conn
+}
+
+// convertToFeed makes r serve candidate from tip on, if r is a standby at the same source.
+func (r *receiver) convertToFeed(candidate feedplan.Subscription, tip event.Tip) (isConverted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isWatch || r.standby == nil || r.subscription.Source != candidate.Source {
+		return false
+	}
+	r.subscription, r.isWatch = candidate, false
+	_ = r.standby.Send(kindSubscribe, encodeTip(tip)) // The goroutine reports a closed connection.
+	return true
+}

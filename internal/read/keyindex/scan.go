@@ -1,0 +1,105 @@
+package keyindex
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// estimatedEntryBytes is reserved for each entry of a table. Distinct keys take 7.5 bytes, and repeated ones less.
+const estimatedEntryBytes = 8
+
+var errTableComplete = errors.New("the table is complete")
+
+// followLog indexes new events, starting with live, until ctx ends.
+func (x *Index) followLog(ctx context.Context, live *table) {
+	var flush sync.WaitGroup
+	defer flush.Wait()
+	for startTime := time.Now(); ctx.Err() == nil; {
+		// A range that cannot be read becomes a gap once the log has passed it.
+		if x.fillTable(ctx, live) != nil && (ctx.Err() != nil || x.log.Tip().EndOffset < live.getEnd()) {
+			notify.Sleep(ctx, pollInterval)
+			continue
+		}
+		fillDuration := time.Since(startTime)
+		startTime = time.Now()
+		x.requiredMergeRate.Store(int64(mergeRateFactor * float64(len(x.levelBits)*len(live.entries)*estimatedEntryBytes) / fillDuration.Seconds()))
+		flush.Wait()
+		previous, next := live, x.findRange(0, live.getEnd())
+		// After a partition, the other followers have the missed ranges, and fillGaps copies them.
+		if newest := x.findRange(0, x.log.Tip().EndOffset); newest.first > next.getEnd() && x.log.IsCold(next.first) {
+			next = newest
+		}
+		live = newTable(next)
+		x.addTable(live)
+		flush.Go(func() {
+			defer x.removeTable(previous)
+			if notify.Sleep(ctx, rand.N(min(fillDuration/flushDelayDivisor, maxFlushDelay)+1)); previous.isComplete() {
+				_ = x.flushTable(ctx, previous) // A failure leaves a gap too, which fillGaps repairs or reports.
+			}
+		})
+	}
+}
+
+// fillTable reads the log until filled is complete. After an error, another call continues.
+func (x *Index) fillTable(ctx context.Context, filled *table) error {
+	err := x.log.Tail(ctx, filled.indexedEnd, func(page service.Page) error {
+		for _, batch := range page.Batches {
+			if err := filled.addBatch(batch); err != nil {
+				return err
+			}
+			if filled.isComplete() {
+				return errTableComplete
+			}
+		}
+		if x.log.IsCold(page.NextOffset) {
+			return x.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassKeyIndexScan, ByteCount: page.CountUncompressedBytes()})
+		}
+		if page.NextOffset >= page.EndOffset {
+			notify.Sleep(ctx, liveInterval)
+		}
+		return nil
+	})
+	if errors.Is(err, errTableComplete) {
+		return nil
+	}
+	return err
+}
+
+func (x *Index) estimateRunBytes(entryCount int) int64 {
+	return int64(entryCount*estimatedEntryBytes + int(fileKindCount)*x.pageBytes)
+}
+
+func (x *Index) flushTable(ctx context.Context, complete *table) error {
+	space := spaceRequest{offsetRange: complete.offsetRange, byteCount: x.estimateRunBytes(len(complete.entries)), mayDiscard: true}
+	return x.createRun(runID{complete.offsetRange, complete.checksum}, space, func(writer *runWriter) error {
+		return writer.writeMerged(ctx, complete.listSources())
+	})
+}
+
+// listTables returns the live table last, and before it the one that is being written, if any.
+func (x *Index) listTables() []*table {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Clone(x.tables)
+}
+
+func (x *Index) addTable(added *table) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.tables = append(x.tables, added)
+}
+
+func (x *Index) removeTable(removed *table) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.tables = slices.DeleteFunc(x.tables, func(listed *table) bool { return listed == removed })
+	x.store.changed.Notify()
+}

@@ -1,0 +1,96 @@
+package readfilter
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+var errUntilReached = errors.New("the tail has reached its end time")
+
+// untilReader ends pages before the first event whose timestamp is not before until.
+//
+// Only a committed batch with such a timestamp proves that no earlier event can follow. The member's
+// own clock merely decides when to ask for one.
+type untilReader struct {
+	// source supplies the pages, and log is the Reader below it that omits no batch.
+	source, log service.Reader
+	until       time.Time
+	// advanceLogTime may be nil.
+	advanceLogTime func(context.Context) error
+}
+
+func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	waitEnd := time.Now().Add(request.Wait)
+	// The log ends a wait only for an event, so the wait is divided at until.
+	for minWait := time.Duration(0); ; minWait = untilCheckInterval {
+		remaining := max(time.Until(waitEnd), 0)
+		request.Wait = min(remaining, max(time.Until(r.until), minWait))
+		page, err := r.source.Read(ctx, request)
+		if err != nil {
+			return page, err
+		}
+		if page = r.limitPage(ctx, page); page.IsUntilReached || page.From < page.NextOffset || request.Wait == remaining {
+			return page, nil
+		}
+	}
+}
+
+// Tail returns nil after it has delivered a page without events that has IsUntilReached.
+func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
+	var last service.Page
+	err := r.source.Tail(ctx, from, func(page service.Page) error {
+		if last = r.limitPage(ctx, page); !last.IsUntilReached {
+			return deliver(page)
+		}
+		if page.NextOffset = last.NextOffset; page.From < page.NextOffset {
+			if err := deliver(page); err != nil {
+				return err
+			}
+		}
+		return errUntilReached
+	})
+	if !errors.Is(err, errUntilReached) {
+		return err
+	}
+	return deliver(service.Page{From: last.NextOffset, NextOffset: last.NextOffset, EndOffset: last.EndOffset, IsUntilReached: true})
+}
+
+func (r untilReader) limitPage(ctx context.Context, page service.Page) service.Page {
+	if page = r.truncatePage(page); !page.IsUntilReached && page.NextOffset >= page.EndOffset && !time.Now().Before(r.until) {
+		page.IsUntilReached = r.confirmEnd(ctx, page.NextOffset)
+	}
+	return page
+}
+
+// truncatePage keeps all batches, because they stay in memory and must be charged.
+func (r untilReader) truncatePage(page service.Page) service.Page {
+	until := event.Timestamp(r.until.UnixNano())
+	if index := slices.IndexFunc(page.Batches, func(batch event.Batch) bool { return batch.Timestamp() >= until }); index >= 0 {
+		end := max(page.Batches[index].FirstOffset(), page.From)
+		page.NextOffset, page.IsUntilReached = min(page.NextOffset, end), page.NextOffset >= end
+	} else {
+		page.IsUntilReached = page.NextOffset >= page.EndOffset && page.EndTimestamp >= until
+	}
+	return page
+}
+
+// confirmEnd reports whether the leader proves that no event from nextOffset on is before until.
+// After a failure the reader just asks again, as it does before until.
+func (r untilReader) confirmEnd(ctx context.Context, nextOffset event.Offset) bool {
+	ctx, cancel := context.WithTimeout(ctx, untilCheckInterval)
+	defer cancel()
+	request := service.ReadRequest{From: nextOffset, Limit: 1, Consistency: service.ConsistencyLeader}
+	page, err := r.log.Read(ctx, request)
+	if isIdle := err == nil && page.From == page.NextOffset; isIdle && !r.truncatePage(page).IsUntilReached && r.advanceLogTime != nil {
+		if err = r.advanceLogTime(ctx); err == nil {
+			page, err = r.log.Read(ctx, request)
+		}
+	}
+	page = r.truncatePage(page)
+	return err == nil && page.IsUntilReached && page.NextOffset == nextOffset
+}

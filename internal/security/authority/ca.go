@@ -1,0 +1,87 @@
+package authority
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/security/credentials"
+)
+
+// CA is a certificate authority, in DER.
+type CA struct {
+	// Certificates has the issuing certificate first, and then any of its issuers. Members trust all.
+	Certificates [][]byte `json:"certificates"`
+	// Key is nil if the CA signs elsewhere.
+	Key []byte `json:"key"`
+}
+
+// ReadCA reads an operator's own CA. keyPath may be empty.
+func ReadCA(certificatePath, keyPath string) (*CA, error) {
+	certificates, err := credentials.ReadPEMFile(certificatePath, credentials.CertificateBlock, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	ca := &CA{}
+	for _, certificate := range certificates {
+		if !certificate.IsCA || time.Now().After(certificate.NotAfter) {
+			return nil, fmt.Errorf("%s has the certificate %q, which has expired or is not a CA certificate", certificatePath, certificate.Subject.CommonName)
+		}
+		ca.Certificates = append(ca.Certificates, certificate.Raw)
+	}
+	if keyPath == "" {
+		return ca, nil
+	}
+	pair, _, err := credentials.ReadKeyPair(certificatePath, keyPath)
+	if err == nil {
+		ca.Key, err = x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	}
+	return ca, err
+}
+
+// generateKey uses P-256, because browsers and Kafka clients do not all accept Ed25519 certificates.
+func generateKey() (key *ecdsa.PrivateKey, encoded []byte, err error) {
+	if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err == nil {
+		encoded, err = x509.MarshalPKCS8PrivateKey(key)
+	}
+	return key, encoded, err
+}
+
+// addCA appends ca, or a generated one if ca is nil.
+func (a *Authority) addCA(ca *CA) error {
+	if ca != nil {
+		a.state.CAs = append(a.state.CAs, *ca)
+		return nil
+	}
+	key, encodedKey, err := generateKey()
+	if err != nil {
+		return err
+	}
+	template := newTemplate(fmt.Sprintf("quorlog %s CA %s", a.state.Cluster, auth.ComputeKeyID(generateSecret())), caValidity)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	a.state.CAs = append(a.state.CAs, CA{Certificates: [][]byte{certificate}, Key: encodedKey})
+	return err
+}
+
+func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: now.Add(-clockSkewTolerance), NotAfter: now.Add(validity), BasicConstraintsValid: true}
+}
+
+func (ca CA) signCertificate(template *x509.Certificate, publicKey *ecdsa.PublicKey) ([]byte, error) {
+	issuer, err := x509.ParseCertificate(ca.Certificates[0])
+	if err != nil {
+		return nil, err
+	}
+	key, err := x509.ParsePKCS8PrivateKey(ca.Key)
+	if err != nil {
+		return nil, err
+	}
+	return x509.CreateCertificate(rand.Reader, template, issuer, publicKey, key)
+}

@@ -1,0 +1,38 @@
+// Package gateway runs the role that accepts producers' appends and forwards them to the leader.
+// A gateway stores nothing; it serves reads from other members.
+package gateway
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/read/keyindex"
+	"github.com/quorlog/quorlog/internal/server/member"
+)
+
+// Run serves until ctx ends, and then answers the requests in flight.
+func Run(ctx context.Context, config member.Config) error {
+	host, err := member.Open(config)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	log := host.NewFeed(nil, event.Tip{})
+	defer member.StartComponent(log.Run)()
+	host.Metrics.RegisterGateway(host.Uplink.GetHealth)
+	return host.Serve(ctx, member.Role{
+		Reader: log, KeyIndex: keyindex.NewClient(log), GetStatus: func() service.Status { return getStatus(host) },
+		Handlers: transport.Handlers{transport.ChannelRelay: host.Uplink.ServeRelay},
+	})
+}
+
+func getStatus(host *member.Host) service.Status {
+	status := host.GetBaseStatus()
+	if evidence := host.Uplink.GetHealth().SlowEvidence; evidence != "" {
+		status.IsReady = false
+		status.Warnings = append(status.Warnings, service.SlowGatewayWarning+": "+evidence+"; it still serves, but is not ready until its network or CPU recovers")
+	}
+	return status
+}

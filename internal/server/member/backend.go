@@ -1,0 +1,75 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/state/cursor"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/topic"
+)
+
+func (h *Host) newBackend(role Role) service.Backend {
+	resources := budget.NewResources(h.Config.Memory.GetClientLimits())
+	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
+	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
+	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
+	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
+	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
+	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
+	backend.ReadSupport = &service.ReadSupport{KeyIndex: role.KeyIndex, Topics: backend.TopicRegistry}
+	backend.ReadSupport.AdvanceLogTime = (&logstate.TimeAdvancer{State: h.State}).AdvanceLogTime
+	backend.Authenticator = h.Identity.Authenticator
+	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
+	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
+	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
+	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
+	if h.Config.Role == service.RoleFollower {
+		backend.Appender = adapter
+	}
+	if h.Config.Role == service.RoleGateway {
+		backend.GetGatewayHealth = h.Uplink.GetHealth
+	}
+	if role.Recoverer == nil {
+		backend.Recoverer = adapter
+	}
+	return backend
+}
+
+// roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
+type roleAdapter struct {
+	host         *Host
+	getStatus    func() service.Status
+	countAppends func() *service.AppendCounts
+}
+
+func (a roleAdapter) GetStatus() service.Status {
+	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
+	// `quorlog status` asks only voters, so the leader warns for the other members.
+	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
+	if status.Role != service.RoleFollower {
+		status.Appends = a.countAppends()
+	}
+	return status
+}
+
+func (a roleAdapter) ListMembers() []service.Member { return a.host.Membership.ListMembers() }
+
+func (a roleAdapter) Append(_ event.Append, _ time.Time, callback service.AppendCallback) {
+	callback(event.Receipt{}, problem.Errorf(problem.InvalidRequest,
+		"%s is a follower and serves only reads; send appends to a gateway or a voter, whose addresses `quorlog members` and GET /v1/members list", a.host.Config.Name))
+}
+
+func (a roleAdapter) Attest(service.Attestation) error {
+	return problem.Errorf(problem.InvalidRequest, "%s is a %s; send the attestation to a waiting voter", a.host.Config.Name, a.host.Config.Role)
+}
+
+func (a roleAdapter) TransferLeadership(context.Context, string) (string, error) {
+	return "", problem.Errorf(problem.InvalidRequest, "%s is a %s; send the transfer to the leader", a.host.Config.Name, a.host.Config.Role)
+}

@@ -1,0 +1,200 @@
+package member
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/api/metrics"
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/detect/gossip"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/read/feed"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/write/uplink"
+)
+
+// Host is the part of a member that does not depend on its role. Its exported fields are immutable.
+type Host struct {
+	// Config always has an AdvertiseAddress, with the bound port if ListenAddress has port 0.
+	Config     Config
+	Identity   *transport.Identity
+	Dialer     transport.Dialer
+	Membership *gossip.Service
+	Uplink     *uplink.Client
+	Metrics    metrics.Registry
+	State      *logstate.Client
+	Scheduler  *background.Scheduler
+	// HTTPURL is where clients reach the HTTP API.
+	HTTPURL string
+
+	startTime time.Time
+	sockets   *sockets
+	gossip    gossipSwitch
+	// log is nil before NewFeed.
+	log *feed.Log
+	// seedWarning, unless nil, is why the member has not joined a cluster.
+	seedWarning   atomic.Pointer[string]
+	surveyWarning sync.Once
+	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
+	acceptedSeeds sync.Map
+	initialOrigin *service.Origin
+}
+
+// Open validates config and binds the member's ports. Nothing runs until Serve.
+func Open(config Config) (*Host, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	identity, err := loadIdentity(config)
+	if err != nil {
+		return nil, err
+	}
+	bound, err := bindSockets(config)
+	if err != nil {
+		return nil, err
+	}
+	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
+	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound, startTime: time.Now()}
+	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
+	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
+
+	gossipConfig := gossip.Config{
+		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),
+		SeedAddresses: slices.Clone(config.JoinAddresses), CheckSeed: h.checkSeed, Socket: bound.gossip, Dialer: h.Dialer, Logger: config.Logger,
+	}
+	for _, voter := range config.Voters {
+		if voter.Name != config.Name {
+			gossipConfig.SeedAddresses = append(gossipConfig.SeedAddresses, voter.Address)
+		}
+	}
+	if err := gossipConfig.Validate(); err != nil {
+		h.Close()
+		return nil, err
+	}
+	h.Membership = gossip.New(gossipConfig)
+	uplinkConfig := uplink.ClientConfig{
+		Dialer:            h.Dialer,
+		IsVoter:           config.Role == service.RoleVoter,
+		ListVoters:        func() []service.Endpoint { return h.ListEndpoints(service.RoleVoter) },
+		ListGateways:      func() []service.Endpoint { return h.ListEndpoints(service.RoleGateway) },
+		RelayMode:         config.RelayMode,
+		MaxPendingBytes:   int(config.Memory.PendingBytes),
+		ClientWindowBytes: int(config.ClientWindowBytes),
+		Logger:            config.Logger,
+	}
+	if config.Role == service.RoleGateway {
+		uplinkConfig.ReportSlowness = h.reportSlowness
+	}
+	h.Uplink = uplink.NewClient(uplinkConfig)
+	h.Uplink.SetOrigin(config.Voters, event.Tip{})
+	h.State = logstate.NewClient(h.Uplink)
+	voterAddresses := map[string]string{}
+	h.Membership.Subscribe(func(changed service.Member) {
+		// A refresh redials at once. For an accusation, every member would dial a voter that is down.
+		if changed.Role == service.RoleVoter && (changed.State == service.Alive || changed.Address != voterAddresses[changed.Name]) {
+			voterAddresses[changed.Name] = changed.Address
+			h.Uplink.RefreshVoters()
+		}
+	})
+	return h, nil
+}
+
+func (h *Host) reportSlowness(evidence string) {
+	h.Membership.ReportImpairment(h.Config.Name, service.ImpairmentSlow, evidence)
+	// The uplink holds its mutex, and the log's destination may block.
+	if evidence != "" {
+		go h.Config.Logger.Warn(service.SlowGatewayWarning, "evidence", evidence)
+	} else {
+		go h.Config.Logger.Info("this gateway is no longer slower than its peers")
+	}
+}
+
+// Close releases the ports. Call it after Serve has returned, or instead of Serve. It is idempotent.
+func (h *Host) Close() { h.sockets.closeAll() }
+
+// ListEndpoints is Membership.ListEndpoints, plus the configured voters that gossip does not
+// know yet. The result must not be modified.
+func (h *Host) ListEndpoints(role service.Role) []service.Endpoint {
+	endpoints := h.Membership.ListEndpoints(role)
+	if role != service.RoleVoter {
+		return endpoints
+	}
+	for _, voter := range h.Config.Voters {
+		index, isKnown := slices.BinarySearchFunc(endpoints, voter, func(a, b service.Endpoint) int { return cmp.Compare(a.Name, b.Name) })
+		if !isKnown {
+			endpoints = slices.Insert(slices.Clip(endpoints), index, voter) // Clip forces a copy of gossip's slice.
+		}
+	}
+	return endpoints
+}
+
+// NewFeed returns this member's view of the committed log, which the role must Run.
+// Call it before Serve. store is nil on gateways.
+func (h *Host) NewFeed(store feed.Store, committed event.Tip) *feed.Log {
+	h.log = feed.New(feed.Config{
+		Role: h.Config.Role, Store: store, Committed: committed, TailBytes: h.Config.Memory.TailBytes, ColdBatchBytes: int(h.Config.Memory.ColdBatchBytes), Dialer: h.Dialer,
+		Confirmer: h.Uplink, GetLeadership: h.Uplink.GetLeadership, GetLeaderHash: h.Uplink.GetLeaderHash,
+		ListEndpoints: h.listDialedEndpoints, Scheduler: h.Scheduler, Logger: h.Config.Logger,
+	})
+	h.Uplink.SetLog(h.log)
+	h.Membership.Subscribe(func(changed service.Member) {
+		if changed.State == service.Alive {
+			h.log.ObserveRestart(service.Endpoint{Name: changed.Name, Address: changed.Address})
+		}
+	})
+	return h.log
+}
+
+// listDialedEndpoints is ListEndpoints with the voters' own account of their addresses.
+func (h *Host) listDialedEndpoints(role service.Role) []service.Endpoint {
+	if role == service.RoleVoter {
+		return h.Uplink.ListVoters()
+	}
+	return h.ListEndpoints(role)
+}
+
+// listHistoryWarnings names the members of other clusters that this one has met.
+func (h *Host) listHistoryWarnings() []string {
+	warnings := h.Uplink.ListWarnings()
+	if h.log != nil {
+		warnings = append(warnings, h.log.ListSourceWarnings()...)
+	}
+	if warning := h.seedWarning.Load(); warning != nil {
+		warnings = append(warnings, *warning)
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
+}
+
+// GetBaseStatus returns the status that the uplink and gossip imply: serving, and ready while the
+// leader can serve it. Each role overrides what it knows better.
+func (h *Host) GetBaseStatus() service.Status {
+	leadership := h.Uplink.GetLeadership()
+	status := service.Status{
+		Name: h.Config.Name, Role: h.Config.Role, Version: service.GetVersion(), State: service.StateServing, UptimeMilliseconds: time.Since(h.startTime).Milliseconds(),
+		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
+	}
+	status.SetLeadership(leadership)
+	// A follower serves only reads, which need no commit.
+	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
+	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
+		status.ClusterID = clusterID.String()
+	}
+	if leadership.HasQuorum {
+		return status
+	}
+	for _, peer := range h.Membership.ListMembers() {
+		if peer.Role == service.RoleVoter && peer.State != service.Alive {
+			status.WaitingFor = append(status.WaitingFor, peer.Name)
+		}
+	}
+	if len(h.ListEndpoints(service.RoleVoter)) == 0 && h.seedWarning.Load() == nil {
+		status.Warnings = append(status.Warnings, "this member has not found a voter yet; check that --join has the --listen address of a running member")
+	}
+	return status
+}

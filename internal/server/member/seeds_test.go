@@ -1,0 +1,68 @@
+package member
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+func TestChooseCluster(t *testing.T) {
+	// A report is the cluster's letter and the leader's address, each of which may be unknown.
+	makeReport := func(text string) seedReport {
+		report := seedReport{address: text}
+		if text[0] != '-' {
+			report.clusterID = event.ClusterID{text[0]}
+		}
+		if text[1] != '-' {
+			report.origin = &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: text[1:]}}
+		}
+		return report
+	}
+	for name, test := range map[string]struct {
+		reports                        []string
+		seedCount                      int
+		chosen                         string
+		foreign                        []string
+		isTied, isFinal, isOutnumbered bool
+	}{
+		"foreign cluster":          {reports: []string{"b2", "a1", "a1"}, seedCount: 3, chosen: "a1", foreign: []string{"b2"}, isFinal: true},
+		"running fork":             {reports: []string{"a2", "a1", "a1"}, seedCount: 5, chosen: "a1", foreign: []string{"a2"}},
+		"lone foreign voter":       {reports: []string{"b-", "a1", "a1"}, seedCount: 5, chosen: "a1", foreign: []string{"b-"}},
+		"majority without leader":  {reports: []string{"b2", "a-", "a-"}, seedCount: 3, foreign: []string{"b2"}},
+		"election beside a fork":   {reports: []string{"a2", "a-", "a-"}, seedCount: 3, chosen: "a2", isOutnumbered: true},
+		"tie":                      {reports: []string{"a1", "a2"}, seedCount: 2, chosen: "a1", foreign: []string{"a2"}, isTied: true},
+		"one of five is running":   {reports: []string{"a1"}, seedCount: 5, chosen: "a1"},
+		"cluster that has not run": {reports: []string{"--", "--"}, seedCount: 3},
+	} {
+		var reports []seedReport
+		for _, text := range test.reports {
+			reports = append(reports, makeReport(text))
+		}
+		choice := chooseCluster(reports, test.seedCount)
+		if choice.chosen.address != test.chosen || !slices.Equal(choice.foreign, test.foreign) ||
+			choice.isTied != test.isTied || choice.isFinal != test.isFinal || choice.isOutnumbered != test.isOutnumbered {
+			t.Errorf("%s: the choice is %+v, expected %+v", name, choice, test)
+		}
+	}
+}
+
+func TestOnlyAMajorityOrAnAcceptedSeedConfirmsALeader(t *testing.T) {
+	following := seedReport{clusterID: event.ClusterID{1}, origin: &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "new"}}}
+	leaderless := seedReport{clusterID: event.ClusterID{1}}
+	for name, test := range map[string]struct {
+		reports              []seedReport
+		isAccepted, expected bool
+	}{
+		"majority":                      {reports: []seedReport{following, following}, expected: true},
+		"lone unknown seed":             {reports: []seedReport{following}},
+		"lone accepted seed":            {reports: []seedReport{following}, isAccepted: true, expected: true},
+		"accepted seed beside election": {reports: []seedReport{following, leaderless}, isAccepted: true},
+		"no answer":                     {isAccepted: true},
+	} {
+		if isConfirmed := chooseCluster(test.reports, 3).confirmsLeader(test.isAccepted); isConfirmed != test.expected {
+			t.Errorf("%s: confirmsLeader = %t, expected %t", name, isConfirmed, test.expected)
+		}
+	}
+}

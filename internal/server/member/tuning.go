@@ -1,0 +1,38 @@
+package member
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/backoff"
+)
+
+// Joining.
+const (
+	// seedGracePeriod is how long the other seeds may take once the first has answered.
+	seedGracePeriod = 500 * time.Millisecond
+	// seedElectionTimeout is how long a member waits for seeds without a leader that outnumber those with one.
+	seedElectionTimeout = 3 * time.Second
+	// gatewayLookupInterval paces the lookups when hundreds of members start together.
+	gatewayLookupInterval = 200 * time.Millisecond
+	// prefetchRetryInterval limits the lookups of a name that does not resolve.
+	prefetchRetryInterval = 5 * time.Second
+)
+
+var (
+	// surveyBackoff starts low, because members often start together with their seeds.
+	surveyBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: 500 * time.Millisecond}
+	// searchBackoff is slower, because all members lose their leader together.
+	searchBackoff = backoff.Policy{Min: 2 * time.Second, Max: 8 * time.Second}
+)
+
+// Reports about other members.
+const (
+	// electionLogTimeout outlasts a pause that the voters tolerate.
+	electionLogTimeout = 1500 * time.Millisecond
+	// replicaStatusTimeout keeps a silent member from delaying the dashboard's refresh.
+	replicaStatusTimeout = 800 * time.Millisecond
+	// sampledGatewayCount gives the dashboard about 1,900 waits a second at peak load, which suffices for a p99.
+	sampledGatewayCount = 16
+	// maxListedPeers bounds the names in one warning.
+	maxListedPeers = 5
+)

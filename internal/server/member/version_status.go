@@ -1,0 +1,26 @@
+package member
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// addVersionStatus adds the feature level, and names the members whose release needs an operator.
+func (h *Host) addVersionStatus(status service.Status) service.Status {
+	status.FeatureLevel, status.MaxFeatureLevel = h.Identity.FeatureLevel(), wire.MaxFeatureLevel
+	peers := h.Identity.GetPeerVersions()
+	addWarning := func(names []string, condition string) {
+		if len(names) > 0 {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%d members, such as %q, %s", len(names), names[:min(len(names), maxListedPeers)], condition))
+		}
+	}
+	addWarning(peers.TooNew, fmt.Sprintf("have a feature level above %d, for which this member's release is too old; upgrade this member", wire.MaxFeatureLevel))
+	// `quorlog status` asks only voters, so the leader warns for the members that connect to it.
+	if status.State == service.StateLeader {
+		addWarning(peers.TooOld, fmt.Sprintf("are refused, because their release is too old for feature level %d; upgrade them", status.FeatureLevel))
+		addWarning(peers.Older, fmt.Sprintf("run an older release, so the feature level stays at %d; upgrade them", status.FeatureLevel))
+	}
+	return status
+}

@@ -1,0 +1,114 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+var (
+	errVoterSetMismatch = errors.New("--voters differs")
+	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
+)
+
+// admitVoter is the exchange that precedes the Raft messages of a connection. It returns the peer's advertised address.
+func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
+	conn.SetReceiveDeadline(time.Now().Add(dialTimeout))
+	defer conn.SetReceiveDeadline(time.Time{})
+	payload, err := exchangeFrames(conn, frameVoterSet, []byte(m.voterSet+" "+m.host.Config.AdvertiseAddress))
+	if err != nil {
+		return "", err
+	}
+	voterSet, address, _ := strings.Cut(string(payload), " ")
+	if voterSet != m.voterSet {
+		return "", fmt.Errorf("%w: it has the names %.400q, and this voter has %q", errVoterSetMismatch, voterSet, m.voterSet)
+	}
+	if conn.Version() < wire.Version2 {
+		return address, nil
+	}
+	return address, m.compareHistories(conn)
+}
+
+// recordAdmission precedes the first Raft message on conn, whose peer advertises address.
+func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
+	m.updatePeerLane(id, laneControl, func(route *peerLane) {
+		route.statedAddress = address
+		m.consensus.features.observeVoter(id, conn.Version())
+	})
+	m.consensus.wallClocks.sendReading(conn)
+}
+
+// compareHistories returns errDiverged if either side finds that the other's commit position is not in its log.
+func (m *mesh) compareHistories(conn *transport.Conn) error {
+	own := m.consensus.getSummary().Commit
+	var encoder wire.Encoder
+	own.Encode(&encoder)
+	payload, err := exchangeFrames(conn, frameCommit, encoder.Buffer)
+	if err != nil {
+		return err
+	}
+	decoder := wire.NewDecoder(payload)
+	peer := event.DecodeTip(decoder)
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	var verdict []byte
+	if raft.HasDiverged(own, peer, m.consensus.findCommittedTip) {
+		verdict = []byte{1}
+	}
+	payload, err = exchangeFrames(conn, frameVerdict, verdict)
+	if len(verdict)+len(payload) > 0 {
+		return errDiverged
+	}
+	return err
+}
+
+func exchangeFrames(conn *transport.Conn, kind transport.Kind, payload []byte) ([]byte, error) {
+	if err := conn.Send(kind, payload); err != nil {
+		return nil, err
+	}
+	frame, err := conn.Receive()
+	if err == nil && frame.Kind != kind {
+		return nil, fmt.Errorf("unexpected frame of kind %d, expected %d", frame.Kind, kind)
+	}
+	return frame.Payload, err
+}
+
+// findCommittedTip reads only this voter's own log, because other members may have another history.
+func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
+	c.mutex.Lock()
+	tip, isFound := c.replica.FindRecentTip(index)
+	c.mutex.Unlock()
+	if isFound {
+		return tip, true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), tipLookupTimeout)
+	defer cancel()
+	result := make(chan []event.Batch, 1)
+	go func() {
+		// The scrubber and the archiver report what cannot be read.
+		var batches []event.Batch
+		if position := feedplan.AtIndex(index); c.tieredLog.IsArchived(position) {
+			batches, _ = c.tieredLog.ReadArchive(ctx, feedplan.NewQuery(position, 1))
+		} else {
+			batches, _ = c.tieredLog.Read(index, index, 1)
+		}
+		result <- batches
+	}()
+	select {
+	case batches := <-result:
+		if len(batches) > 0 {
+			return batches[0].Tip(), true
+		}
+	case <-ctx.Done():
+	}
+	return event.Tip{}, false
+}

@@ -1,0 +1,40 @@
+package voter
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/server/voter/node"
+)
+
+// leaderService implements uplink.Leader.
+type leaderService struct {
+	chain.Appender
+	consensus *consensus
+}
+
+// ConfirmCommit waits for a heartbeat round that begins after the call.
+func (l leaderService) ConfirmCommit(ctx context.Context) (event.Tip, error) {
+	c := l.consensus
+	var read node.Read
+	var err error
+	if c.applyInput(func(now clock.Instant) { read, err = c.node.StartRead(now) }); err != nil {
+		return event.Tip{}, err
+	}
+	summary, err := c.waitUntil(ctx, read.IsDecided)
+	if err != nil {
+		return event.Tip{}, problem.Errorf(problem.NoQuorum, "no majority of voters confirmed the leader in time; retry later")
+	}
+	return read.GetResult(&summary)
+}
+
+// FindRequest confirms leadership first, so that a deposed leader cannot report a committed ID as absent.
+func (l leaderService) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	if _, err := l.ConfirmCommit(ctx); err != nil {
+		return event.Receipt{}, err
+	}
+	return l.consensus.pipeline.FindRequest(ctx, requestID)
+}

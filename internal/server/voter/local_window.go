@@ -1,0 +1,69 @@
+package voter
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func (t *tieredLog) GetBase() event.Tip { return t.Base() }
+
+func (t *tieredLog) GetFreeBytes() int64 {
+	freeBytes, _ := vfs.OS.GetFreeBytes(t.host.Config.DataDirectory) // reportHealth stops the voter on this error.
+	return freeBytes
+}
+
+func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
+
+// confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.
+func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index) event.Index {
+	if base := t.Base().Index; t.archiver == nil || limit <= base {
+		return base
+	}
+	confirmedIndex, _ := t.archiver.ConfirmPrefix(ctx, limit)
+	return confirmedIndex
+}
+
+func (t *tieredLog) describeWindow() archive.Window {
+	return archive.Window{
+		SegmentBases: t.ListSegmentBases(), Damage: t.ListDamage(), SegmentBytes: t.store.GetSegmentBytes(),
+		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(),
+	}
+}
+
+func (t *tieredLog) isRemovalOverdue() bool {
+	record, _ := archive.DecodeRecord(t.ListState(archive.StateKey)) // An unreadable record covers nothing.
+	return t.archiver != nil && t.describeWindow().IsRemovalOverdue(record.GetLast().End.Index)
+}
+
+// SelectPrefix also requests the checkpoints that would let a later call select more.
+func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
+	c := t.consensus
+	window := t.describeWindow()
+	// The replicated state can be ahead of the disk, whose batches above StoredIndex may never commit.
+	limit := window.SelectPrefix(min(archivedIndex, c.getSummary().StoredIndex))
+	if limit == 0 {
+		return 0
+	}
+	indexedIndex, recordedIndex := t.store.FindIndexedPrefix(), t.readDurableArchiveEnd()
+	if indexedIndex < limit {
+		c.pipeline.FlushIndex()
+	}
+	if recordedIndex < limit {
+		c.state.RequestCheckpoint()
+	}
+	return window.SelectPrefix(min(limit, indexedIndex, recordedIndex))
+}
+
+// readDurableArchiveEnd returns the end of the archive according to the checkpoint of the
+// replicated state. The record follows that batch, so the checkpoint covers it too.
+func (t *tieredLog) readDurableArchiveEnd() event.Index {
+	machine, err := t.consensus.state.ReadCheckpoint()
+	if err != nil {
+		return 0
+	}
+	record, _ := archive.DecodeRecord(machine.List(archive.StateKey)) // An unreadable record covers nothing.
+	return record.GetLast().End.Index
+}

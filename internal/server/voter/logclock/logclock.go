@@ -1,0 +1,106 @@
+// Package logclock selects the timestamps of new batches from the wall clocks of all voters.
+//
+// Timestamps never decrease, so one that is too high can never be corrected, while one that is
+// too low affects only its own batch. Wherever the readings are ambiguous, the lower one is selected.
+package logclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+const (
+	// ReadingInterval is how often each voter sends its wall clock to the others.
+	ReadingInterval = 250 * time.Millisecond
+	// Tolerance is the largest difference from the majority's time at which a clock counts as correct.
+	Tolerance = 2 * time.Second
+	// maxStep bounds the time that is counted between two calls. Without it, a jump of this voter's
+	// monotonic clock would advance the readings of all voters.
+	maxStep = 4 * ReadingInterval
+	// maxLogLead is how far the log's time may be ahead of a clock that is correct.
+	maxLogLead = time.Minute
+	// maxStackVoters is the voter count up to which selection does not allocate.
+	maxStackVoters = 5
+)
+
+// Clock is one voter's estimate of all voters' wall clocks. Any method must be called at least
+// once in each ReadingInterval. It is not safe for concurrent use.
+type Clock struct {
+	self int
+	// readings is indexed by voter. A reading is retained while its voter is unreachable.
+	readings []reading
+	// elapsed is the monotonic time up to lastCall, with each step limited to maxStep.
+	elapsed  time.Duration
+	lastCall clock.Instant
+	// staleUntil is the value of elapsed before which readings may predate a pause of this voter,
+	// including those that arrive after it from a socket's buffer.
+	staleUntil time.Duration
+}
+
+// reading is a voter's wall clock. It was read before it arrived, so estimates are lower bounds.
+type reading struct {
+	wallTime event.Timestamp
+	// arrivalTime is a value of Clock.elapsed.
+	arrivalTime time.Duration
+	exists      bool
+}
+
+// New returns the Clock of voter self, which is below voterCount.
+func New(self, voterCount int, now clock.Instant) *Clock {
+	return &Clock{self: self, readings: make([]reading, voterCount), lastCall: now}
+}
+
+// ObserveReading replaces the reading of voter.
+func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Timestamp) {
+	step := now.Sub(c.lastCall)
+	c.elapsed += min(max(step, 0), maxStep)
+	if step > maxStep {
+		c.staleUntil = c.elapsed + maxStep
+	}
+	c.lastCall = max(c.lastCall, now)
+	c.readings[voter] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
+}
+
+// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It is wallTime,
+// this voter's own clock, unless that is beyond Tolerance or below logTime.
+func (c *Clock) SelectTimestamp(now clock.Instant, wallTime, logTime event.Timestamp) event.Timestamp {
+	c.ObserveReading(now, c.self, wallTime)
+	if majorityTime := c.estimateMajorityTime(logTime); subtract(wallTime, majorityTime).Abs() > Tolerance {
+		wallTime = majorityTime
+	}
+	return max(wallTime, logTime)
+}
+
+// estimateMajorityTime returns the highest time that a majority of the clocks has reached, which
+// is the median if all have a reading. With fewer readings than a majority, it returns the lowest.
+func (c *Clock) estimateMajorityTime(logTime event.Timestamp) event.Timestamp {
+	estimates := make([]event.Timestamp, 0, maxStackVoters)
+	behindLogCount := 0
+	for _, current := range c.readings {
+		if current.exists {
+			estimate := c.estimateWallTime(current)
+			if estimates = append(estimates, estimate); subtract(logTime, estimate) > maxLogLead {
+				behindLogCount++
+			}
+		}
+	}
+	slices.Sort(estimates)
+	// A majority has already reached logTime, so a clock far behind it is wrong. It would otherwise
+	// stop the log's time whenever only a bare majority has readings. If most are behind, the log is wrong.
+	if 2*behindLogCount <= len(estimates) {
+		estimates = estimates[behindLogCount:]
+	}
+	return estimates[max(len(estimates)-c.getMajority(), 0)]
+}
+
+func (c *Clock) getMajority() int { return len(c.readings)/2 + 1 }
+
+func (c *Clock) estimateWallTime(current reading) event.Timestamp {
+	return current.wallTime + event.Timestamp(c.elapsed-current.arrivalTime)
+}
+
+// subtract saturates instead of overflowing.
+func subtract(a, b event.Timestamp) time.Duration { return a.Time().Sub(b.Time()) }

@@ -1,0 +1,139 @@
+package logclock
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+const (
+	year = 365 * 24 * time.Hour
+	// noReading is the clock error of a voter that has sent no reading.
+	noReading time.Duration = math.MinInt64
+)
+
+// getWallTime returns the reading at instant 0 of a clock with clockError.
+func getWallTime(clockError time.Duration) event.Timestamp {
+	return event.Timestamp(50*year + clockError)
+}
+
+// newClock returns voter 0's Clock at instant 0. clockErrors is indexed by voter.
+func newClock(clockErrors ...time.Duration) *Clock {
+	c := New(0, len(clockErrors), 0)
+	for voter, clockError := range clockErrors {
+		if clockError != noReading {
+			c.ObserveReading(0, voter, getWallTime(clockError))
+		}
+	}
+	return c
+}
+
+func expectTimestampError(t *testing.T, timestamp event.Timestamp, expected time.Duration) {
+	t.Helper()
+	if actual := subtract(timestamp, getWallTime(0)); actual != expected {
+		t.Fatalf("the timestamp is %s after the correct time of instant 0, expected %s", actual, expected)
+	}
+}
+
+func TestSelectTimestamp(t *testing.T) {
+	type errors = []time.Duration
+	for name, test := range map[string]struct {
+		clockErrors             errors
+		logError, expectedError time.Duration
+	}{
+		"own clock within the tolerance":     {errors{time.Second, 0, 0}, -time.Hour, time.Second},
+		"leader ahead":                       {errors{year, 0, 0, 0, 0}, -time.Hour, 0},
+		"leader behind":                      {errors{-time.Minute, 0, 0, 0, 0}, -time.Hour, 0},
+		"two of five ahead":                  {errors{year, year, 0, 0, 0}, -time.Hour, 0},
+		"two of five behind":                 {errors{-year, -year, 0, 0, 0}, -2 * year, 0},
+		"two ahead and two without readings": {errors{year, year, 0, noReading, noReading}, -time.Hour, 0},
+		"one behind and two without":         {errors{0, -year, 0, noReading, noReading}, -time.Hour, 0},
+		"one of three ahead, one without":    {errors{year, 0, noReading}, -time.Hour, 0},
+		"one of three behind, one without":   {errors{-year, 0, noReading}, -time.Hour, 0},
+		"ambiguous readings":                 {errors{0, -time.Minute, noReading}, -time.Hour, -time.Minute},
+		"single voter":                       {errors{year}, -time.Hour, year},
+		"single voter behind the log":        {errors{-year}, -time.Hour, -time.Hour},
+		"peers of wire version 1":            {errors{0, noReading, noReading}, -time.Hour, 0},
+		"a majority corrects its clocks":     {errors{-year, -year, 0, 0, 0}, -year, 0},
+		"log ahead of all clocks":            {errors{0, 0, 0}, year, year},
+		"log ahead, leader further ahead":    {errors{2 * year, 0, 0}, year, year},
+	} {
+		t.Run(name, func(t *testing.T) {
+			timestamp := newClock(test.clockErrors...).SelectTimestamp(0, getWallTime(test.clockErrors[0]), getWallTime(test.logError))
+			expectTimestampError(t, timestamp, test.expectedError)
+		})
+	}
+}
+
+func TestMinorityNeverAdvancesTheLog(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		voterCount := rapid.SampledFrom([]int{3, 5}).Draw(t, "voterCount")
+		clockErrors := make([]time.Duration, voterCount)
+		for range voterCount / 2 {
+			clockErrors[rapid.IntRange(0, voterCount-1).Draw(t, "wrongVoter")] = time.Duration(rapid.Int64Range(int64(-50*year), int64(200*year)).Draw(t, "clockError"))
+		}
+		for range voterCount / 2 {
+			if voter := rapid.IntRange(0, voterCount-1).Draw(t, "missingVoter"); voter > 0 {
+				clockErrors[voter] = noReading
+			}
+		}
+		logTime := getWallTime(time.Duration(rapid.Int64Range(int64(-year), int64(Tolerance)).Draw(t, "logError")))
+		timestamp := newClock(clockErrors...).SelectTimestamp(0, getWallTime(clockErrors[0]), logTime)
+		actualError, hasAllReadings := subtract(timestamp, getWallTime(0)), !slices.Contains(clockErrors, noReading)
+		if timestamp < logTime || actualError > Tolerance || hasAllReadings && actualError < -Tolerance {
+			t.Fatalf("clock errors %v give a timestamp error of %s", clockErrors, actualError)
+		}
+	})
+}
+
+func TestReadingsAdvanceWithTheMonotonicClock(t *testing.T) {
+	c := newClock(0, 0, 0)
+	for elapsed := ReadingInterval; elapsed < time.Hour; elapsed += ReadingInterval {
+		expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(year), 0), elapsed)
+	}
+}
+
+func TestJumpOfBothOwnClocksDoesNotAdvanceTheLog(t *testing.T) {
+	expectTimestampError(t, newClock(0, 0, 0).SelectTimestamp(clock.Instant(year), getWallTime(year), 0), maxStep)
+}
+
+func TestMeasureSkew(t *testing.T) {
+	c := newClock(year, 0, time.Second, -time.Hour, 0)
+	if skew := c.MeasureSkew(0, getWallTime(year), getWallTime(0)); !slices.Equal(skew.Voters, []time.Duration{year, 0, 0, -time.Hour, 0}) || skew.Log != 0 {
+		t.Fatalf("the skew is %+v, expected voters 0 and 3", skew)
+	}
+	skew := c.MeasureSkew(clock.Instant(maxStep), getWallTime(maxStep), getWallTime(year+maxStep))
+	if !slices.Equal(skew.Voters, make([]time.Duration, 5)) || skew.Log != year {
+		t.Fatalf("without recent readings the skew is %+v, expected only the log's", skew)
+	}
+}
+
+func TestSkewIgnoresReadingsThatPredateAPause(t *testing.T) {
+	for _, pause := range []time.Duration{3 * time.Second, time.Hour} {
+		c := newClock(0, 0, 0)
+		c.ObserveReading(clock.Instant(pause), 1, getWallTime(0)) // This reading was buffered during the pause.
+		if skew := c.MeasureSkew(clock.Instant(pause), getWallTime(pause), getWallTime(0)); !slices.Equal(skew.Voters, make([]time.Duration, 3)) {
+			t.Fatalf("after a pause of %s the skew is %+v, expected none", pause, skew)
+		}
+		elapsed := pause + maxStep
+		c.ObserveReading(clock.Instant(elapsed), 1, getWallTime(elapsed))
+		c.ObserveReading(clock.Instant(elapsed), 2, getWallTime(elapsed+year))
+		if skew := c.MeasureSkew(clock.Instant(elapsed), getWallTime(elapsed), getWallTime(0)); !slices.Equal(skew.Voters, []time.Duration{0, 0, year}) {
+			t.Fatalf("%s after a pause of %s the skew is %+v, expected only voter 2", maxStep, pause, skew)
+		}
+	}
+}
+
+func BenchmarkSelectTimestamp(b *testing.B) {
+	c := newClock(0, 0, 0, 0, 0)
+	b.ReportAllocs()
+	for b.Loop() {
+		c.SelectTimestamp(0, getWallTime(0), 0)
+	}
+}

@@ -1,0 +1,73 @@
+package voter
+
+import (
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+)
+
+// remedy tells an operator what a wait reason means and how to remove it.
+type remedy struct {
+	// text has MISSING in place of the names of the missing voters.
+	text        string
+	attestation service.Attestation
+}
+
+var remedies = map[raft.WaitReason]remedy{
+	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
+	raft.WaitReasonFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
+		"stop all voters, and give each an empty data directory and the result of the same `quorlog restore`"},
+	raft.WaitReasonNoEstablishedPeer: {text: "this voter lost its data directory and no reachable voter knows the cluster; start a voter that has its data. " +
+		"To abandon that log and start an empty one, stop all members and empty their data and runtime directories"},
+	raft.WaitReasonUnprovenDisk: {
+		text: "after a reboot this voter cannot prove that its disk is current; start MISSING, " +
+			"or attest with `quorlog recover` that no voter's disk was restored from an image",
+		attestation: service.AttestNotRestored,
+	},
+	raft.WaitReasonLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
+	raft.WaitReasonTakeover: {
+		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
+			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",
+		attestation: service.AttestTakeover,
+	},
+	raft.WaitReasonUnprovenOrigin: {
+		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
+			"if it is, put this voter's own directory back, and otherwise attest a takeover with `quorlog recover`",
+		attestation: service.AttestTakeover,
+	},
+	raft.WaitReasonLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
+		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
+	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},
+	raft.WaitReasonRetired: {
+		text:        "another process has taken over this voter's name; stop this one, or stop the other and restart this one, which then recovers",
+		attestation: service.AttestTakeover,
+	},
+	raft.WaitReasonNameInUse: {
+		text:        "another running process has this voter's name; stop this one, or stop the other, after which this one takes over",
+		attestation: service.AttestTakeover,
+	},
+	raft.WaitReasonUnconfirmedLog: {text: "this voter's log ends in batches that the other voters do not have; if that lasts beyond an election, its data " +
+		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
+	raft.WaitReasonForeignDirectory: {text: "this data directory is the result of a `quorlog restore` from which the running cluster did not start; " +
+		"restart this voter with its own data directory, or with an empty one"},
+}
+
+// Attest implements service.Recoverer.
+func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
+	c := r.consensus
+	c.applyInput(func(clock.Instant) {
+		waitReason, _ := c.replica.FindWaitReason()
+		switch {
+		case attestation == "" || attestation != remedies[waitReason].attestation:
+			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
+			return
+		case attestation == service.AttestTakeover:
+			c.replica.AttestTakeover()
+		default:
+			c.replica.AttestIntact()
+		}
+		c.logger.Warn("an operator attested", "attestation", attestation)
+	})
+	return err
+}

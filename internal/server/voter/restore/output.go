@@ -1,0 +1,113 @@
+package restore
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/segment"
+)
+
+// output divides the restored log between the archive and the data directories.
+type output struct {
+	targets []*target
+	state   *logstate.Machine
+	// lastObject ends the start of the log that the archive has whole and intact.
+	lastObject archive.Reference
+	// isLocal is true once a batch after lastObject was not in an intact object.
+	isLocal bool
+	// pending has not been written. Until isLocal, it is the start of the object after lastObject.
+	pending      []event.Batch
+	pendingBytes int64
+}
+
+func newOutput() *output { return &output{state: logstate.NewMachine(event.Tip{})} }
+
+func (o *output) openTargets(config Config) error {
+	for _, directory := range config.DataDirectories {
+		for _, sourceDirectory := range config.SourceDirectories {
+			if isWithin(directory, sourceDirectory) {
+				return fmt.Errorf("%s is within --source %s, which a restore never modifies; name another --data-dir", directory, sourceDirectory)
+			}
+		}
+		opened, err := openTarget(directory)
+		if err != nil {
+			return err
+		}
+		o.targets = append(o.targets, opened)
+	}
+	return nil
+}
+
+func isWithin(path, directory string) bool {
+	path, pathError := filepath.Abs(path)
+	directory, directoryError := filepath.Abs(directory)
+	relativePath, err := filepath.Rel(directory, path)
+	return pathError == nil && directoryError == nil && err == nil && filepath.IsLocal(relativePath)
+}
+
+// addBatch takes the next batch, and the intact object that has it, or the zero Reference.
+func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
+	if err := o.state.Apply(batch); err != nil {
+		return err
+	}
+	for _, current := range o.targets {
+		if err := current.indexBatch(batch); err != nil {
+			return err
+		}
+	}
+	o.pending, o.pendingBytes = append(o.pending, batch), o.pendingBytes+int64(len(batch))
+	switch o.isLocal = o.isLocal || object.Number == 0; {
+	case !o.isLocal && object.End == batch.Tip():
+		o.lastObject, o.pending, o.pendingBytes = object, nil, 0
+	case o.isLocal && o.pendingBytes >= writeBytes:
+		return o.writePending(segment.DefaultSegmentBytes)
+	}
+	return nil
+}
+
+func (o *output) writePending(segmentBytes int64) error {
+	for _, current := range o.targets {
+		if err := current.appendBatches(o.lastObject.End, segmentBytes, o.pending); err != nil {
+			return err
+		}
+	}
+	o.pending, o.pendingBytes = nil, 0
+	return nil
+}
+
+// finish takes the catalog that ends with lastObject.
+func (o *output) finish(source event.ClusterID, catalog archive.Catalog) error {
+	if err := o.addBatch(buildFirstBatch(o.state.Tip(), catalog), archive.Reference{}); err != nil {
+		return err
+	}
+	// A short log allocates no whole segment. A record adds less than its batch's length.
+	if err := o.writePending(2 * o.pendingBytes); err != nil {
+		return err
+	}
+	for _, current := range o.targets {
+		if err := current.finish(source, o.state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildFirstBatch commits the log through tip, and replaces the old cluster's record of its archive with
+// catalog, which may be empty. It depends only on the copies, so voters that restore separately get the same log.
+func buildFirstBatch(tip event.Tip, catalog archive.Catalog) event.Batch {
+	write := event.StateWrite{Key: archive.StateKey}
+	if catalog.GetLast().Number > 0 {
+		write.Value = archive.Record{Catalog: catalog}.Encode()
+	}
+	ticket := event.WriteTicket{Nonce: uint64(tip.Checksum), BaseIndex: tip.Index}
+	return event.BuildControlBatch(tip, tip.Term, tip.Index, tip.Timestamp, []event.ControlRecord{{Ticket: ticket, StateWrite: write}})
+}
+
+func (o *output) close() {
+	for _, current := range o.targets {
+		current.close()
+	}
+}

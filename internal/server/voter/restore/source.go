@@ -1,0 +1,91 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"path"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+)
+
+// source is one copy of the log, which may have gaps: a voter's directory or a history in the archive.
+type source struct {
+	// name is what Config.Preferred calls this copy.
+	name        string
+	isPreferred bool
+	// survivor is nil for the archive.
+	survivor *voterstore.Survivor
+	last     event.Tip
+	// The copy's log is committed through commitIndex, and was once stored through syncedIndex.
+	commitIndex, syncedIndex event.Index
+
+	// head is the next batch, or nil at the end.
+	head        event.Batch
+	isExhausted bool
+	readNext    func() (event.Batch, error, bool)
+	stop        func()
+
+	// object holds head, if this is the archive.
+	object archive.ScannedObject
+	// damage explains the archive's gap before head, and endDamage why it ends before syncedIndex.
+	damage, endDamage error
+}
+
+func newDirectorySource(directory string, survivor *voterstore.Survivor) *source {
+	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex}
+	s.readNext, s.stop = iter.Pull2(survivor.ListBatches())
+	return s
+}
+
+// getHistoryName returns the file name of the last object.
+func getHistoryName(catalog archive.Catalog) string { return path.Base(catalog.GetLast().GetKey()) }
+
+func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archive.Catalog) *source {
+	last := catalog.GetLast().End
+	s := &source{name: getHistoryName(catalog), last: last, commitIndex: last.Index, syncedIndex: last.Index}
+	ctx, cancel := context.WithCancel(ctx)
+	objects := make(chan archive.ScannedObject)
+	var scanError error
+	go func() {
+		defer close(objects)
+		scanError = reader.ScanObjects(ctx, catalog, func(object archive.ScannedObject) error {
+			select {
+			case objects <- object:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}()
+	var remaining []event.Batch
+	s.stop, s.readNext = cancel, func() (event.Batch, error, bool) {
+		for s.damage = nil; len(remaining) == 0; {
+			s.damage = cmp.Or(s.damage, s.object.Damage)
+			var isOpen bool
+			if s.object, isOpen = <-objects; !isOpen && errors.Is(scanError, archive.ErrDamaged) {
+				s.endDamage = scanError
+				return nil, nil, false
+			} else if !isOpen {
+				return nil, scanError, false
+			}
+			remaining = s.object.Batches
+		}
+		batch := remaining[0]
+		remaining = remaining[1:]
+		return batch, nil, true
+	}
+	return s
+}
+
+// skipThrough makes head the first batch after index.
+func (s *source) skipThrough(index event.Index) (err error) {
+	for !s.isExhausted && err == nil && (s.head == nil || s.head.Index() <= index) {
+		s.head, err, _ = s.readNext()
+		s.isExhausted = s.head == nil
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package restore
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// target is a data directory that is being built.
+type target struct {
+	directory  string
+	lock       io.Closer
+	index      *dedup.Index
+	log        *voterstore.RestoredLog
+	isFinished bool
+}
+
+func drawSecret() uint64 {
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return binary.LittleEndian.Uint64(secret[:])
+}
+
+func openTarget(directory string) (_ *target, err error) {
+	if err := vfs.OS.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	t := &target{directory: directory}
+	if t.lock, err = vfs.OS.Lock(directory); err != nil {
+		return nil, fmt.Errorf("%w; stop the member that uses it, and restore into an empty --data-dir", err)
+	}
+	names, err := vfs.OS.List(directory)
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
+		err = fmt.Errorf("%s is not empty, and may hold events that no other copy has; move it away and pass it as --source, or name another --data-dir", directory)
+	}
+	if err == nil {
+		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
+	}
+	if err != nil {
+		t.lock.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *target) indexBatch(batch event.Batch) error {
+	if t.index.IsMaintenanceDue() {
+		if err := t.maintainIndex(); err != nil {
+			return err
+		}
+	}
+	return t.index.Insert(batch)
+}
+
+func (t *target) maintainIndex() (err error) {
+	for backlog := 1; backlog > 0 && err == nil; {
+		backlog, err = t.index.Maintain()
+	}
+	return err
+}
+
+// appendBatches uses base and segmentBytes only in its first call.
+func (t *target) appendBatches(base event.Tip, segmentBytes int64, batches []event.Batch) (err error) {
+	if t.log == nil {
+		if t.log, err = voterstore.CreateRestoredLog(vfs.OS, t.directory, base, segmentBytes, drawSecret()); err != nil {
+			return err
+		}
+	}
+	return t.log.Append(batches)
+}
+
+// finish takes the state at the end of the log.
+func (t *target) finish(source event.ClusterID, state *logstate.Machine) error {
+	t.index.SealTable()
+	if err := t.maintainIndex(); err != nil {
+		return err
+	}
+	if err := logstate.WriteCheckpoint(vfs.OS, t.directory, event.ClusterID{}, state); err != nil {
+		return err
+	}
+	err := t.log.Finish(source)
+	t.isFinished = err == nil
+	return err
+}
+
+// close empties an unfinished directory, so that the restore can be repeated.
+func (t *target) close() {
+	if t.index.Close(); t.log != nil {
+		t.log.Close()
+	}
+	if !t.isFinished {
+		for _, name := range []string{dedup.DirectoryName, voterstore.LogDirectoryName, logstate.CheckpointFileName} {
+			_ = os.RemoveAll(filepath.Join(t.directory, name)) // The next restore reports what is left.
+		}
+	}
+	t.lock.Close()
+}

@@ -1,0 +1,134 @@
+package sequencing
+
+import (
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
+)
+
+// driver is the state of the sequencing goroutine, the only one that calls node.Sequencing.
+// It implements node.SequencingDriver.
+type driver struct {
+	*Pipeline
+	sequencing *node.Sequencing
+	// proposer is nil unless the voter leads.
+	proposer   *proposer
+	isStopped  bool
+	arrived    node.Inputs
+	deliveries errgroup.Group
+	// indexedOffset is what sequencing last received.
+	indexedOffset event.Offset
+
+	expiryTimer *time.Timer
+	// timerExpiry is the instant for which expiryTimer was last set.
+	timerExpiry clock.Instant
+}
+
+func (d *driver) run() {
+	d.sequencing = node.NewSequencing(d, d.config.getLimits())
+	d.deliveries.SetLimit(maxDeliveryCount)
+	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
+	defer d.expiryTimer.Stop()
+	for !d.isStopped {
+		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, maxStepRequests)
+		hasBacklog := len(d.arrived.Requests) == maxStepRequests
+		d.applyInputs()
+		// Admitted appends go before new requests. When this goroutine is the bottleneck, the
+		// inbox therefore fills, and the cost of refusals falls on the callers of Append.
+		for d.proposer != nil && d.proposeBatch() {
+			d.applyInputs()
+		}
+		if !d.isStopped && !hasBacklog {
+			d.waitForInput()
+		}
+	}
+	// Requests that were accepted before the stop still get their replies.
+	d.arrived.Requests = d.inbox.requests.takeLastRequests(d.arrived.Requests)
+	d.applyInputs()
+}
+
+func (d *driver) applyInputs() {
+	d.isStopped = d.inbox.swapInputs(&d.arrived)
+	d.sequencing.ApplyInputs(clock.Now(), &d.arrived)
+	if d.inbox.isTrimDue.Load() {
+		d.trimQueues()
+	}
+	d.arrived.Reset()
+}
+
+func (d *driver) proposeBatch() (hasProposed bool) {
+	d.indexedOffset = d.index.GetIndexedOffset()
+	return d.sequencing.ProposeBatch(clock.Now(), d.indexedOffset)
+}
+
+func (d *driver) StartTerm(tip event.Tip) {
+	d.proposer = newProposer(&d.config, d.inbox.wakeup, tip)
+	d.index.CheckLeaderTip(tip)
+	d.indexer.requestMaintenanceIfDue()
+}
+
+func (d *driver) StartProposal(draft *event.Draft) { d.proposer.startProposal(draft) }
+
+func (d *driver) HasRejection() bool { return d.proposer.hasRejection() }
+
+func (d *driver) FinishTerm() (rejectedCount int) {
+	rejectedCount, d.proposer = d.proposer.finishProposals(), nil
+	_ = d.deliveries.Wait()
+	return rejectedCount
+}
+
+func (d *driver) SelectTimestamp(now clock.Instant, logTime event.Timestamp) event.Timestamp {
+	return d.config.SelectTimestamp(now, logTime)
+}
+
+// StartDelivery calls the callbacks on another goroutine, because they encode replies and may
+// write to sockets.
+func (d *driver) StartDelivery(replies sequencer.Replies) {
+	d.deliveries.Go(func() error {
+		d.config.GroupReplies(replies.Deliver)
+		return nil
+	})
+}
+
+func (d *driver) StartLookup(lookup node.Lookup) error {
+	return d.lookups.addJob(lookupJob{
+		requestID: lookup.RequestID,
+		chainID:   lookup.ChainID,
+		reportDeferral: func() {
+			deferred := lookup
+			deferred.IsDeferred = true
+			d.inbox.addLookup(deferred)
+		},
+		complete: func(result dedup.Result, err error) {
+			completed := lookup
+			completed.Result, completed.Err = result, err
+			d.inbox.addLookup(completed)
+		},
+	})
+}
+
+// waitForInput wakes for index progress only while the sequencer waits for it, because the index
+// advances after every commit.
+func (d *driver) waitForInput() {
+	current := d.sequencing.GetSequencer()
+	if current != nil {
+		if expiry := current.GetNextExpiry(); expiry != d.timerExpiry && expiry != clock.Never {
+			d.timerExpiry = expiry
+			d.expiryTimer.Reset(expiry.Sub(clock.Now()))
+		}
+	}
+	if current == nil || !current.IsWaitingForIndex() {
+		<-d.inbox.wakeup
+	} else if progress := d.indexer.progress.Subscribe(); d.index.GetIndexedOffset() == d.indexedOffset {
+		select {
+		case <-d.inbox.wakeup:
+		case <-progress:
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package sequencing
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
+)
+
+// inbox passes inputs to the driver. Its mutex is held only to append to a slice or to take the
+// inputs, so that the Raft mutex never waits for sequencing. An accepted request takes no mutex.
+type inbox struct {
+	wakeup    notify.Signal
+	isTrimDue atomic.Bool
+	// isLeading is written under mutex, so a request that saw it never precedes the ControlLead.
+	isLeading atomic.Bool
+	requests  *requestQueue
+
+	mutex sync.Mutex
+	// queued has no Requests.
+	queued    node.Inputs
+	isStopped bool
+}
+
+func newInbox(maxRequestBytes int) *inbox {
+	return &inbox{wakeup: notify.NewSignal(), requests: newRequestQueue(maxRequestBytes)}
+}
+
+// checkAdmission returns the refusal of an append at position, or nil. It precedes the probe of the
+// index, so that a refusal is cheap.
+func (b *inbox) checkAdmission(position chain.Position) error {
+	switch {
+	case !b.isLeader() && position.IsZero():
+		// The driver answers an append of a chain, after the acknowledgements of the ended term.
+		return sequencer.ErrNotLeader
+	case !b.requests.isFull():
+		return nil
+	case !position.IsZero():
+		b.addRefusedPosition(position)
+	}
+	return sequencer.ErrQueueFull
+}
+
+// applyBackpressure delays its caller while the sequencing goroutine is behind, so that a backlog stays in the
+// sockets. Reading it would take the CPUs from that goroutine and grow the heap, which halves the goodput.
+// Appends that wait for a commit are not in the inbox, and cause no delay.
+func (b *inbox) applyBackpressure() {
+	if b.requests.byteCount.Load() >= backpressureBytes {
+		time.Sleep(backpressureDelay)
+	}
+}
+
+func (b *inbox) addRequest(request *sequencer.Request) error {
+	if !b.requests.addRequest(&queuedRequest{request: *request}) {
+		return sequencer.ErrNotLeader
+	}
+	b.wakeup.Notify()
+	return nil
+}
+
+func (b *inbox) addRefusedPosition(position chain.Position) {
+	b.mutex.Lock()
+	if len(b.queued.RefusedPositions) < maxRefusedPositions {
+		b.queued.RefusedPositions = append(b.queued.RefusedPositions, position)
+	}
+	b.mutex.Unlock()
+	b.wakeup.Notify()
+}
+
+// addControl lets a control supersede a directly preceding one of the same kind. No control follows one that isFinal.
+func (b *inbox) addControl(added node.Control, isFinal bool) {
+	defer b.wakeup.Notify()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isStopped {
+		return
+	}
+	if added.Kind == node.ControlLead || added.Kind == node.ControlStepDown {
+		b.isLeading.Store(added.Kind == node.ControlLead)
+		b.isStopped = isFinal
+	}
+	if last := len(b.queued.Controls) - 1; last >= 0 && b.queued.Controls[last].Kind == added.Kind {
+		b.queued.Controls = b.queued.Controls[:last]
+	}
+	b.queued.Controls = append(b.queued.Controls, added)
+}
+
+func (b *inbox) addLookup(added node.Lookup) {
+	b.mutex.Lock()
+	b.queued.Lookups = append(b.queued.Lookups, added)
+	b.mutex.Unlock()
+	b.wakeup.Notify()
+}
+
+// swapInputs exchanges the queued inputs, except requests, with the empty ones in target. The driver takes
+// the requests first, so that it has every control that preceded them.
+func (b *inbox) swapInputs(target *node.Inputs) (isStopped bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	target.Controls, b.queued.Controls = b.queued.Controls, target.Controls
+	target.Lookups, b.queued.Lookups = b.queued.Lookups, target.Lookups
+	target.RefusedPositions, b.queued.RefusedPositions = b.queued.RefusedPositions, nil
+	return b.isStopped
+}
+
+func (b *inbox) isLeader() bool { return b.isLeading.Load() }

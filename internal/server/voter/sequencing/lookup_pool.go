@@ -1,0 +1,108 @@
+package sequencing
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+)
+
+var errLookupQueueFull = problem.Errorf(problem.Overloaded, "%d request ID lookups are waiting for the disk", maxQueuedLookups)
+
+type lookupJob struct {
+	requestID string
+	// chainID names the sender, or is 0.
+	chainID uint64
+	// reportDeferral precedes complete if the lookup needs a batch of the log. Neither may block.
+	reportDeferral func()
+	complete       func(dedup.Result, error)
+}
+
+// lookupPool runs the lookups that may read the disk or the log.
+type lookupPool struct {
+	indexer *indexer
+	jobs    chan lookupJob
+	resends *resendQueue
+	results *resultQueue
+	// The queues are separate, so that an outage of the archive delays no local read, and pacing
+	// delays no read from memory, which answers the resends after a failover.
+	recentJobs, localJobs, archiveJobs batchQueue
+}
+
+func newLookupPool(indexer *indexer) *lookupPool {
+	return &lookupPool{
+		indexer: indexer, jobs: make(chan lookupJob, maxQueuedLookups), resends: newResendQueue(), results: newResultQueue(),
+		recentJobs: batchQueue{wakeup: notify.NewSignal()}, localJobs: batchQueue{wakeup: notify.NewSignal()}, archiveJobs: batchQueue{wakeup: notify.NewSignal()},
+	}
+}
+
+// getDiskWorkerCount bounds the searches, and the local reads, of resent backlogs. A read of the disk holds
+// one of the runtime's threads until that is handed over, and each step of a commit waits behind the ready workers.
+func getDiskWorkerCount() int { return min(4*runtime.GOMAXPROCS(0), batchWorkerCount) }
+
+// addJob never blocks. Unless it fails or the Pipeline stops, a worker calls job.complete.
+func (p *lookupPool) addJob(job lookupJob) error {
+	if p.resends.deferJob(job) {
+		return nil
+	}
+	select {
+	case p.jobs <- job:
+		return nil
+	default:
+		return errLookupQueueFull
+	}
+}
+
+// serveResends searches the index for resent backlogs, as the scheduler allows.
+func (p *lookupPool) serveResends(ctx context.Context) {
+	var workers errgroup.Group
+	workers.SetLimit(getDiskWorkerCount())
+	for ctx.Err() == nil {
+		if jobs := p.resends.takeJobs(); len(jobs) == 0 {
+			notify.Wait(ctx, p.resends.wakeup)
+		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendSearch, ByteCount: len(jobs) * searchBytes}) == nil {
+			for index := range jobs {
+				p.results.interceptResult(&jobs[index])
+			}
+			workers.Go(func() error {
+				for _, job := range jobs {
+					p.runJob(job)
+				}
+				return nil
+			})
+		}
+	}
+	_ = workers.Wait() // No worker fails.
+}
+
+// serveResults passes the results of serveResends to the sequencer, as the scheduler allows.
+func (p *lookupPool) serveResults(ctx context.Context) {
+	for ctx.Err() == nil {
+		if results := p.results.takeResults(); len(results) == 0 {
+			notify.Wait(ctx, p.results.wakeup)
+		} else if p.indexer.scheduler.WaitForTurn(ctx, background.Step{Class: background.ClassResendReply, ByteCount: len(results) * searchBytes}) == nil {
+			for _, queued := range results {
+				queued.deliver(queued.result, queued.err)
+			}
+		}
+	}
+}
+
+func (p *lookupPool) serveJobs(ctx context.Context) {
+	for {
+		select {
+		case job := <-p.jobs:
+			// The job's chain may have been recognized since addJob.
+			if !p.resends.deferJob(job) {
+				p.runJob(job)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,215 @@
+// Package sequencing runs a voter's exactly-once path. On every voter it keeps the request ID index
+// current. On the leader it drives node.Sequencing:
+//
+//	Append (probes the index) -> inbox -> sequencing goroutine -> encoding goroutines -> Propose
+//	ApplyControl              -> inbox -> sequencing goroutine -> delivery goroutines -> callbacks
+//
+// Lookups that need the disk or the log leave that path for a pool of workers.
+package sequencing
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/server/voter/node"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
+)
+
+// Log is the committed log.
+type Log interface {
+	Tip() event.Tip
+	// ReadBatches waits until from is committed, and returns at least that batch.
+	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
+	// ReadForLookup returns the batch that holds the committed event at from, and any number of its
+	// successors with events before end. They are valid until release, which is optional.
+	ReadForLookup(ctx context.Context, from, end event.Offset) (batches []event.Batch, release func(), err error)
+	// IsCold reports, without I/O, whether the event at offset has left memory.
+	IsCold(offset event.Offset) bool
+}
+
+// Config holds the arguments of New.
+type Config struct {
+	FS             vfs.FS
+	IndexDirectory string
+	// IndexMemoryBytes bounds the index's memory. Zero selects dedup.DefaultMemoryBytes.
+	IndexMemoryBytes int64
+	// MaxPendingBytes is as in sequencer.Limits. Zero selects the default.
+	MaxPendingBytes int
+	// HasFewThreads selects fewer and larger batches. Each costs four writes, a sync and the compressor's tables.
+	HasFewThreads bool
+	Log           Log
+	// Scheduler paces the index's maintenance, and the lookups of old appends.
+	Scheduler *background.Scheduler
+	// Codec compresses the batches that this voter builds.
+	Codec event.Codec
+	// GetFeatureLevel returns the highest committed level. It must not block.
+	GetFeatureLevel func() wire.FeatureLevel
+	// Propose appends a batch to the replicated log. It returns false only if the voter no
+	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
+	Propose func(event.Batch) bool
+	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It must not block.
+	SelectTimestamp func(now clock.Instant, logTime event.Timestamp) event.Timestamp
+	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.
+	GroupReplies func(deliver func())
+	Logger       *slog.Logger
+}
+
+func (c Config) getLimits() sequencer.Limits {
+	limits := sequencer.GetDefaultLimits()
+	if c.MaxPendingBytes > 0 {
+		limits.MaxPendingBytes, limits.MaxHeldBytes = c.MaxPendingBytes, min(limits.MaxHeldBytes, c.MaxPendingBytes/4)
+	}
+	if c.HasFewThreads {
+		limits.PipelineDepth = 1
+	}
+	return limits
+}
+
+// Pipeline implements service.Appender and service.RequestFinder for a voter.
+type Pipeline struct {
+	config  Config
+	index   *dedup.Index
+	inbox   *inbox
+	indexer *indexer
+	lookups *lookupPool
+	records controlRecords
+	// findSlots keeps FindRequest from occupying all lookup workers.
+	findSlots *semaphore.Weighted
+	stopped   chan struct{}
+}
+
+// New opens the index. Run closes it.
+func New(config Config) (*Pipeline, error) {
+	indexConfig := dedup.Config{FS: config.FS, Directory: config.IndexDirectory, Hash: dedup.SipHash, MemoryBytes: config.IndexMemoryBytes}
+	if err := binary.Read(rand.Reader, binary.LittleEndian, &indexConfig.Key); err != nil {
+		return nil, fmt.Errorf("generate the request ID index's key: %w", err)
+	}
+	index, err := dedup.Open(indexConfig)
+	if err != nil {
+		return nil, err
+	}
+	inbox := newInbox(config.getLimits().MaxPendingBytes)
+	indexer := newIndexer(index, config.Log, config.Scheduler, config.Logger)
+	return &Pipeline{
+		config:    config,
+		index:     index,
+		inbox:     inbox,
+		indexer:   indexer,
+		lookups:   newLookupPool(indexer),
+		findSlots: semaphore.NewWeighted(lookupWorkerCount / 4),
+		stopped:   make(chan struct{}),
+	}, nil
+}
+
+// Run works until ctx ends, and answers every accepted append before it returns. The index is
+// derived data, so its failures are logged and retried, and Run returns nil.
+func (p *Pipeline) Run(ctx context.Context) error {
+	defer p.index.Close()
+	var group sync.WaitGroup
+	group.Go(func() { p.indexer.followLog(ctx) })
+	group.Go(func() { p.indexer.maintainIndex(ctx) })
+	group.Go(func() { p.lookups.serveResends(ctx) })
+	group.Go(func() { p.lookups.serveResults(ctx) })
+	for _, queue := range []*batchQueue{&p.lookups.recentJobs, &p.lookups.localJobs, &p.lookups.archiveJobs} {
+		group.Go(func() { p.lookups.serveBatchJobs(ctx, queue) })
+	}
+	for workerIndex := range lookupWorkerCount {
+		group.Go(func() {
+			if workerIndex < startupWorkerCount || !p.index.IsLoadingFilters() || notify.Wait(ctx, p.indexer.firstStepDone) {
+				p.lookups.serveJobs(ctx)
+			}
+		})
+	}
+	group.Go((&driver{Pipeline: p}).run)
+	<-ctx.Done()
+	p.inbox.addControl(node.Control{Kind: node.ControlStepDown}, true)
+	close(p.stopped)
+	group.Wait()
+	return nil
+}
+
+// Append implements service.Appender. It fails with problem.NotLeader when the voter does not
+// lead and has not ordered this copy. It may delay its caller by backpressureDelay.
+func (p *Pipeline) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	p.AppendInChain(request, chain.Position{}, deadline, callback)
+}
+
+// AppendInChain implements chain.Appender.
+func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	err := p.inbox.checkAdmission(position)
+	if err == nil {
+		err = p.applyFeatureLevel(&request, position)
+	}
+	if err != nil {
+		callback(event.Receipt{}, err)
+		return
+	}
+	p.inbox.applyBackpressure()
+	err = p.inbox.addRequest(&sequencer.Request{
+		Append:        request,
+		ContentHash:   request.HashContent(),
+		ChainPosition: position,
+		Deadline:      clock.FromTime(deadline),
+		AbsentBefore:  p.index.Probe(request.RequestID),
+		Callback:      callback,
+	})
+	if err != nil {
+		callback(event.Receipt{}, err)
+	}
+}
+
+// ApplyControl takes the controls of node.Consensus in order. The batches through control.Tip are
+// already published to Log. It never blocks, and calls neither Propose nor a callback.
+func (p *Pipeline) ApplyControl(control node.Control) { p.inbox.addControl(control, false) }
+
+// IsIndexCurrent reports whether this voter could order appends without a long wait for its
+// index. A voter for which it is false should not campaign, and a leader should transfer.
+func (p *Pipeline) IsIndexCurrent() bool {
+	isCurrent := p.isIndexNearTip()
+	p.indexer.wasCurrent.CompareAndSwap(false, isCurrent)
+	return isCurrent
+}
+
+// IsRebuildingIndex reports whether the index has yet to become current after a start or damage. A lag under load does not count.
+func (p *Pipeline) IsRebuildingIndex() bool {
+	return !p.IsIndexCurrent() && !p.indexer.wasCurrent.Load()
+}
+
+func (p *Pipeline) isIndexNearTip() bool {
+	if p.indexer.isSuspended.Load() {
+		return false
+	}
+	logTip, indexTip := p.config.Log.Tip(), p.index.Tip()
+	if logTip.Index <= indexTip.Index+maxTransientLagBatches && !p.indexer.isInsertBlocked.Load() {
+		return true
+	}
+	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
+}
+
+// IsLoadingFilters returns dedup.Index.IsLoadingFilters.
+func (p *Pipeline) IsLoadingFilters() bool { return p.index.IsLoadingFilters() }
+
+// GetIndexReadCost returns dedup.Index.GetReadCost.
+func (p *Pipeline) GetIndexReadCost() dedup.ReadCost { return p.index.GetReadCost() }
+
+// FlushIndex starts to make the whole index durable, and does not wait for that.
+func (p *Pipeline) FlushIndex() {
+	p.index.SealTable()
+	p.indexer.requestMaintenanceIfDue()
+}

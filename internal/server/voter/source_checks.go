@@ -1,0 +1,61 @@
+package voter
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// requireFence makes handler serve only once the other voters have accepted this voter's log.
+// Until then the data directory may be another cluster's, or that of a copy of this one.
+func (c *consensus) requireFence(handler transport.Handler) transport.Handler {
+	return func(conn *transport.Conn) {
+		if phase := c.getSummary().Phase; phase == raft.PhaseRestoring || phase == raft.PhaseVerified {
+			handler(conn)
+		}
+	}
+}
+
+func (c *consensus) getCatchUpTarget() event.Tip {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replica.GetCatchUpTarget()
+}
+
+// getPeerEndpoint returns where the voter id serves checkpoints.
+func (c *consensus) getPeerEndpoint(id raft.VoterID) service.Endpoint {
+	return service.Endpoint{Name: c.names[id], Address: c.mesh.listAddresses(id)[0]}
+}
+
+// verifyPeer returns nil if all that the voter id has committed is this cluster's. Its index, its
+// replicated state and the start of its log are derived from that.
+func (c *consensus) verifyPeer(ctx context.Context, id raft.VoterID) error {
+	ctx, cancel := context.WithTimeout(ctx, sourceProofTimeout)
+	defer cancel()
+	return c.log.VerifySource(ctx, c.getPeerEndpoint(id), func(ctx context.Context, minIndex event.Index) (event.Tip, error) {
+		// The peer may have heard of a commit first.
+		ctx, cancel := context.WithTimeout(ctx, raft.PauseTimeout)
+		defer cancel()
+		for {
+			if target := c.getCatchUpTarget(); target.Index >= minIndex || !notify.Sleep(ctx, raft.HeartbeatInterval) {
+				return target, nil
+			}
+		}
+	})
+}
+
+// ListVoters implements uplink.Leader.
+func (l leaderService) ListVoters() []service.Endpoint {
+	c := l.consensus
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	voters := make([]service.Endpoint, len(c.names))
+	for id, name := range c.names {
+		voters[id] = service.Endpoint{Name: name, Address: c.mesh.getConfirmedAddressLocked(raft.VoterID(id))}
+	}
+	return voters
+}

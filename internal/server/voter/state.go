@@ -1,0 +1,22 @@
+package voter
+
+import (
+	"context"
+
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func openState(host *member.Host, log logstate.Log) *logstate.Replica {
+	return logstate.OpenReplica(logstate.Config{
+		FS: vfs.OS, DataDirectory: host.Config.DataDirectory, GetClusterID: host.Identity.ClusterID,
+		Log: log, FetchSnapshot: host.State.FetchSnapshot, Logger: host.Config.Logger,
+	})
+}
+
+// CallState implements logstate.Caller.
+func (l leaderService) CallState(ctx context.Context, request []byte) ([]byte, error) {
+	c := l.consensus
+	return logstate.Server{Replica: c.state, Confirmer: l, Submit: c.pipeline.SubmitControlRecord}.CallState(ctx, request)
+}

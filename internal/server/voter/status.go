@@ -1,0 +1,101 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/api/metrics"
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/memory/ballast"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/state/cursor"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
+
+// statusReporter explains a voter's state to operators, and takes their attestations.
+type statusReporter struct {
+	host      *member.Host
+	consensus *consensus
+	storage   *storage
+}
+
+func (r *statusReporter) getStatus() service.Status {
+	c := r.consensus
+	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
+	status.SetLeadership(leadership)
+	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
+	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
+	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(c.state.List(logstate.CursorPrefix)))
+	status.Warnings = append(status.Warnings, c.state.ListCursorWarnings()...)
+	r.addReplicaStatus(&status)
+	c.tieredLog.addArchiveStatus(&status)
+	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
+	// A rolling restart continues once this voter is ready, and may then make it the leader. Without
+	// filters it would read the disk several times for each append, and page faults would stall its commits.
+	isWarmingUp := c.pipeline.IsLoadingFilters() || c.pipeline.IsRebuildingIndex() || ballast.IsPrefaultingPeak()
+	status.IsReady = status.IsReady && status.HasQuorum && leadership.Commit.Index > 0 && status.State != service.StateRecovering && !isWarmingUp
+	if isWarmingUp {
+		status.Warnings = append(status.Warnings, service.WarmUpWarning)
+	}
+	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
+	}
+	if err := c.log.CheckDivergence(); err != nil {
+		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
+	}
+	status.Warnings = append(status.Warnings, listIndexMemoryWarnings(c.pipeline.GetIndexReadCost(), c.memoryLimitBytes)...)
+	status.Warnings = append(status.Warnings, c.wallClocks.listWarnings(leadership.Commit.Timestamp)...)
+	if r.storage.isFull.Load() {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
+	}
+	return status
+}
+
+func (c *consensus) listCommitDurations() []time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.commitTimer.ListRecentDurations(clock.Now())
+}
+
+func (r *statusReporter) addReplicaStatus(status *service.Status) {
+	c := r.consensus
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch summary := &c.node.Summary; {
+	case summary.Phase != raft.PhaseVerified || summary.CatchUp != raft.CatchUpNone:
+		status.State = service.StateRecovering
+	case summary.IsServing:
+		status.State = service.StateLeader
+	case summary.IsCandidate || summary.Leader == c.self:
+		status.State = service.StateCandidate
+	default:
+		status.State = service.StateReplica
+	}
+	waitReason, missing := c.replica.FindWaitReason()
+	var absentNames []string
+	for _, id := range missing {
+		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.mesh.peers[id][laneControl].mismatch == nil {
+			absentNames = append(absentNames, c.names[id])
+		}
+	}
+	// A voter with a mismatch is running already, and has its own warning below.
+	if remedy, exists := remedies[waitReason]; exists && (len(absentNames) > 0 || len(missing) == 0) {
+		status.AcceptedAttestation = remedy.attestation
+		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
+	}
+	c.addCommitBlockersLocked(status)
+	c.addSlowVotersLocked(status)
+	for id, name := range c.names {
+		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
+		listed.Address = cmp.Or(c.mesh.peers[id][laneControl].statedAddress, listed.Address)
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
+		}
+	}
+}

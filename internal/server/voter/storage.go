@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+)
+
+// storage owns every goroutine of the voter that waits for the disk.
+type storage struct {
+	store     *voterstore.Store
+	consensus *consensus
+	// fail stops the voter.
+	fail func(error)
+	// isFull is true while the disk lacks its reserve of free space.
+	isFull       atomic.Bool
+	syncDuration prometheus.Observer
+}
+
+func (s *storage) run(ctx context.Context) {
+	defer s.store.Close()
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, run := range []func(context.Context) error{s.applyWrites, s.reportHealth, s.repairDamage, s.scrubLog, s.copyCheckpoints, s.freeFullDisk, s.consensus.pipeline.Run, s.consensus.state.Run, s.consensus.trimQueues} {
+		group.Go(func() {
+			if err := run(ctx); err != nil {
+				s.fail(fmt.Errorf("cannot use the data directory: %w; correct the cause and restart the voter, which then recovers from its peers", err))
+			}
+		})
+	}
+}
+
+// applyWrites is the group commit: each Apply takes what was queued during the previous one.
+func (s *storage) applyWrites(ctx context.Context) error {
+	c := s.consensus
+	var group []raft.DiskWrite
+	for notify.Wait(ctx, c.writesQueued) {
+		if group = c.takeWrites(group[:0]); len(group) == 0 {
+			continue
+		}
+		startTime := time.Now()
+		err := s.store.Apply(group)
+		s.syncDuration.Observe(time.Since(startTime).Seconds())
+		for ; errors.Is(err, syscall.ENOSPC); err = s.store.Apply(group) {
+			if !notify.Sleep(ctx, fullDiskRetryDelay) {
+				return nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		c.applyInput(func(now clock.Instant) { c.replica.ReportSynced(now, group[len(group)-1].Sequence) })
+		clear(group)
+	}
+	return nil
+}
+
+// takeWrites moves the oldest queued writes to group, until they reach maxGroupBytes.
+func (c *consensus) takeWrites(group []raft.DiskWrite) []raft.DiskWrite {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for byteCount := 0; len(group) < len(c.writes) && byteCount < maxGroupBytes; {
+		next := c.writes[len(group)]
+		group, byteCount = append(group, next), byteCount+feedplan.CountBytes(next.Batches)
+	}
+	if c.writes = slices.Delete(c.writes, 0, len(group)); len(c.writes) > 0 {
+		c.writesQueued.Notify()
+	}
+	return group
+}
+
+func (s *storage) reportHealth(ctx context.Context) error {
+	c := s.consensus
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, healthInterval) {
+		hasFreeSpace, err := s.store.HasFreeSpace()
+		if err != nil {
+			return err
+		}
+		s.isFull.Store(!hasFreeSpace)
+		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
+		c.applyInput(func(clock.Instant) {
+			health.HasDivergedPeer = c.mesh.hasDivergedPeerLocked()
+			c.replica.SetHealth(health)
+		})
+	}
+	return nil
+}

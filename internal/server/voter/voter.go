@@ -1,0 +1,167 @@
+// Package voter runs the voter role: it drives a node.Consensus with sockets, a disk and a clock,
+// and connects it to the sequencer, the feed and the member's APIs.
+package voter
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/detect/leaderprobe"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/read/keyindex"
+	"github.com/quorlog/quorlog/internal/read/readbudget"
+	"github.com/quorlog/quorlog/internal/server/member"
+	"github.com/quorlog/quorlog/internal/server/voter/electionlog"
+	"github.com/quorlog/quorlog/internal/server/voter/sequencing"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+	"github.com/quorlog/quorlog/internal/write/uplink"
+)
+
+// Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
+func Run(ctx context.Context, config member.Config) error {
+	for {
+		if err := runUntilCheckpoint(ctx, config); !errors.Is(err, errCheckpointStaged) {
+			return err
+		}
+		if !waitUntilUnlocked(ctx, config.DataDirectory) {
+			return nil
+		}
+	}
+}
+
+func runUntilCheckpoint(ctx context.Context, config member.Config) error {
+	host, err := member.Open(config)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	var names []string
+	for _, voter := range config.Voters {
+		names = append(names, voter.Name)
+	}
+	slices.Sort(names)
+	store, image, err := openStore(ctx, config, host.NewFileSystem(), names)
+	if err != nil {
+		return err
+	}
+	c, err := assembleConsensus(host, names, store, image)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+
+	serving, stopServing := context.WithCancelCause(context.Background())
+	defer stopServing(nil)
+	defer context.AfterFunc(ctx, func() {
+		c.transferBeforeStop(serving)
+		c.tieredLog.waitForSuccessor(serving)
+		stopServing(nil)
+	})()
+	storage := &storage{store: store, consensus: c, fail: stopServing}
+	host.Metrics.RegisterBackgroundSpeed(host.Scheduler.GetRelativeSpeed)
+	storage.syncDuration = host.Metrics.NewDurationHistogram("quorlog_disk_sync_duration_seconds", "Time that this voter takes to write and sync a group of batches.")
+	defer stopWithin(diskShutdownTimeout, member.StartComponent(storage.run))
+	for _, run := range []func(context.Context){c.log.Run, c.uplinkServer.Run, c.watcher.Run, c.mesh.run, c.runClock, c.reportPackets, c.reportSlowVoters, c.exchangeReadings, c.runCatchUp, c.features.run} {
+		defer member.StartComponent(run)()
+	}
+	go c.tieredLog.runArchiver(serving, stopServing)
+	serveTokens, stopTokenStore := startTokenStore(host, c, image)
+	defer stopWithin(diskShutdownTimeout, stopTokenStore)
+	reporter := &statusReporter{host: host, consensus: c, storage: storage}
+	err = host.Serve(serving, member.Role{
+		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
+		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
+		KeyIndex: keyindex.NewClient(c.log),
+		Handlers: transport.Handlers{
+			transport.ChannelRaft:        c.mesh.serveConn,
+			transport.ChannelLeaderProbe: leaderprobe.ServeConn,
+			transport.ChannelUplink:      c.uplinkServer.ServeConn,
+			transport.ChannelTokens:      serveTokens,
+			transport.ChannelFeed:        c.requireFence(c.log.ServeFeed),
+			transport.ChannelFetch:       c.requireFence(c.log.ServeFetches),
+
+			transport.ChannelCheckpoint: c.requireFence(c.tieredLog.serveCheckpoints),
+			transport.ChannelKeyIndex:   keyindex.NewArchiveServer(c.tieredLog.getKeyIndexArchive()).ServeConn,
+		},
+	})
+	if cause := context.Cause(serving); err == nil && !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	c.tieredLog.uploadBeforeExit()
+	return err
+}
+
+// openStore waits for free space if it needs any, as a running voter does.
+func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
+	bootID, err := voterstore.ReadBootID()
+	if err != nil {
+		return nil, raft.DiskImage{}, err
+	}
+	storeConfig := voterstore.Config{
+		FS: fileSystem, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
+		BootID: bootID, Name: config.Name, VoterNames: names,
+		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
+	}
+	for attempt := 0; ; attempt++ {
+		// The index needs no other space to open.
+		if err = vfs.OS.MkdirAll(filepath.Join(config.DataDirectory, dedup.DirectoryName)); err == nil {
+			store, image, err = voterstore.Open(storeConfig)
+		}
+		if !errors.Is(err, syscall.ENOSPC) || !notify.Sleep(ctx, fullDiskRetryDelay) {
+			return store, image, err
+		}
+		if attempt == 0 {
+			config.Logger.Warn("the disk is full; the voter starts once it has free space", "error", err)
+		}
+	}
+}
+
+func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
+	config := host.Config
+	c = newConsensus(host, names, image)
+	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
+		return nil, err
+	}
+	c.log = host.NewFeed(c.tieredLog, image.Committed)
+	c.wallClocks = newWallClocks(names, c.self, config.ReadWallClock)
+	hasFewThreads := budget.GetThreadLimit() < ampleThreadCount
+	c.pipeline, err = sequencing.New(sequencing.Config{
+		MaxPendingBytes: int(config.Memory.PendingBytes), HasFewThreads: hasFewThreads,
+		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
+		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
+		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
+		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) },
+	})
+	c.state = openState(host, c.log)
+	c.features = newFeatureLevel(c, image.Committed.Index)
+	c.mesh = newMesh(host, c, image.State.Vector)
+	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
+	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
+	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
+		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
+		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
+		HasFewThreads: hasFewThreads,
+	})
+	host.Membership.Subscribe(c.observeMember)
+	return c, err
+}
+
+func stopWithin(timeout time.Duration, stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		stop()
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(timeout):
+	}
+}

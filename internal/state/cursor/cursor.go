@@ -1,0 +1,151 @@
+// Package cursor keeps named cursors in the replicated state.
+package cursor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
+
+// Log tells where the committed log ends.
+type Log interface {
+	service.CommitConfirmer
+	// GetEndOffset returns a lower bound, without blocking.
+	GetEndOffset() event.Offset
+}
+
+// Store implements service.CursorStore.
+type Store struct {
+	State           *logstate.Client
+	Log             Log
+	GetFeatureLevel func() wire.FeatureLevel
+}
+
+// GetCursor implements service.CursorStore.
+func (s Store) GetCursor(ctx context.Context, name string) (service.Cursor, error) {
+	if err := checkName(ctx, name); err != nil {
+		return service.Cursor{}, err
+	}
+	entry, err := s.State.GetEntry(ctx, logstate.CursorPrefix+name)
+	if errors.Is(err, problem.NotFound) {
+		return service.Cursor{}, problem.Errorf(problem.NotFound, "cursor %q does not exist; `quorlog cursors` and GET /v1/cursors list those that do", name)
+	} else if err != nil {
+		return service.Cursor{}, err
+	}
+	return decodeCursor(entry)
+}
+
+// ListCursors implements service.CursorStore.
+func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.CursorStatus, error) {
+	entries, err := s.State.ListState(ctx, logstate.CursorPrefix+prefix)
+	if err != nil {
+		return nil, err
+	}
+	grant := auth.GetGrant(ctx)
+	entries = slices.DeleteFunc(entries, func(entry service.StateEntry) bool {
+		return !grant.PermitsCursorName(strings.TrimPrefix(entry.Key, logstate.CursorPrefix))
+	})
+	for _, entry := range entries {
+		if _, err := decodeCursor(entry); err != nil {
+			return nil, err
+		}
+	}
+	commit, err := s.Log.ConfirmCommit(ctx)
+	return DescribeEntries(entries, commit), err
+}
+
+// IssueTicket implements service.CursorStore.
+func (s Store) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
+	return s.State.IssueTicket(ctx)
+}
+
+func checkName(ctx context.Context, name string) error {
+	return cmp.Or(service.ValidateCursorName(name), auth.GetGrant(ctx).AuthorizeCursorName(name))
+}
+
+// WriteCursor implements service.CursorStore.
+func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
+	if err = checkName(ctx, write.Name); err == nil && !write.IsDeletion {
+		err = s.checkOffset(ctx, write.NextOffset)
+	}
+	if err != nil {
+		return written, err
+	}
+	if write.Ticket != (event.WriteTicket{}) {
+		return s.writeWithTicket(ctx, write)
+	}
+	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+		write.Ticket = ticket
+		written, err = s.writeWithTicket(ctx, write)
+		return err
+	})
+	return written, err
+}
+
+// writeWithTicket checks the owner after write.Ticket was issued. The write is therefore refused as
+// stale if the cursor changes after the check, and its one condition stays free for the caller.
+func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (written service.Cursor, err error) {
+	written = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
+		return written, err
+	}
+	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
+	if write.ExpectedVersion != nil {
+		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
+	}
+	if !write.IsDeletion {
+		change.Value = encodeValue(write.NextOffset, written.Owner)
+	}
+	written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
+	if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {
+		err = problem.Errorf(problem.VersionConflict, "cursor %q does not have version %d, so another client has changed it; read it again", write.Name, *write.ExpectedVersion)
+	}
+	return written, err
+}
+
+// checkOffset keeps a reader from silently skipping the events that will get the offsets below nextOffset.
+func (s Store) checkOffset(ctx context.Context, nextOffset event.Offset) error {
+	if nextOffset <= s.Log.GetEndOffset() {
+		return nil
+	}
+	commit, err := s.Log.ConfirmCommit(ctx)
+	if err == nil && nextOffset > commit.EndOffset {
+		return problem.Errorf(problem.InvalidRequest, "next_offset is %d, beyond the end of the log; use 0 to %d", nextOffset, commit.EndOffset)
+	}
+	return err
+}
+
+// DescribeEntries converts the entries under logstate.CursorPrefix, for a log that ends at tip.
+// It omits those that it cannot decode. The result is never nil.
+func DescribeEntries(entries []service.StateEntry, tip event.Tip) []service.CursorStatus {
+	statuses := make([]service.CursorStatus, 0, len(entries))
+	for _, entry := range entries {
+		if decoded, err := decodeCursor(entry); err == nil {
+			statuses = append(statuses, service.CursorStatus{Cursor: decoded, Lag: uint64(tip.EndOffset - min(decoded.NextOffset, tip.EndOffset))})
+		}
+	}
+	return statuses
+}
+
+// maxStatusCursorCount bounds a voter's status, and the series in its metrics.
+const maxStatusCursorCount = 10_000
+
+// SelectForStatus keeps the most recently written cursors, sorted by name. It reorders cursors.
+func SelectForStatus(cursors []service.CursorStatus) []service.CursorStatus {
+	if len(cursors) <= maxStatusCursorCount {
+		return cursors
+	}
+	slices.SortStableFunc(cursors, func(a, b service.CursorStatus) int { return cmp.Compare(b.Version, a.Version) })
+	cursors = cursors[:maxStatusCursorCount]
+	slices.SortFunc(cursors, func(a, b service.CursorStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return cursors
+}

@@ -1,0 +1,134 @@
+package logstate
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Uplink is a member's path to the leader.
+type Uplink interface {
+	Caller
+	service.CommitConfirmer
+}
+
+// Client reads and writes the replicated state from any member. Each call is linearizable, and
+// takes at most service.DefaultTimeout.
+type Client struct{ uplink Uplink }
+
+// NewClient returns a Client, which is safe for concurrent use.
+func NewClient(uplink Uplink) *Client { return &Client{uplink: uplink} }
+
+// PutState deletes the key if value is nil. After any error but problem.OutcomeUnknown, the write
+// never takes effect.
+func (c *Client) PutState(ctx context.Context, key string, value []byte) error {
+	_, err := c.WriteState(ctx, service.StateWrite{Key: key, Value: value})
+	return err
+}
+
+// WriteState is PutState with a condition. It returns the key's new version, or
+// problem.VersionConflict if the condition did not hold.
+func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (version event.Index, err error) {
+	if err := validateWrite(write); err != nil {
+		return 0, err
+	}
+	err = c.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
+		version, err = c.WriteRecord(ctx, event.ControlRecord{Ticket: ticket, StateWrite: write})
+		return err
+	})
+	return version, err
+}
+
+// RunWithTicket calls attempt with a new ticket until its result is not problem.StaleTicket.
+func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context, event.WriteTicket) error) error {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	for {
+		ticket, err := c.IssueTicket(ctx)
+		if err != nil {
+			return err
+		}
+		if err := attempt(ctx, ticket); !errors.Is(err, problem.StaleTicket) {
+			return err
+		}
+	}
+}
+
+// IssueTicket returns the ticket for one WriteRecord and its repetitions through any member.
+func (c *Client) IssueTicket(ctx context.Context) (event.WriteTicket, error) {
+	commit, err := c.uplink.ConfirmCommit(ctx)
+	return event.WriteTicket{Nonce: rand.Uint64(), BaseIndex: commit.Index}, err
+}
+
+// WriteRecord is one attempt of WriteState. After problem.StaleTicket no copy of record has taken
+// effect or ever will.
+func (c *Client) WriteRecord(ctx context.Context, record event.ControlRecord) (event.Index, error) {
+	request := wire.Encoder{Buffer: []byte{operationWrite}}
+	record.Encode(&request)
+	var reply []byte
+	err := auth.GetGrant(ctx).RequireLease()
+	if err == nil {
+		reply, err = c.uplink.CallState(ctx, request.Buffer)
+	}
+	decoder := wire.NewDecoder(reply)
+	version := event.Index(decoder.ReadUvarint())
+	if err == nil {
+		if err = decoder.Finish(); err == nil {
+			return version, nil
+		}
+	}
+	// Only these codes hold for all copies. After any other, an earlier copy may still commit.
+	switch failure := problem.Convert(err, problem.OutcomeUnknown); failure.Code {
+	case problem.StaleTicket, problem.VersionConflict, problem.TooLarge, problem.InvalidRequest:
+		return 0, failure
+	default:
+		return 0, problem.Errorf(problem.OutcomeUnknown, "the write of %q was not acknowledged and may still take effect (%s); repeat it", record.Key, failure.Detail)
+	}
+}
+
+// GetEntry returns problem.NotFound for an absent key.
+func (c *Client) GetEntry(ctx context.Context, key string) (service.StateEntry, error) {
+	entries, err := c.readEntries(ctx, operationGet, key)
+	if err != nil {
+		return service.StateEntry{}, err
+	} else if len(entries) == 0 {
+		return service.StateEntry{}, problem.Errorf(problem.NotFound, "%q does not exist", key)
+	}
+	return entries[0], nil
+}
+
+// ListState returns the entries whose keys start with prefix, sorted by key.
+func (c *Client) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
+	return c.readEntries(ctx, operationList, prefix)
+}
+
+// FetchSnapshot returns a copy of the leader's whole state.
+func (c *Client) FetchSnapshot(ctx context.Context) (*Machine, error) {
+	reply, err := c.callRead(ctx, operationSnapshot, "")
+	if err != nil {
+		return nil, err
+	}
+	return Decode(reply)
+}
+
+func (c *Client) readEntries(ctx context.Context, operation uint8, key string) ([]service.StateEntry, error) {
+	reply, err := c.callRead(ctx, operation, key)
+	if err != nil {
+		return nil, err
+	}
+	decoder := wire.NewDecoder(reply)
+	entries := decodeEntries(decoder)
+	return entries, decoder.Finish()
+}
+
+func (c *Client) callRead(ctx context.Context, operation uint8, key string) ([]byte, error) {
+	request := wire.Encoder{Buffer: []byte{operation}}
+	request.PutString(key[:min(len(key), MaxKeyBytes+1)]) // Any longer key matches nothing either.
+	return c.uplink.CallState(ctx, request.Buffer)
+}

@@ -1,0 +1,59 @@
+package logstate
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+// The key prefixes. Each has its own quota, so that cursors cannot displace the archive's records.
+const (
+	ArchivePrefix = "archive/"
+	CursorPrefix  = "cursor/"
+	KafkaPrefix   = "kafka/"
+	TokenPrefix   = "token/"
+	// TopicPrefix needs feature level 2.
+	TopicPrefix = "topic/"
+)
+
+// The limits. They decide which records take effect, so all voters must agree on them. They also
+// keep a snapshot within one transport frame.
+const (
+	MaxKeyBytes       = 512
+	MaxValueBytes     = 64 << 10
+	MaxNamespaceKeys  = 10_000
+	MaxNamespaceBytes = 1 << 20
+	// From feature level 2 these replace those two for CursorPrefix, and those apply to each name pattern.
+	MaxCursorKeys  = 50_000
+	MaxCursorBytes = 4 << 20
+	// These replace them for TopicPrefix.
+	MaxTopicKeys  = 4000
+	MaxTopicBytes = 384 << 10
+	// From feature level 2 these apply to TokenPrefix. During a rotation each client has two tokens.
+	MaxTokenKeys  = 30_000
+	MaxTokenBytes = 4 << 20
+
+	// entryOverheadBytes covers an encoded entry's length prefixes and version.
+	entryOverheadBytes = 16
+)
+
+var namespaces = [...]string{ArchivePrefix, CursorPrefix, KafkaPrefix, TokenPrefix, TopicPrefix}
+
+// findNamespace returns the index of key's prefix in namespaces, or -1.
+func findNamespace(key string) int {
+	return slices.IndexFunc(namespaces[:], func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+func validateWrite(write event.StateWrite) error {
+	switch keyBytes := max(len(write.Key), len(write.Condition.Key)); {
+	case keyBytes > MaxKeyBytes:
+		return problem.Errorf(problem.TooLarge, "the key has %d bytes and the limit is %d; use a shorter one", keyBytes, MaxKeyBytes)
+	case findNamespace(write.Key) < 0:
+		return problem.Errorf(problem.InvalidRequest, "key %q has an unknown prefix; use one of %q", write.Key, namespaces)
+	case len(write.Value) > MaxValueBytes:
+		return problem.Errorf(problem.TooLarge, "the value of %q has %d bytes and the limit is %d; use a smaller one", write.Key, len(write.Value), MaxValueBytes)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package logstate
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// minAdvanceInterval bounds the batches that a member's readers can add to the log.
+const minAdvanceInterval = 250 * time.Millisecond
+
+// TimeAdvancer gives an idle log a current timestamp. It is safe for concurrent use.
+type TimeAdvancer struct {
+	State *Client
+	// writes runs one function at a time, which owns lastWriteTime.
+	writes        singleflight.Group
+	lastWriteTime time.Time
+}
+
+// AdvanceLogTime commits a write whose condition never holds, so that only its batch's timestamp has an effect.
+// Concurrent callers share one write.
+func (a *TimeAdvancer) AdvanceLogTime(ctx context.Context) error {
+	results := a.writes.DoChan("", func() (any, error) {
+		time.Sleep(minAdvanceInterval - time.Since(a.lastWriteTime))
+		a.lastWriteTime = time.Now()
+		return a.State.WriteState(context.WithoutCancel(ctx), service.StateWrite{Key: CursorPrefix, Condition: event.StateCondition{Key: CursorPrefix, Version: math.MaxUint64}})
+	})
+	select {
+	case result := <-results:
+		if errors.Is(result.Err, problem.VersionConflict) {
+			return nil
+		}
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

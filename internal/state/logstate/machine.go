@@ -1,0 +1,131 @@
+// Package logstate is the replicated state that is not events: a key-value map that is derived
+// from the control records of the committed log.
+//
+//	Client (any member) -> uplink -> Server (the leader) -> log -> Replica (every voter) -> Machine
+//
+// A Machine does no I/O, reads no clock and is deterministic.
+package logstate
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// Machine is the state at one tip of the log. It is not safe for concurrent use.
+type Machine struct {
+	tip     event.Tip
+	entries map[string]service.StateEntry
+	usages  [len(namespaces)]usage
+	// patternUsages has the results of GetCursorPattern as its keys.
+	patternUsages map[string]usage
+	// deletionIndexes holds the index of the latest deletion in each hash bucket of keys. Unlike
+	// tombstones it is bounded, and a collision only costs a writer one retry.
+	deletionIndexes [256]event.Index
+	// writeIndexes holds, for each namespace, an index that no entry's version exceeds. Snapshots omit it.
+	writeIndexes [len(namespaces)]event.Index
+	results      resultWindow
+	// featureLevel is the highest among the batches through tip.
+	featureLevel wire.FeatureLevel
+}
+
+// NewMachine returns the state of a log that has no control record through tip.
+func NewMachine(tip event.Tip) *Machine {
+	return &Machine{tip: tip, featureLevel: wire.FeatureLevel1, entries: map[string]service.StateEntry{}, patternUsages: map[string]usage{}, results: resultWindow{byNonce: map[uint64]result{}}}
+}
+
+// Tip describes the last applied batch.
+func (m *Machine) Tip() event.Tip { return m.tip }
+
+// FeatureLevel returns the cluster's feature level at Tip.
+func (m *Machine) FeatureLevel() wire.FeatureLevel { return m.featureLevel }
+
+// Get returns the entry of key.
+func (m *Machine) Get(key string) (entry service.StateEntry, exists bool) {
+	entry, exists = m.entries[key]
+	return entry, exists
+}
+
+// List returns the entries whose keys start with prefix, sorted by key.
+func (m *Machine) List(prefix string) (entries []service.StateEntry) {
+	for key, entry := range m.entries {
+		if strings.HasPrefix(key, prefix) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b service.StateEntry) int { return strings.Compare(a.Key, b.Key) })
+	return entries
+}
+
+// IsDecided reports whether no later record with ticket can take effect.
+func (m *Machine) IsDecided(ticket event.WriteTicket) bool { return m.results.isDecided(ticket) }
+
+// GetResult returns the version that a decided record wrote, or the error for its writer.
+func (m *Machine) GetResult(record event.ControlRecord) (event.Index, error) {
+	return m.results.getResult(record)
+}
+
+// Apply advances by the committed batch that follows Tip. After an error nothing has changed.
+func (m *Machine) Apply(batch event.Batch) error {
+	if !batch.Follows(m.tip) {
+		return fmt.Errorf("batch %d does not follow the replicated state at index %d with checksum %x", batch.Index(), m.tip.Index, m.tip.Checksum)
+	}
+	records, err := batch.DecodeControlRecords()
+	if err != nil {
+		return err
+	}
+	m.tip, m.featureLevel = batch.Tip(), max(m.featureLevel, batch.FeatureLevel())
+	m.registerTopics(batch)
+	for _, record := range records {
+		if !m.IsDecided(record.Ticket) && validateWrite(record.StateWrite) == nil {
+			m.results.add(record.Ticket.Nonce, result{verdict: m.applyRecord(record), index: m.tip.Index})
+		}
+	}
+	return nil
+}
+
+// applyRecord refuses a record whose key may have changed after its ticket was issued. This prevents:
+//  1. Write A waits in a slow link, and its writer times out.
+//  2. The writer's next write, B, commits.
+//  3. A arrives and overwrites B.
+func (m *Machine) applyRecord(record event.ControlRecord) verdict {
+	modificationIndex := m.deletionIndexes[hashKey(record.Key)]
+	if current, exists := m.entries[record.Key]; exists {
+		modificationIndex = current.Version
+	}
+	switch {
+	case m.entries[record.Condition.Key].Version != record.Condition.Version:
+		return verdictConditionFailed
+	case modificationIndex > record.Ticket.BaseIndex:
+		return verdictSuperseded
+	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.tip.Index}):
+		return verdictOverQuota
+	}
+	return verdictApplied
+}
+
+func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
+
+// storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
+func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
+	if !m.chargeQuota(entry.Key, m.entries[entry.Key].Value, entry.Value) {
+		return false
+	}
+	if entry.Value != nil {
+		entry.Value = bytes.Clone(entry.Value)
+		m.entries[entry.Key] = entry
+		namespace := findNamespace(entry.Key)
+		m.writeIndexes[namespace] = max(m.writeIndexes[namespace], entry.Version)
+	} else {
+		delete(m.entries, entry.Key)
+		m.deletionIndexes[hashKey(entry.Key)] = entry.Version
+	}
+	return true
+}

@@ -1,0 +1,226 @@
+package logstate
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+const (
+	readBytes           = 1 << 20
+	retryDelay          = 250 * time.Millisecond
+	maintenanceInterval = time.Second
+	// checkpointReplayBytes is the amount of log after which a checkpoint is due, and so about
+	// what a restart replays. Each batch counts batchOverheadBytes more than its length.
+	checkpointReplayBytes = 256 << 20
+	batchOverheadBytes    = 4 << 10
+	// maxReplayBatches is the lag from which the leader's snapshot is cheaper than the log.
+	maxReplayBatches = 4096
+)
+
+// Log is the committed log.
+type Log interface {
+	Tip() event.Tip
+	// ReadBatches waits until from is committed, and returns at least that batch.
+	ReadBatches(ctx context.Context, from event.Index, maxBytes int) ([]event.Batch, error)
+}
+
+// Config holds the arguments of OpenReplica. All are required.
+type Config struct {
+	FS            vfs.FS
+	DataDirectory string
+	// GetClusterID returns zero until the voter knows its cluster.
+	GetClusterID func() event.ClusterID
+	Log          Log
+	// FetchSnapshot returns the leader's state.
+	FetchSnapshot func(context.Context) (*Machine, error)
+	Logger        *slog.Logger
+}
+
+// Replica is a voter's copy of the state. It follows the committed log, so its reads need no
+// quorum and may be stale. It is safe for concurrent use.
+type Replica struct {
+	config  Config
+	changed notify.Broadcast
+	// recentCommit belongs to Server.
+	recentCommit recentCommit
+
+	mutex   sync.Mutex
+	machine *Machine
+	// cancelRead ends the read on behalf of machine, once that is replaced.
+	cancelRead context.CancelFunc
+	// replayBytes counts what was applied since the last checkpoint.
+	replayBytes int
+}
+
+// OpenReplica loads the checkpoint. It is derived data, so an unusable one is only logged.
+func OpenReplica(config Config) *Replica {
+	r := &Replica{config: config, cancelRead: func() {}}
+	var err error
+	if r.machine, err = ReadCheckpoint(config.FS, config.DataDirectory, config.GetClusterID()); err != nil {
+		r.discardStateLocked(err)
+	}
+	return r
+}
+
+// List is Machine.List, with the tip that the entries reflect.
+func (r *Replica) List(prefix string) ([]service.StateEntry, event.Tip) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.List(prefix), r.machine.Tip()
+}
+
+// GetFeatureLevel is Machine.FeatureLevel, with the tip that it reflects.
+func (r *Replica) GetFeatureLevel() (wire.FeatureLevel, event.Tip) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.FeatureLevel(), r.machine.Tip()
+}
+
+// EncodeSnapshot is Machine.Encode, with the snapshot's tip.
+func (r *Replica) EncodeSnapshot() ([]byte, event.Tip) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.Encode(), r.machine.Tip()
+}
+
+// WaitUntil calls isSatisfied after each change, until it returns true or ctx ends.
+// isSatisfied must not block, and neither modify nor retain the Machine.
+func (r *Replica) WaitUntil(ctx context.Context, isSatisfied func(*Machine) bool) error {
+	for {
+		changed := r.changed.Subscribe()
+		r.mutex.Lock()
+		isDone := isSatisfied(r.machine)
+		r.mutex.Unlock()
+		if isDone {
+			return nil
+		}
+		if !notify.Wait(ctx, changed) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Run follows the log until ctx ends. Failures are logged and retried, so it returns nil.
+// Checkpoints have their own goroutine, so that a stalled disk delays no state write.
+func (r *Replica) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ctx.Err() == nil {
+			r.followLog(ctx)
+		}
+	})
+	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, maintenanceInterval) {
+		r.fetchSnapshotIfBehind(ctx)
+		r.writeCheckpointIfDue(checkpointReplayBytes)
+	}
+	group.Wait()
+	r.writeCheckpointIfDue(1)
+	return nil
+}
+
+// followLog applies batches to the current machine until it is replaced.
+func (r *Replica) followLog(ctx context.Context) {
+	readCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.mutex.Lock()
+	machine := r.machine
+	r.cancelRead = cancel
+	r.mutex.Unlock()
+	for readCtx.Err() == nil {
+		from := machine.Tip().Index + 1
+		batches, err := r.config.Log.ReadBatches(readCtx, from, readBytes)
+		if err != nil && readCtx.Err() == nil {
+			r.config.Logger.Warn("cannot read the log for the replicated state; retrying", "batch_index", from, "error", err)
+			notify.Sleep(readCtx, retryDelay)
+		}
+		if !r.applyBatches(machine, batches) {
+			notify.Sleep(ctx, retryDelay)
+		}
+	}
+}
+
+func (r *Replica) applyBatches(machine *Machine, batches []event.Batch) (isIntact bool) {
+	defer r.changed.Notify()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for i := 0; i < len(batches) && machine == r.machine; i++ {
+		if batches[i].FeatureLevel() > machine.FeatureLevel() {
+			r.replayBytes += checkpointReplayBytes // An older binary checks the checkpoint, and not the whole log.
+		}
+		if err := machine.Apply(batches[i]); err != nil {
+			r.discardStateLocked(err)
+			return false
+		}
+		r.replayBytes += len(batches[i]) + batchOverheadBytes
+	}
+	return true
+}
+
+func (r *Replica) discardStateLocked(cause error) {
+	r.config.Logger.Warn("rebuilding the replicated state", "error", cause)
+	r.replaceMachineLocked(NewMachine(event.Tip{}))
+}
+
+func (r *Replica) replaceMachineLocked(machine *Machine) {
+	r.machine, r.replayBytes = machine, r.replayBytes+checkpointReplayBytes
+	r.cancelRead()
+}
+
+// fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
+func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
+	r.mutex.Lock()
+	appliedIndex := r.machine.Tip().Index
+	r.mutex.Unlock()
+	if r.config.Log.Tip().Index <= appliedIndex+maxReplayBatches {
+		return
+	}
+	fetched, err := r.config.FetchSnapshot(ctx)
+	if err != nil {
+		r.config.Logger.Debug("cannot fetch the leader's replicated state; replaying the log meanwhile", "error", err)
+		return
+	}
+	defer r.changed.Notify()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if fetched.Tip().Index > r.machine.Tip().Index {
+		r.replaceMachineLocked(fetched)
+	}
+}
+
+func (r *Replica) writeCheckpointIfDue(minReplayBytes int) {
+	r.mutex.Lock()
+	replayBytes := r.replayBytes
+	r.mutex.Unlock()
+	clusterID := r.config.GetClusterID()
+	if replayBytes < minReplayBytes || clusterID.IsZero() {
+		return
+	}
+	snapshot, _ := r.EncodeSnapshot()
+	if err := writeSnapshot(r.config.FS, r.config.DataDirectory, clusterID, snapshot); err != nil {
+		r.config.Logger.Warn("cannot write the checkpoint of the replicated state", "error", err)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replayBytes -= replayBytes
+}
+
+// ReadCheckpoint returns the state from which a restart would replay the log.
+func (r *Replica) ReadCheckpoint() (*Machine, error) {
+	return ReadCheckpoint(r.config.FS, r.config.DataDirectory, r.config.GetClusterID())
+}
+
+// RequestCheckpoint makes a checkpoint due, and does not wait for it.
+func (r *Replica) RequestCheckpoint() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replayBytes = max(r.replayBytes, checkpointReplayBytes)
+}

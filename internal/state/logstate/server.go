@@ -1,0 +1,142 @@
+package logstate
+
+import (
+	"context"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// The calls from a Client to the Server. The uplink's handshake has the version.
+//
+//	request                                 reply
+//	operationWrite u8 | control record      version uvarint
+//	operationGet u8 | key bytes             entries (0 or 1)
+//	operationList u8 | prefix bytes         entries
+//	operationSnapshot u8 | empty bytes      snapshot
+//	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
+//	                                        index uvarint | entries (wire version 2)
+const (
+	operationWrite uint8 = iota + 1
+	operationGet
+	operationList
+	operationSnapshot
+	operationListChanges
+)
+
+// Caller executes encoded calls on the leader.
+type Caller interface {
+	// CallState may execute request several times, also after it has returned.
+	CallState(ctx context.Context, request []byte) (reply []byte, err error)
+}
+
+// Server is a voter's Caller. It fails with problem.NotLeader while the voter does not lead.
+type Server struct {
+	Replica   *Replica
+	Confirmer service.CommitConfirmer
+	// Submit queues a record for the log.
+	Submit func(event.ControlRecord) error
+}
+
+// CallState implements Caller.
+func (s Server) CallState(ctx context.Context, request []byte) ([]byte, error) {
+	if decoder := wire.NewDecoder(request); decoder.ReadUint8() == operationListChanges {
+		query := decodeChangeQuery(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, problem.Convert(err, problem.InvalidRequest)
+		}
+		return s.serveChanges(ctx, query)
+	}
+	operation, record, err := decodeCall(request)
+	switch {
+	case err != nil:
+		return nil, problem.Convert(err, problem.InvalidRequest)
+	case operation == operationWrite:
+		return s.serveWrite(ctx, record)
+	}
+	return s.serveRead(ctx, operation, record.Key)
+}
+
+// decodeCall sets only record.Key for a read.
+func decodeCall(request []byte) (operation uint8, record event.ControlRecord, err error) {
+	decoder := wire.NewDecoder(request)
+	switch operation = decoder.ReadUint8(); operation {
+	case operationWrite:
+		record = event.DecodeControlRecord(decoder)
+	case operationGet, operationList, operationSnapshot:
+		record.Key = decoder.ReadString()
+	default:
+		decoder.Failf("unknown state operation %d", operation)
+	}
+	return operation, record, decoder.Finish()
+}
+
+func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]byte, error) {
+	if err := validateWrite(record.StateWrite); err != nil {
+		return nil, err
+	}
+	// A voter of v0.1.0 would ignore the record, and its state would differ.
+	if level, _ := s.Replica.GetFeatureLevel(); level < wire.FeatureLevel2 && strings.HasPrefix(record.Key, TopicPrefix) {
+		return nil, event.ErrTopicsUnsupported
+	}
+	if err := s.Submit(record); err != nil {
+		return nil, err
+	}
+	var version event.Index
+	var refusal error
+	err := s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
+		if !machine.IsDecided(record.Ticket) {
+			return false
+		}
+		version, refusal = machine.GetResult(record)
+		return true
+	})
+	if err != nil {
+		return nil, problem.Errorf(problem.NoQuorum, "the leader did not commit the write in time")
+	}
+	var reply wire.Encoder
+	reply.PutUvarint(uint64(version))
+	return reply.Buffer, refusal
+}
+
+func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]byte, error) {
+	commit, err := s.Confirmer.ConfirmCommit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte { return encodeReadReply(machine, operation, key) })
+}
+
+// encodeAtCommit calls encode once the replica covers commit.
+func (s Server) encodeAtCommit(ctx context.Context, commit event.Tip, encode func(*Machine) []byte) ([]byte, error) {
+	var reply []byte
+	err := s.Replica.WaitUntil(ctx, func(machine *Machine) bool {
+		// A checkpoint beyond the end of the log has not been compared with the checksum chain yet.
+		if tip := machine.Tip(); tip == commit || tip.Index > commit.Index && tip.Index <= s.Replica.config.Log.Tip().Index {
+			reply = encode(machine)
+		}
+		return reply != nil
+	})
+	if err != nil {
+		return nil, problem.Errorf(problem.Lagging, "the leader's replicated state has not reached batch %d yet; retry later", commit.Index)
+	}
+	return reply, nil
+}
+
+func encodeReadReply(machine *Machine, operation uint8, key string) []byte {
+	if operation == operationSnapshot {
+		return machine.Encode()
+	}
+	var entries []service.StateEntry
+	if operation == operationList {
+		entries = machine.List(key)
+	} else if entry, exists := machine.Get(key); exists {
+		entries = append(entries, entry)
+	}
+	var reply wire.Encoder
+	encodeEntries(&reply, entries)
+	return reply.Buffer
+}

@@ -1,0 +1,47 @@
+package logstate
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+// EncodeTopic returns the value of the topic's key:
+//
+//	partition count uvarint | first offset uvarint
+func EncodeTopic(topic service.Topic) []byte {
+	var encoder wire.Encoder
+	encoder.PutUvarint(uint64(topic.PartitionCount))
+	encoder.PutUvarint(uint64(topic.FirstOffset))
+	return encoder.Buffer
+}
+
+// DecodeTopic converts an entry under TopicPrefix.
+func DecodeTopic(entry service.StateEntry) (service.Topic, error) {
+	decoder := wire.NewDecoder(entry.Value)
+	count, firstOffset := decoder.ReadUvarint(), event.Offset(decoder.ReadUvarint())
+	if count < 1 || count > event.MaxPartitionCount {
+		decoder.Failf("the partition count is %d", count)
+	}
+	if err := decoder.Finish(); err != nil {
+		return service.Topic{}, fmt.Errorf("decode %q: %w", entry.Key, err)
+	}
+	return service.Topic{Name: strings.TrimPrefix(entry.Key, TopicPrefix), PartitionCount: int(count), FirstOffset: firstOffset}, nil
+}
+
+// registerTopics creates the topics whose first event is in batch, while fewer than event.MaxAutomaticTopics exist.
+func (m *Machine) registerTopics(batch event.Batch) {
+	for name := range batch.IterateTopics {
+		if _, exists := m.entries[TopicPrefix+name]; exists {
+			continue
+		}
+		if m.usages[findNamespace(TopicPrefix)].keyCount >= event.MaxAutomaticTopics {
+			return
+		}
+		created := service.Topic{PartitionCount: service.DefaultPartitionCount, FirstOffset: batch.FirstOffset()}
+		m.storeEntry(service.StateEntry{Key: TopicPrefix + name, Value: EncodeTopic(created), Version: batch.Index()})
+	}
+}

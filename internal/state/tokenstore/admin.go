@@ -1,0 +1,62 @@
+package tokenstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// Admin changes and lists the store. It needs a token with the admin scope, and a quorum.
+type Admin struct {
+	Dialer         transport.Dialer
+	VoterAddresses []string
+}
+
+// PutRecord adds a token to the list, or revokes it. It never undoes a revocation.
+func (a Admin) PutRecord(ctx context.Context, record Record) error {
+	_, err := a.callAnyVoter(ctx, kindPut, record.encode())
+	return err
+}
+
+// ListRecords returns the records, sorted by ID.
+func (a Admin) ListRecords(ctx context.Context) ([]Record, error) {
+	return a.callAnyVoter(ctx, kindList, nil)
+}
+
+func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []byte) ([]Record, error) {
+	failure := errors.New("no voter is known")
+	for _, address := range a.VoterAddresses {
+		records, err := a.callVoter(ctx, address, kind, payload)
+		code, isAnswer := errors.AsType[problem.Code](err)
+		if err == nil || isAnswer && code != problem.NoQuorum && code != problem.OutcomeUnknown {
+			return records, err
+		}
+		// The answer of a voter explains more than a failed connection.
+		if _, hasAnswer := errors.AsType[problem.Code](failure); isAnswer || !hasAnswer {
+			failure = fmt.Errorf("voter at %s: %w", address, err)
+		}
+	}
+	return nil, failure
+}
+
+func (a Admin) callVoter(ctx context.Context, address string, kind transport.Kind, payload []byte) ([]Record, error) {
+	if err := a.Dialer.GetResolver().WaitUntilResolved(ctx, address); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout+time.Second)
+	defer cancel()
+	conn, err := sendRequest(ctx, a.Dialer, address, kind, payload)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := receiveReply(conn)
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecords(reply.Payload)
+}

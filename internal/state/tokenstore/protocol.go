@@ -1,0 +1,130 @@
+// Package tokenstore keeps the list of tokens in the replicated state, and brings revocations to
+// every member. The store holds only claims, so no copy of the log reveals a token.
+package tokenstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// transport.ChannelTokens carries one request to a voter. Its handshake has the version.
+//
+//	request               replies
+//	kindFetch             at most one kindUnconfirmedIDs, then kindConfirmedIDs: revoked token ID 8 bytes...
+//	                      From wire version 2, kindConfirmedList replaces kindConfirmedIDs:
+//	                      batch index uvarint | revoked token IDs bytes | other listed token IDs bytes
+//	kindPut record        kindRecords, empty
+//	kindList              kindRecords record...
+//
+// Any request may be answered with kindProblem.
+const (
+	kindFetch transport.Kind = iota + 1
+	kindPut
+	kindList
+	kindUnconfirmedIDs
+	kindConfirmedIDs
+	kindRecords
+	kindProblem
+	kindConfirmedList
+)
+
+// Record is what the cluster stores about a token:
+//
+//	claims version u8 | revoked u8 | claims
+//
+// A revocation keeps the length, so a full store never refuses one for a listed token.
+type Record struct {
+	auth.Claims
+	IsRevoked bool `json:"revoked"`
+}
+
+func (r Record) encode() []byte {
+	encoder := wire.Encoder{Buffer: []byte{byte(r.GetVersion())}}
+	encoder.PutBool(r.IsRevoked)
+	r.Encode(&encoder)
+	return encoder.Buffer
+}
+
+func decodeRecords(payload []byte) ([]Record, error) {
+	decoder, records := wire.NewDecoder(payload), []Record{}
+	for decoder.Len() > 0 {
+		version := auth.ClaimsVersion(decoder.ReadUint8())
+		records = append(records, Record{IsRevoked: decoder.ReadBool(), Claims: auth.DecodeClaims(decoder, version)})
+	}
+	return records, decoder.Finish()
+}
+
+func decodeRecord(payload []byte) (Record, error) {
+	records, err := decodeRecords(payload)
+	if err != nil || len(records) != 1 {
+		return Record{}, fmt.Errorf("%w: expected one token record", wire.ErrMalformed)
+	}
+	return records[0], nil
+}
+
+func encodeIDs(ids []auth.TokenID) (payload []byte) {
+	for _, id := range ids {
+		payload = append(payload, id[:]...)
+	}
+	return payload
+}
+
+func decodeIDs(payload []byte) (ids []auth.TokenID, err error) {
+	for encoded := range slices.Chunk(payload, len(auth.TokenID{})) {
+		if len(encoded) != len(auth.TokenID{}) {
+			return nil, fmt.Errorf("%w: a list of token IDs has %d bytes", wire.ErrMalformed, len(payload))
+		}
+		ids = append(ids, auth.TokenID(encoded))
+	}
+	return ids, nil
+}
+
+func (u listUpdate) encode() []byte {
+	var encoder wire.Encoder
+	encoder.PutUvarint(uint64(u.index))
+	encoder.PutBytes(encodeIDs(u.revokedIDs))
+	encoder.PutBytes(encodeIDs(u.listedIDs))
+	return encoder.Buffer
+}
+
+// decodeList reads any reply to kindFetch.
+func decodeList(reply transport.Frame) (update listUpdate, err error) {
+	if reply.Kind != kindConfirmedList {
+		update.revokedIDs, err = decodeIDs(reply.Payload)
+		return update, err
+	}
+	decoder := wire.NewDecoder(reply.Payload)
+	update.index = event.Index(decoder.ReadUvarint())
+	var revokedError, listedError error
+	update.revokedIDs, revokedError = decodeIDs(decoder.ReadBytes())
+	update.listedIDs, listedError = decodeIDs(decoder.ReadBytes())
+	return update, cmp.Or(decoder.Finish(), revokedError, listedError)
+}
+
+// sendRequest returns a connection that is open until ctx ends.
+func sendRequest(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, payload []byte) (*transport.Conn, error) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := dialer.Dial(dialContext, address, transport.ChannelTokens)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, conn.Abort)
+	return conn, conn.Send(kind, payload)
+}
+
+func receiveReply(conn *transport.Conn) (transport.Frame, error) {
+	frame, err := conn.Receive()
+	if err == nil && frame.Kind == kindProblem {
+		err = problem.Decode(wire.NewDecoder(frame.Payload))
+	}
+	return frame, err
+}

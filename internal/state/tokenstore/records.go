@@ -1,0 +1,78 @@
+package tokenstore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+const keyPrefix = "token/"
+
+func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
+	record, err := decodeRecord(encoded)
+	if err != nil {
+		return problem.Convert(err, problem.InvalidRequest)
+	}
+	if record.IsLimited() && s.GetFeatureLevel() < wire.FeatureLevel2 {
+		return problem.Errorf(problem.InvalidRequest, "a token with limits needs feature level 2; upgrade the members that `quorlog status` names")
+	}
+	write := service.StateWrite{Key: keyPrefix + record.ID.String(), Value: encoded}
+	if !record.IsRevoked {
+		// The key must be absent, or a delayed registration would undo a revocation.
+		write.Condition = event.StateCondition{Key: write.Key}
+	}
+	_, err = s.State.WriteState(ctx, write)
+	for errors.Is(err, problem.TooLarge) {
+		if err := s.deleteObsoleteRecord(ctx); err != nil {
+			return err
+		}
+		_, err = s.State.WriteState(ctx, write)
+	}
+	if errors.Is(err, problem.VersionConflict) {
+		return nil
+	}
+	if err == nil && record.IsRevoked {
+		s.Authenticator.AddRevocations([]auth.TokenID{record.ID})
+	}
+	return err
+}
+
+// hasExceededRetention needs both times, because either may be ahead, and would then delete the revocation of a valid token.
+func (r Record) hasExceededRetention(wallTime, logTime time.Time) bool {
+	return r.HasExpired(wallTime.Add(-expiredRetention)) && r.HasExpired(logTime.Add(-expiredRetention))
+}
+
+// deleteObsoleteRecord removes the record of one token that no member accepts anyway. The
+// revocation of an unlisted ID has no KeyID, and stays.
+func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
+	if err := s.waitForCurrentReplica(ctx); err != nil {
+		return err
+	}
+	entries, tip := s.Replica.List(keyPrefix)
+	for _, entry := range entries {
+		record, err := decodeRecord(entry.Value)
+		if err == nil && (record.hasExceededRetention(time.Now(), tip.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
+			return s.State.PutState(ctx, entry.Key, nil)
+		}
+	}
+	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))
+}
+
+// listEncodedRecords omits the limits for wire version 1, so that the CLI of v0.1.0 can still revoke every token.
+func (s *Server) listEncodedRecords(ctx context.Context, version wire.Version) (encoded []byte, err error) {
+	entries, err := s.State.ListState(ctx, keyPrefix)
+	for _, entry := range entries {
+		if record, err := decodeRecord(entry.Value); err == nil && version < wire.Version2 {
+			record.Limits = auth.Limits{}
+			entry.Value = record.encode()
+		}
+		encoded = append(encoded, entry.Value...)
+	}
+	return encoded, err
+}

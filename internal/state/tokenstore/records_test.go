@@ -1,0 +1,44 @@
+package tokenstore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+)
+
+func TestOneClockCannotMakeARevocationObsolete(t *testing.T) {
+	expiry := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	record := Record{Claims: auth.Claims{ExpiresAt: expiry}, IsRevoked: true}
+	early, late := expiry.Add(expiredRetention-time.Second), expiry.Add(expiredRetention)
+	for _, test := range []struct {
+		wallTime, logTime time.Time
+		isExpected        bool
+	}{{late, early, false}, {early, late, false}, {late, late, true}} {
+		if actual := record.hasExceededRetention(test.wallTime, test.logTime); actual != test.isExpected {
+			t.Errorf("at wall time %s and log time %s the result is %t, expected %t", test.wallTime, test.logTime, actual, test.isExpected)
+		}
+	}
+}
+
+func TestListHoldsTwoLimitedTokensForEachOf9000Depots(t *testing.T) {
+	var writes []event.ControlRecord
+	for index := range 2 * 9000 {
+		name := fmt.Sprint("depot-", index/2)
+		record := Record{Claims: auth.Claims{
+			ID: auth.NewTokenID(), Name: name, Scopes: []auth.Scope{auth.ScopeAppend}, Cluster: "c0123456789ab", KeyID: "01234567", ExpiresAt: time.Now(),
+			Limits: auth.Limits{Topics: []string{"parcel-scans", "returns"}, RequestIDPrefix: name + "/"},
+		}}
+		writes = append(writes, event.ControlRecord{
+			Ticket: event.WriteTicket{Nonce: uint64(index), BaseIndex: 1}, StateWrite: event.StateWrite{Key: keyPrefix + record.ID.String(), Value: record.encode()},
+		})
+	}
+	machine, draft := logstate.NewMachine(event.Tip{}), event.Draft{Term: 1, FeatureLevel: wire.FeatureLevel2, ControlRecords: writes}
+	if err := machine.Apply(draft.Encode(event.CodecNone).AttachTo(event.Tip{})); err != nil || len(machine.List(keyPrefix)) != len(writes) {
+		t.Errorf("the list has %d of %d tokens, with the error %v", len(machine.List(keyPrefix)), len(writes), err)
+	}
+}

@@ -1,0 +1,215 @@
+// Package dedup is the exact index from request IDs to the offsets of committed appends.
+//
+// An entry is a keyed 64-bit hash and an offset. New entries go to a memory table; full tables
+// are flushed to immutable sorted runs, which are merged. The log confirms every hit, so a hash
+// collision costs a read and never a wrong answer. The index is derived data: after damage or a
+// mismatch with the log it becomes empty, and its owner inserts the log again.
+//
+// Only Build starts goroutines, and nothing reads a clock. One goroutine may call Insert, one may
+// call Maintain, and any number may call the other methods.
+package dedup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dchest/siphash"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+var (
+	// ErrDamaged is wrapped by the error with which Maintain reports that it emptied the index.
+	ErrDamaged = errors.New("request ID index is damaged")
+	// ErrMaintenanceRequired means that Insert can accept the batch only after calls to Maintain.
+	ErrMaintenanceRequired = errors.New("request ID index requires maintenance")
+)
+
+// Key is the secret of the hash function. It keeps producers from choosing colliding IDs.
+type Key [2]uint64
+
+// HashFunction hashes a request ID. It must not modify or retain requestID.
+type HashFunction func(key Key, requestID []byte) uint64
+
+// SipHash is the HashFunction of a voter.
+func SipHash(key Key, requestID []byte) uint64 { return siphash.Hash(key[0], key[1], requestID) }
+
+// Config holds the arguments of Open.
+type Config struct {
+	FS vfs.FS
+	// Directory is created if it is missing.
+	Directory string
+	// Hash must be the same each time that Directory is opened.
+	Hash HashFunction
+	// Key is used unless Directory holds an index, which keeps its own.
+	Key Key
+	// MemoryBytes bounds tables plus filters, except that one batch always fits. Cached batch
+	// directories take an eighth more, and each run's bounds up to 1 MiB.
+	// Zero selects DefaultMemoryBytes.
+	MemoryBytes int64
+	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.
+	MaxTableEntries int
+}
+
+// Index maps the request IDs of a prefix of the committed log to their offsets.
+type Index struct {
+	directory         directory
+	hash              HashFunction
+	key               Key
+	maxTableEntries   int
+	tableBudgetBytes  int64
+	filterBudgetBytes int64
+
+	// insertMutex excludes Insert while the index is emptied. It is locked before mutex.
+	insertMutex       sync.Mutex
+	batchEntries      []entry
+	batchBounds       []bound
+	nextTableCapacity int
+
+	// mutex is never held during I/O. Lookups read-lock it while they access the memory of
+	// tables and filters, which is unmapped only after removal under the write lock.
+	mutex sync.RWMutex
+	// tables is ordered oldest first. Invariant: all but the last are sealed.
+	tables []*table
+	// runs is ordered smallest first. Only Maintain writes it.
+	runs   []*run
+	damage error
+	// generation counts how often the index was emptied.
+	generation uint64
+
+	// tip is the last inserted batch. It is stored after that batch's entries.
+	tip atomic.Pointer[event.Tip]
+	// isVerified is false until the log has shown the batch that the manifest names.
+	isVerified atomic.Bool
+	// isTipFlushDue is set by a SealTable that found no table to seal.
+	isTipFlushDue    atomic.Bool
+	isLoadingFilters atomic.Bool
+
+	batchDirectories directoryCache
+	lookupFiles      filePool
+	maintenance      maintenanceState
+	reads            readMeter
+}
+
+// Open reads the manifest and checks the sizes of the runs that it names. It reads no run, so its duration
+// does not depend on the entry count. Damage is not an error here: Maintain reports it.
+func Open(config Config) (*Index, error) {
+	if config.MemoryBytes < 0 {
+		return nil, fmt.Errorf("request ID index memory is %d bytes; use a positive size", config.MemoryBytes)
+	}
+	if err := config.FS.MkdirAll(config.Directory); err != nil {
+		return nil, fmt.Errorf("create the request ID index: %w", err)
+	}
+	memoryBytes := cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	tableBudgetBytes := min(memoryBytes/2, maxTableBudgetBytes)
+	index := &Index{
+		directory:         directory{fs: config.FS, path: config.Directory},
+		hash:              config.Hash,
+		key:               config.Key,
+		maxTableEntries:   cmp.Or(config.MaxTableEntries, getTableCapacity(min(tableBudgetBytes/4, maxTableBytes))),
+		tableBudgetBytes:  tableBudgetBytes,
+		filterBudgetBytes: memoryBytes - tableBudgetBytes,
+		batchDirectories:  directoryCache{maxBytes: int(memoryBytes / directoryCacheShare)},
+		maintenance:       maintenanceState{isCleanupDue: true},
+	}
+	index.tip.Store(&event.Tip{})
+	if err := index.loadManifest(); errors.Is(err, ErrDamaged) {
+		index.damage = err
+	} else if err != nil {
+		index.Close()
+		return nil, fmt.Errorf("open the request ID index: %w", err)
+	}
+	return index, nil
+}
+
+func (x *Index) loadManifest() error {
+	stored, err := x.directory.readManifest()
+	if errors.Is(err, fs.ErrNotExist) {
+		x.isVerified.Store(true)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, descriptor := range stored.runs {
+		opened, err := x.directory.loadRun(descriptor)
+		if err != nil {
+			return err
+		}
+		x.runs = insertRun(x.runs, opened)
+		x.maintenance.lastRunNumber = max(x.maintenance.lastRunNumber, descriptor.number)
+	}
+	x.key, x.maintenance.flushedTip = stored.key, stored.tip
+	x.tip.Store(&stored.tip)
+	x.isLoadingFilters.Store(true)
+	return nil
+}
+
+// IsLoadingFilters reports whether Maintain has yet to load the filters of the runs that Open
+// found. Until then lookups are exact, but may read every run.
+func (x *Index) IsLoadingFilters() bool { return x.isLoadingFilters.Load() }
+
+// Close releases memory and files without flushing. It must not run during Maintain.
+// Lookups may still run, and prove nothing afterwards.
+func (x *Index) Close() { x.discardContents(fs.ErrClosed) }
+
+// Tip returns the last inserted batch, or the zero Tip while the index is damaged. After Open
+// it may be ahead of the local log.
+func (x *Index) Tip() event.Tip {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.damage != nil {
+		return event.Tip{}
+	}
+	return *x.tip.Load()
+}
+
+// GetIndexedOffset returns the offset before which lookups see every append. It is 0 until
+// the index has been verified against the log, and returns to 0 when damage is found.
+func (x *Index) GetIndexedOffset() event.Offset {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getIndexedOffsetLocked()
+}
+
+func (x *Index) getIndexedOffsetLocked() event.Offset {
+	if x.damage != nil || !x.isVerified.Load() {
+		return 0
+	}
+	return x.tip.Load().EndOffset
+}
+
+// markDamaged ignores a cause from an earlier generation, so that several lookups that read
+// the same damaged page start one rebuild.
+func (x *Index) markDamaged(generation uint64, cause error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.damage == nil && x.generation == generation {
+		x.damage = cause
+	}
+}
+
+// discardContents empties the index and sets its damage field.
+func (x *Index) discardContents(damage error) {
+	x.abortJobs()
+	x.insertMutex.Lock()
+	x.mutex.Lock()
+	tables, runs := x.tables, x.runs
+	x.tables, x.runs, x.damage = nil, nil, damage
+	x.generation++
+	x.tip.Store(&event.Tip{})
+	x.isVerified.Store(true)
+	x.mutex.Unlock()
+	x.insertMutex.Unlock()
+	for _, discarded := range tables {
+		discarded.memory.free()
+	}
+	for _, discarded := range runs {
+		discarded.retire()
+	}
+	x.CloseIdleFiles()
+}

@@ -1,0 +1,110 @@
+package dedup
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// GetNextIndex returns the index of the committed batch that Insert expects. After Open it is
+// the manifest's own last batch, whose checksum Insert compares. A rebuild sets it back to 1.
+func (x *Index) GetNextIndex() event.Index {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if !x.isVerified.Load() {
+		return max(x.tip.Load().Index, 1)
+	}
+	return x.tip.Load().Index + 1
+}
+
+// Insert adds the request IDs of a committed batch, without I/O. It ignores a batch whose index
+// is not GetNextIndex. Its only error is ErrMaintenanceRequired.
+//
+// An uncommitted batch must never be inserted: if it were flushed and then replaced in the log,
+// a restart would skip the replacement, and retries of its appends would be stored twice.
+func (x *Index) Insert(batch event.Batch) error {
+	x.insertMutex.Lock()
+	defer x.insertMutex.Unlock()
+	if x.getDamage() != nil {
+		return ErrMaintenanceRequired
+	}
+	tip := batch.Tip()
+	switch {
+	case tip.Index != x.GetNextIndex():
+		return nil
+	case tip == *x.tip.Load():
+		x.isVerified.Store(true)
+		return nil
+	case !batch.Follows(*x.tip.Load()):
+		x.markDamaged(x.generation, fmt.Errorf("%w: its checksum chain differs from the log's at batch %d", ErrDamaged, tip.Index))
+		return ErrMaintenanceRequired
+	}
+	x.batchEntries, x.batchBounds = x.batchEntries[:0], x.batchBounds[:0]
+	for stored := range batch.Directory() {
+		x.batchEntries = append(x.batchEntries, entry{hash: x.hash(x.key, stored.RequestID), offset: stored.Offset})
+		x.batchBounds = append(x.batchBounds, newBound(stored.RequestID))
+	}
+	if len(x.batchEntries) > 0 {
+		active := x.reserveTable(len(x.batchEntries))
+		if active == nil {
+			return ErrMaintenanceRequired
+		}
+		active.insertEntries(x.batchEntries)
+		for _, current := range x.batchBounds {
+			active.bounds.addBound(current)
+		}
+		active.tip = tip
+		active.logBytes += len(batch)
+	}
+	x.tip.Store(&tip)
+	return nil
+}
+
+// CheckLeaderTip takes the first committed batch of a term that this voter began to lead after
+// Open. Everything committed earlier precedes it, so a manifest beyond it describes another
+// history. Without this check, the index would wait for a batch that the leader cannot write
+// until the index is verified.
+func (x *Index) CheckLeaderTip(leaderTip event.Tip) {
+	x.insertMutex.Lock()
+	defer x.insertMutex.Unlock()
+	if tip := x.tip.Load(); !x.isVerified.Load() && tip.Index > leaderTip.Index {
+		x.markDamaged(x.generation, fmt.Errorf("%w: it covers batch %d and the log ends at %d", ErrDamaged, tip.Index, leaderTip.Index))
+	}
+}
+
+// reserveTable returns an unsealed table with capacity for entryCount entries, or nil if the
+// tables' budget is exhausted.
+func (x *Index) reserveTable(entryCount int) *table {
+	active, usedBytes := x.getActiveTable()
+	if active != nil {
+		if active.entryCount+entryCount <= active.capacity && active.logBytes < maxTableLogBytes {
+			return active
+		}
+		x.nextTableCapacity = tableGrowthFactor * active.entryCount
+		x.mutex.Lock()
+		active.isSealed = true
+		x.mutex.Unlock()
+	}
+	capacity := max(entryCount, min(max(x.nextTableCapacity, minTableEntries), x.maxTableEntries))
+	if usedBytes > 0 && usedBytes+getTableBytes(capacity) > x.tableBudgetBytes {
+		return nil
+	}
+	active = newTable(capacity)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.tables = append(x.tables, active)
+	return active
+}
+
+// getActiveTable returns the unsealed table, if any, and the size of all tables.
+func (x *Index) getActiveTable() (active *table, usedBytes int64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, current := range x.tables {
+		usedBytes += getTableBytes(current.capacity)
+		if !current.isSealed {
+			active = current
+		}
+	}
+	return active, usedBytes
+}

@@ -1,0 +1,181 @@
+package dedup
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// maintenanceState belongs to the goroutine that calls Maintain.
+type maintenanceState struct {
+	// jobs is a stack, and only its last job advances. A flush or a small merge thus preempts
+	// a merge that takes minutes, during which tables and runs would otherwise accumulate.
+	jobs          []*job
+	lastRunNumber uint64
+	// flushedTip is the last batch whose entries are in runs.
+	flushedTip      event.Tip
+	isManifestStale bool
+	isCleanupDue    bool
+}
+
+// IsMaintenanceDue reports whether Insert, Lookup, SealTable or CheckLeaderTip has left work for Maintain.
+func (x *Index) IsMaintenanceDue() bool {
+	_, sealedCount := x.getSealedTables()
+	return sealedCount > 0 || x.isTipFlushDue.Load() || x.getDamage() != nil
+}
+
+// Maintain does one step of loading filters, flushing or merging. Call it after Open and when
+// IsMaintenanceDue, and then until backlog is 0. backlog estimates the unfinished flushes and
+// merges, so that the caller can pace the steps.
+//
+// An error that wraps ErrDamaged means that the index is now empty, and GetNextIndex is 1.
+// After any other error the index is intact, and a later call writes new files.
+func (x *Index) Maintain() (backlog int, err error) {
+	if err = x.getDamage(); err == nil {
+		backlog, err = x.performStep()
+	}
+	switch {
+	case err == nil:
+		return backlog, nil
+	case errors.Is(err, ErrDamaged):
+		x.discardContents(nil)
+		x.maintenance.isManifestStale = false
+	default:
+		x.abortJobs()
+	}
+	return 1, err
+}
+
+func (x *Index) getDamage() error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.damage
+}
+
+func (x *Index) getSealedTables() (oldest *table, sealedCount int) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, current := range x.tables {
+		if current.isSealed {
+			oldest, sealedCount = x.tables[0], sealedCount+1
+		}
+	}
+	return oldest, sealedCount
+}
+
+func (x *Index) performStep() (backlog int, err error) {
+	state := &x.maintenance
+	if x.isTipFlushDue.Swap(false) {
+		x.advanceFlushedTip()
+	}
+	if state.isCleanupDue {
+		return max(1, len(state.jobs)), x.saveAndCleanUp()
+	}
+	sealed, sealedCount := x.getSealedTables()
+	switch {
+	case len(state.jobs) > 0 && state.jobs[len(state.jobs)-1].table != nil:
+		sealedCount-- // The flush in progress counts as a job.
+	case sealed != nil:
+		err = x.startJob(sealed, nil)
+	default:
+		err = x.startMerge()
+	}
+	if err != nil || len(state.jobs) == 0 {
+		return 0, err
+	}
+	backlog = sealedCount
+	for _, current := range state.jobs {
+		backlog += max(1, len(current.inputs)/tierRunCount)
+	}
+	isComplete, err := state.jobs[len(state.jobs)-1].runStep(x.directory)
+	if isComplete {
+		err = x.installLastJob()
+	}
+	return backlog, err
+}
+
+// startMerge leaves half of the free disk space to the log.
+func (x *Index) startMerge() error {
+	freeBytes, err := x.directory.fs.GetFreeBytes(x.directory.path)
+	if err != nil {
+		return err
+	}
+	idleRuns, maxShardEntries := x.runs, math.MaxInt
+	for _, current := range x.maintenance.jobs {
+		// All shards become due at once. Only a much smaller merge preempts another, so they run one after another.
+		idleRuns, maxShardEntries = excludeRuns(idleRuns, current.inputs), min(maxShardEntries, current.entryCount/2)
+	}
+	if inputs := selectMerge(idleRuns, x.filterBudgetBytes, freeBytes/2, maxShardEntries); len(inputs) > 0 {
+		return x.startJob(nil, inputs)
+	}
+	return nil
+}
+
+func excludeRuns(runs, excluded []*run) []*run {
+	return slices.DeleteFunc(slices.Clone(runs), func(current *run) bool { return slices.Contains(excluded, current) })
+}
+
+// installLastJob replaces the job's sources by its outputs, atomically for lookups.
+func (x *Index) installLastJob() error {
+	state := &x.maintenance
+	finished := state.jobs[len(state.jobs)-1]
+	runs := x.runs
+	for _, output := range finished.outputs {
+		runs = insertRun(runs, output)
+	}
+	if err := x.balanceFilters(runs); err != nil {
+		return err
+	}
+	runs = excludeRuns(runs, finished.inputs)
+
+	x.mutex.Lock()
+	x.runs = runs
+	x.tables = slices.DeleteFunc(x.tables, func(current *table) bool { return current == finished.table })
+	x.mutex.Unlock()
+
+	if finished.table != nil {
+		state.flushedTip = finished.table.tip
+		finished.table.memory.free()
+		x.measureReadCost(finished.table.entryCount)
+	}
+	for _, input := range finished.inputs {
+		input.retire()
+	}
+	state.jobs = slices.Delete(state.jobs, len(state.jobs)-1, len(state.jobs))
+	state.isManifestStale, state.isCleanupDue = true, true
+	return nil
+}
+
+// saveAndCleanUp brings filters, manifest and directory in line with x.runs. An index without
+// runs has no manifest, so discarding a damaged index needs no free disk space.
+func (x *Index) saveAndCleanUp() error {
+	state := &x.maintenance
+	if err := x.balanceFilters(x.runs); err != nil {
+		return err
+	}
+	x.isLoadingFilters.Store(false)
+	contents := manifest{key: x.key, tip: state.flushedTip}
+	var retainedNames []string
+	if len(x.runs) > 0 {
+		retainedNames = append(retainedNames, manifestName)
+	}
+	for _, current := range x.runs {
+		contents.runs = append(contents.runs, current.runDescriptor)
+		retainedNames = append(retainedNames, formatRunName(current.number))
+	}
+	for _, current := range state.jobs {
+		retainedNames = append(retainedNames, current.listRunNames()...)
+	}
+	if state.isManifestStale {
+		if err := x.directory.writeManifest(contents); err != nil {
+			return err
+		}
+		state.isManifestStale = false
+	}
+	x.CloseIdleFiles() // An open file cannot be deallocated gradually.
+	err := x.directory.removeFilesExcept(retainedNames)
+	state.isCleanupDue = err != nil
+	return err
+}

@@ -1,0 +1,100 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// directoryStore keeps each object in a file. It never creates its root, which may be on a
+// file system that is not mounted.
+type directoryStore struct{ root string }
+
+func (d directoryStore) String() string { return d.root }
+
+func (d directoryStore) checkRoot() error {
+	if _, err := os.Stat(d.root); err != nil {
+		return fmt.Errorf("%w; create or mount the directory", err)
+	}
+	return nil
+}
+
+func (d directoryStore) PutObject(_ context.Context, key string, contents Contents) error {
+	if err := d.checkRoot(); err != nil {
+		return err
+	}
+	finalPath := filepath.Join(d.root, key)
+	if err := vfs.OS.MkdirAll(filepath.Dir(finalPath)); err != nil {
+		return err
+	}
+	// Two hosts may write one key at the same time.
+	temporaryPath := finalPath + "." + rand.Text() + vfs.TemporarySuffix
+	file, err := vfs.OS.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeContents(file, contents.NewReader(), contents.countBytes()), file.Close()); err != nil {
+		return errors.Join(err, vfs.RemoveIfExists(vfs.OS, temporaryPath))
+	}
+	return vfs.RenameDurably(vfs.OS, temporaryPath, finalPath)
+}
+
+// writeContents starts writeback at each step, so that the final sync delays no voter on the same disk.
+func writeContents(file vfs.File, contents io.Reader, size int64) error {
+	buffer := make([]byte, min(size, writeStepBytes))
+	for offset := int64(0); offset < size; offset += writeStepBytes {
+		step := buffer[:min(size-offset, writeStepBytes)]
+		if _, err := io.ReadFull(contents, step); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(step, offset); err != nil {
+			return err
+		}
+		if err := file.StartWriteback(offset, int64(len(step))); err != nil {
+			return err
+		}
+	}
+	return vfs.SyncAndDropCache(file)
+}
+
+func (d directoryStore) OpenRange(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	file, err := vfs.OS.Open(filepath.Join(d.root, key))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.checkRoot(); err == nil {
+			err = ErrMissing
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+func (d directoryStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
+	return fs.WalkDir(os.DirFS(d.root), path.Clean(directory), func(key string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return d.checkRoot()
+		} else if err != nil {
+			return err
+		}
+		if entry.Name() == "lost+found" {
+			return fs.SkipDir // The root of a file system has it, and only root may read it.
+		}
+		if !entry.IsDir() && !strings.HasSuffix(key, vfs.TemporarySuffix) {
+			visit(key)
+		}
+		return ctx.Err()
+	})
+}

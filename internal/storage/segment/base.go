@@ -1,0 +1,76 @@
+package segment
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// Base describes the log before the first stored batch. It is zero until a prefix is removed.
+func (l *Log) Base() event.Tip {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getBase()
+}
+
+// getBase is for the writer, or for a holder of the mutex.
+func (l *Log) getBase() event.Tip {
+	if len(l.segments) == 0 {
+		return l.lastIndex.end.tip
+	}
+	return l.segments[0].previous
+}
+
+// ListSegmentBases returns the tip before each segment, oldest first.
+func (l *Log) ListSegmentBases() []event.Tip {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	bases := make([]event.Tip, len(l.segments))
+	for i, segment := range l.segments {
+		bases[i] = segment.previous
+	}
+	return bases
+}
+
+// DetachPrefix hides the sealed segments that end at or before base, which is committed. It must
+// not overlap Append. removeFiles, which is slower, may overlap any call.
+//
+// Missing files look like damage, so the caller must first record base durably, and pass it as
+// LogConfig.Base from then on.
+func (l *Log) DetachPrefix(base event.Tip) (removeFiles func() error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	detached := slices.Clone(l.segments[:countSegmentsThrough(l.segments, base)])
+	l.segments = l.segments[len(detached):]
+	l.damage = removeRange(l.damage, Range{First: 1, Last: l.getBase().Index})
+	l.invalidateReads()
+	return func() error {
+		paths := make([]string, len(detached))
+		for i, segment := range detached {
+			paths[i] = l.getSegmentPath(segment)
+		}
+		return vfs.DeallocateGradually(l.fileSystem, paths, func() error { return l.removeSegments(detached) })
+	}
+}
+
+// countSegmentsThrough returns how many sealed segments end at or before base.
+func countSegmentsThrough(segments []descriptor, base event.Tip) int {
+	return max(countSegmentsBefore(segments, base.Index+2), 1) - 1
+}
+
+func (d directory) removeSegments(segments []descriptor) (err error) {
+	for _, segment := range segments {
+		err = errors.Join(err, d.removeSegment(segment))
+	}
+	return errors.Join(err, d.fileSystem.SyncDirectory(d.path))
+}
+
+// raiseTipToBase discards a recovered log that ends before base, so that the next batch follows base.
+func (l *Log) raiseTipToBase(base event.Tip) {
+	if l.lastIndex.end.tip.Index < base.Index {
+		l.discardSegments(1)
+		l.lastIndex, l.damage = sparseIndex{end: boundary{tip: base}}, nil
+	}
+}

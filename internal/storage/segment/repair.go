@@ -1,0 +1,229 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// ListDamage returns, in ascending order and without I/O, the batches that Repair still needs.
+// Reads of a partly repaired range fail until all of it is repaired.
+func (l *Log) ListDamage() []Range {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	needed := slices.Clone(l.damage)
+	for i, damaged := range needed {
+		needed[i].First = max(damaged.First, l.getSpool(damaged).tip.Index+1)
+	}
+	return needed
+}
+
+// getSpool returns the zero value if the range has no spool, or has shrunk to within it.
+func (l *Log) getSpool(damaged Range) spool {
+	if current := l.spools[damaged.First]; current.tip.Index < damaged.Last {
+		return current
+	}
+	return spool{}
+}
+
+// Repair replaces damage with consecutive committed batches from another member. It uses those
+// that continue a range of ListDamage from its First, and ignores the others. When a range is
+// complete and its checksum chain meets the local log, Repair rewrites the affected segments.
+// After an error the range is listed in full again; one that matches event.ErrCorruptBatch
+// means that the batches did not fit.
+func (l *Log) Repair(batches []event.Batch) error {
+	if len(batches) == 0 {
+		return nil
+	}
+	if err := CheckContinuity(batches[0].Tip(), batches[1:]); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	damage := l.damage
+	l.mutex.Unlock()
+	for _, first := range slices.Sorted(maps.Keys(l.spools)) {
+		if !slices.ContainsFunc(damage, func(damaged Range) bool { return damaged.First == first }) {
+			l.discardSpool(first)
+		}
+	}
+	offered := Range{First: batches[0].Index(), Last: batches[len(batches)-1].Index()}
+	for _, damaged := range damage {
+		next := max(damaged.First, l.getSpool(damaged).tip.Index+1)
+		if next < offered.First || next > offered.Last {
+			continue
+		}
+		if err := l.continueRepair(damaged, batches[next-offered.First:min(damaged.Last, offered.Last)+1-offered.First]); err != nil {
+			l.discardSpool(damaged.First)
+			return fmt.Errorf("repair %v in %s: %w", damaged, l.path, err)
+		}
+	}
+	return nil
+}
+
+func (l *Log) discardSpool(first event.Index) {
+	// The next open removes the file if this fails.
+	_ = l.fileSystem.Remove(l.getSpoolPath(first))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.spools, first)
+}
+
+func (l *Log) continueRepair(damaged Range, batches []event.Batch) error {
+	extended, err := l.extendSpool(damaged.First, l.getSpool(damaged), batches)
+	if err != nil {
+		return err
+	}
+	if extended.tip.Index < damaged.Last {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.spools[damaged.First] = extended
+		return nil
+	}
+	defer l.discardSpool(damaged.First)
+	if err = l.checkSuccessor(extended.tip); err == nil {
+		err = l.installSpool(damaged, extended)
+	}
+	if errors.Is(err, ErrDamaged) {
+		// A neighbor of the range is damaged too, and ListDamage now has the wider range.
+		return nil
+	}
+	return err
+}
+
+// checkSuccessor verifies that the local log continues from tip.
+func (l *Log) checkSuccessor(tip event.Tip) error {
+	segment, err := l.findView(newIndexTarget(tip.Index))
+	if err != nil {
+		return err
+	}
+	expected := segment.end
+	if expected.Index > tip.Index {
+		successor, err := l.readRecordAt(tip.Index + 1)
+		if err != nil {
+			return err
+		}
+		expected = successor.previous
+	}
+	if tip != expected {
+		return fmt.Errorf("%w: batch %d has checksum %#x, expected %#x", event.ErrCorruptBatch, tip.Index, tip.Checksum, expected.Checksum)
+	}
+	return nil
+}
+
+func (l *Log) installSpool(damaged Range, complete spool) error {
+	file, err := l.fileSystem.Open(l.getSpoolPath(damaged.First))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source := &spoolReader{file: file, size: complete.size}
+	for err = source.readNextBatch(); err == nil && source.batch != nil; {
+		err = l.repairSegment(source, damaged.Last)
+	}
+	return err
+}
+
+// repairSegment rewrites one segment with the batches of source through lastIndex that belong
+// in it. Records keep their positions, so sparse indexes stay valid.
+func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
+	firstIndex := source.batch.Index()
+	owner, reader, err := l.openView(newIndexTarget(firstIndex))
+	if err != nil {
+		return err
+	}
+	reader.close()
+	next, err := l.findRepairStart(&owner, source.batch)
+	if err != nil {
+		return err
+	}
+	// Damage through the end of a sealed segment may span missing files, which are created again.
+	segment, isThroughEnd := owner.descriptor, owner.isSealed && lastIndex >= owner.end.Index
+	copyBytes, maxBytes := int64(math.MaxInt64), int64(math.MaxInt64)
+	if isThroughEnd {
+		if next == owner.index.end && !hasRoomFor(source.batch, next.position, l.segmentBytes) {
+			segment, next.position = descriptor{previous: next.tip, sequence: owner.sequence + 1}, headerBytes
+		}
+		copyBytes, maxBytes = next.position, max(l.segmentBytes, next.position+getRecordBytes(source.batch))
+	}
+	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
+		salt, err := l.restoreHeader(original, output)
+		for err == nil && source.batch != nil && next.tip.Index < owner.end.Index && hasRoomFor(source.batch, next.position, maxBytes) {
+			repaired := record{batch: source.batch, previous: next.tip, position: next.position, syncedIndex: maxIndex, salt: salt}
+			if err := writeTemporary(output, repaired.appendTo(nil), repaired.position); err != nil {
+				return err
+			}
+			next = boundary{tip: repaired.batch.Tip(), position: repaired.getEndPosition()}
+			err = source.readNextBatch()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if isThroughEnd {
+		err = l.rebuildIndex(segment)
+	} else if !owner.isSealed {
+		l.writer.closeFile()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if segment != owner.descriptor {
+		l.segments = slices.Insert(l.segments, slices.Index(l.segments, owner.descriptor)+1, segment)
+	}
+	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
+	l.invalidateReads()
+	return err
+}
+
+// rebuildIndex saves the index of a sealed segment whose end was just verified. Without it,
+// loadIndex distrusts that end for as long as the next segment is missing.
+func (l *Log) rebuildIndex(segment descriptor) error {
+	rebuilt, err := l.summarizeDurable(segment, readMode{isSealed: true}, maxIndex)
+	if err == nil {
+		l.saveIndex(segment, rebuilt.index)
+	}
+	return err
+}
+
+// findRepairStart returns the boundary in owner before a batch that is known to be on the checksum chain.
+func (l *Log) findRepairStart(owner *view, batch event.Batch) (boundary, error) {
+	if batch.Index() == owner.getFirstIndex() {
+		return boundary{tip: owner.previous, position: headerBytes}, CheckContinuity(owner.previous, []event.Batch{batch})
+	}
+	predecessor, err := l.readRecordAt(batch.Index() - 1)
+	if err != nil {
+		return boundary{}, err
+	}
+	if !batch.Follows(predecessor.batch.Tip()) {
+		// The file is an old version whose last batches were later truncated.
+		l.recordDamage(owner.generation, Range{First: owner.getFirstIndex(), Last: batch.Index()})
+		return boundary{}, ErrDamaged
+	}
+	return boundary{tip: predecessor.batch.Tip(), position: predecessor.getEndPosition()}, nil
+}
+
+// restoreHeader writes a header with the salt of the original's surviving records.
+func (l *Log) restoreHeader(original *fileReader, output vfs.File) (salt uint64, err error) {
+	if salt, err = l.selectSalt(original); err != nil {
+		return 0, err
+	}
+	return salt, writeTemporary(output, appendHeader(nil, l.writer.clusterID, salt), 0)
+}
+
+// selectSalt returns the salt for records that are added to a segment, which may be damaged.
+func (l *Log) selectSalt(reader *fileReader) (uint64, error) {
+	if surviving, err := newFileScanner(reader).readRecord(); !errors.Is(err, io.EOF) {
+		return surviving.salt, err
+	}
+	fileHeader, err := reader.readHeader()
+	if !fileHeader.isIntact {
+		return l.writer.salt, err
+	}
+	return fileHeader.salt, nil
+}

@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// IsLogSegment reports whether name is that of a Log's segment file.
+func IsLogSegment(name string) bool { return strings.HasSuffix(name, logSuffix) }
+
+// Salvager reads whatever is intact in the log of a stopped voter, and writes nothing.
+type Salvager struct {
+	// ClusterID is zero if no segment header has one.
+	ClusterID event.ClusterID
+	// Last describes the last intact batch, or else the position at which the last segment starts.
+	Last event.Tip
+	// CommitIndex is the base, or a later index that a batch reports as committed.
+	CommitIndex event.Index
+	// SyncedIndex is an index through which the log once was durable. A missing batch above it may be a torn write.
+	SyncedIndex event.Index
+
+	directory directory
+	segments  []descriptor
+	// The log is the batches after baseIndex and before endIndex.
+	baseIndex, endIndex event.Index
+}
+
+// NewSalvager reads the end of the log in path. base and truncateFrom are as in LogConfig.
+func NewSalvager(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (*Salvager, error) {
+	s := &Salvager{
+		Last: base, CommitIndex: base.Index, SyncedIndex: base.Index,
+		directory: directory{fileSystem: fileSystem, path: path, suffix: logSuffix}, baseIndex: base.Index, endIndex: cmp.Or(truncateFrom, maxIndex),
+	}
+	names, err := fileSystem.List(path)
+	if err == nil {
+		s.segments, err = s.directory.parseNames(names)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.segments = s.segments[:countSegmentsBefore(s.segments, s.endIndex)]
+	s.segments = s.segments[countSegmentsThrough(s.segments, base):]
+	for i := len(s.segments) - 1; i >= 0; i-- {
+		if err := s.inspectSegment(s.segments[i]); err != nil {
+			return nil, fmt.Errorf("read %s: %w", s.directory.getSegmentPath(s.segments[i]), err)
+		}
+		if s.CommitIndex > base.Index {
+			break
+		}
+	}
+	return s, nil
+}
+
+func (s *Salvager) inspectSegment(segment descriptor) error {
+	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	result, err := summarizeSegment(reader, segment, s.endIndex, maxStrideBytes)
+	if end := result.index.end.tip; end.Index > s.Last.Index {
+		s.Last = end
+	}
+	s.ClusterID, s.CommitIndex = cmp.Or(s.ClusterID, result.header.clusterID), max(s.CommitIndex, result.commitIndex)
+	s.SyncedIndex = max(s.SyncedIndex, result.syncedIndex, segment.getFirstIndex())
+	return err
+}
+
+// ListBatches yields the intact batches in ascending order, with gaps where the log is damaged.
+func (s *Salvager) ListBatches() iter.Seq2[event.Batch, error] {
+	return func(yield func(event.Batch, error) bool) {
+		lastIndex, isRunning := s.baseIndex, true
+		for i := 0; i < len(s.segments) && isRunning; i++ {
+			err := s.scanSegment(s.segments[i], func(batch event.Batch) bool {
+				if batch.Index() > lastIndex && batch.Index() < s.endIndex {
+					lastIndex, isRunning = batch.Index(), yield(batch, nil)
+				}
+				return isRunning
+			})
+			if err != nil {
+				yield(nil, fmt.Errorf("read %s: %w", s.directory.getSegmentPath(s.segments[i]), err))
+				return
+			}
+		}
+	}
+}
+
+func (s *Salvager) scanSegment(segment descriptor, visit func(event.Batch) bool) error {
+	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	for records := newFileScanner(reader); ; {
+		current, err := records.readRecord()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil || !visit(current.batch) {
+			return err
+		}
+	}
+}

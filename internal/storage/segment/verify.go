@@ -1,0 +1,147 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// Damage is one finding of Verify.
+type Damage struct {
+	File string `json:"file"`
+	// Range is zero if the file holds no batches.
+	Range  Range  `json:"range,omitzero"`
+	Detail string `json:"detail"`
+}
+
+// Report is the result of Verify.
+type Report struct {
+	IsCache   bool
+	ClusterID event.ClusterID
+	// SegmentCount and TotalBytes cover the segment files that exist.
+	SegmentCount int
+	TotalBytes   int64
+	// Tip describes the last intact batch.
+	Tip    event.Tip
+	Damage []Damage
+	// HasTornTail is true if a log ends with bytes that no record shows to have been synced and
+	// that fail verification. A crash leaves those, and so does damage to the last write.
+	HasTornTail bool
+}
+
+// Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
+// base and truncateFrom are as in LogConfig, and zero for a cache.
+func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.Index) (Report, error) {
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return Report{}, err
+	}
+	for _, suffix := range []string{logSuffix, cacheSuffix} {
+		checker := verifier{directory: directory{fileSystem: fileSystem, path: path, suffix: suffix}, endIndex: maxIndex}
+		segments, err := checker.parseNames(names)
+		if err != nil {
+			return Report{}, err
+		}
+		if truncateFrom > 0 {
+			checker.endIndex, segments = truncateFrom, segments[:countSegmentsBefore(segments, truncateFrom)]
+		}
+		if segments = segments[countSegmentsThrough(segments, base):]; len(segments) > 0 {
+			err := checker.verifySegments(base, segments)
+			return checker.report, err
+		}
+	}
+	return Report{Tip: base}, nil
+}
+
+type verifier struct {
+	directory
+	endIndex event.Index
+	report   Report
+}
+
+func (v *verifier) addDamage(segment descriptor, damaged Range, detail string) {
+	v.report.Damage = append(v.report.Damage, Damage{File: v.getSegmentPath(segment), Range: damaged, Detail: detail})
+}
+
+func (v *verifier) addMissingSegment(segment, next descriptor) {
+	if gap := findGap(segment.previous, next.previous); !gap.isEmpty() && !v.isCache() {
+		v.addDamage(segment, gap, "the segment file is missing")
+	}
+}
+
+func (v *verifier) verifySegments(base event.Tip, segments []descriptor) error {
+	v.report = Report{IsCache: v.isCache(), SegmentCount: len(segments)}
+	if segments[0].previous.Index > base.Index {
+		v.addMissingSegment(descriptor{previous: base}, segments[0])
+	}
+	for i, segment := range segments {
+		if err := v.verifySegment(segment, segments[i+1:]); err != nil {
+			return fmt.Errorf("verify %s: %w", v.getSegmentPath(segment), err)
+		}
+	}
+	return nil
+}
+
+func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
+	reader, err := v.openReader(segment, readMode{isSealed: true, isCold: true})
+	if err != nil {
+		return err
+	}
+	defer reader.close()
+	if err := reader.dropCache(); err != nil {
+		return err
+	}
+	result, err := summarizeSegment(reader, segment, v.endIndex, maxStrideBytes)
+	if err != nil {
+		return err
+	}
+	v.report.TotalBytes += reader.size
+	v.report.Tip = result.index.end.tip
+	v.checkClusterID(segment, result.header.clusterID)
+	switch {
+	case len(later) > 0 && v.report.Tip.Index < later[0].previous.Index && (v.isCache() || later[0].sequence > segment.sequence+1):
+		defer v.addMissingSegment(descriptor{previous: v.report.Tip, sequence: segment.sequence + 1}, later[0])
+	case len(later) > 0:
+		result.checkEnd(segment, later[0].previous)
+	case !v.isCache():
+		v.separateTornTail(segment, &result)
+	}
+	for _, gap := range result.gaps {
+		detail := "the batches fail verification or are missing"
+		if gap.First == segment.getFirstIndex() && !result.header.isIntact {
+			detail = "the segment header fails verification"
+		}
+		v.addDamage(segment, gap, detail)
+	}
+	if !v.isCache() && (len(later) > 0 || v.endIndex != maxIndex) {
+		return nil
+	}
+	hasTrailingBytes, err := reader.hasNonZeroBytes(result.index.end.position)
+	if hasTrailingBytes && v.isCache() {
+		v.addDamage(segment, Range{}, fmt.Sprintf("the bytes after batch %d fail verification; the follower ignores them", v.report.Tip.Index))
+	} else if hasTrailingBytes {
+		v.report.HasTornTail = true
+	}
+	return err
+}
+
+func (v *verifier) checkClusterID(segment descriptor, clusterID event.ClusterID) {
+	if v.report.ClusterID.IsZero() {
+		v.report.ClusterID = clusterID
+	} else if !clusterID.IsZero() && clusterID != v.report.ClusterID {
+		v.addDamage(segment, Range{First: segment.getFirstIndex(), Last: max(segment.getFirstIndex(), v.report.Tip.Index)},
+			fmt.Sprintf("the segment belongs to cluster %v and earlier ones to cluster %v", clusterID, v.report.ClusterID))
+	}
+}
+
+// separateTornTail removes from a log's last segment the gaps that a torn write explains.
+func (v *verifier) separateTornTail(segment descriptor, result *summary) {
+	firstIndex := segment.getFirstIndex()
+	if result.index.isEmpty() {
+		result.addGap(Range{First: firstIndex, Last: firstIndex})
+	}
+	if i := result.findTornGap(firstIndex); i >= 0 {
+		result.gaps, v.report.HasTornTail = result.gaps[:i], true
+	}
+}

@@ -1,0 +1,193 @@
+//go:build integration
+
+package e2e
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+)
+
+// s3Proxy stands between the voters and the S3 server that scripts/with-seaweedfs started.
+type s3Proxy struct {
+	objectstore.Config
+	// intercept, unless nil, runs before each request, and returns true to drop it.
+	intercept atomic.Pointer[func(*http.Request) bool]
+}
+
+func startS3Proxy(t *testing.T) *s3Proxy {
+	endpoint, err := url.Parse(os.Getenv("S3_TEST_ENDPOINT"))
+	if err != nil || endpoint.Host == "" {
+		t.Fatal("S3_TEST_ENDPOINT is not a URL; run the test under scripts/with-seaweedfs")
+	}
+	proxy, forwarder := &s3Proxy{}, httputil.NewSingleHostReverseProxy(endpoint)
+	forwarder.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if intercept := proxy.intercept.Load(); intercept != nil && (*intercept)(request) {
+			panic(http.ErrAbortHandler)
+		}
+		forwarder.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	proxy.Location, proxy.CredentialsFile = "s3://quorlog/"+rand.Text()+"?endpoint="+server.URL, filepath.Join(t.TempDir(), "credentials")
+	proxy.writeSecret(t, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	return proxy
+}
+
+func (p *s3Proxy) writeSecret(t *testing.T, secret string) {
+	contents := fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", os.Getenv("AWS_ACCESS_KEY_ID"), secret)
+	requireNoError(t, os.WriteFile(p.CredentialsFile, contents, 0o600))
+}
+
+func (p *s3Proxy) setInterceptor(intercept func(*http.Request) bool) { p.intercept.Store(&intercept) }
+
+func hangRequest(request *http.Request) bool {
+	_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
+	<-request.Context().Done()
+	return true
+}
+
+func TestS3Outages(t *testing.T) {
+	t.Parallel()
+	for name, intercept := range map[string]func(*http.Request) bool{"reset": func(*http.Request) bool { return true }, "hang": hangRequest} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			proxy := startS3Proxy(t)
+			testArchiveOutage(startPlannedCluster(t, planArchiveCluster(t, proxy.Config)), func(isDown bool) {
+				proxy.setInterceptor(func(request *http.Request) bool { return isDown && intercept(request) })
+			})
+		})
+	}
+}
+
+func TestS3WithSlowAndPagedRepliesServesReadsAndARestore(t *testing.T) {
+	t.Parallel()
+	proxy := startS3Proxy(t)
+	store, err := objectstore.Open(proxy.Config)
+	requireNoError(t, err)
+	// These keys fill the first page of a listing.
+	var writes errgroup.Group
+	writes.SetLimit(8)
+	for number := range 1100 {
+		writes.Go(func() error {
+			return store.PutObject(t.Context(), fmt.Sprint("0/", number), objectstore.NewTextContents("x"))
+		})
+	}
+	requireNoError(t, writes.Wait())
+	var hasContinued atomic.Bool
+	proxy.setInterceptor(func(request *http.Request) bool {
+		hasContinued.CompareAndSwap(false, request.URL.Query().Has("continuation-token"))
+		time.Sleep(250 * time.Millisecond)
+		return false
+	})
+	config := planArchiveCluster(t, proxy.Config)
+	cluster := startPlannedCluster(t, config)
+	offset := cluster.archiveEvent("archived")
+	cluster.waitForStatus(hasArchived(cluster.appendFiller(1)))
+	expected := cluster.requireEqualLogs()
+	cluster.loseAllDisks()
+	startRestore(t, config).waitForExit(0, fmt.Sprintf("The archive ends at offset %d,", len(expected)))
+	cluster = startPlannedCluster(t, config)
+	cluster.requireDuplicate("archived", offset)
+	if !reflect.DeepEqual(readLog(t, cluster.GetMember("follower-1")), expected) || !hasContinued.Load() {
+		t.Errorf("the restored log differs, or no listing had a second page (%t)", hasContinued.Load())
+	}
+}
+
+func TestS3UploadSurvivesTheLossOfTheLeaderAndOfTheUploader(t *testing.T) {
+	t.Parallel()
+	proxy := startS3Proxy(t)
+	config := planArchiveCluster(t, proxy.Config)
+	config.VoterCount = 5
+	config.BasePort = reserveBasePort(t, config.CountMembers())
+	cluster := startPlannedCluster(t, config)
+	load := cluster.startLoad()
+	killDuringUpload := func(name string) {
+		started, released := make(chan struct{}), make(chan struct{})
+		defer close(released)
+		reportStart := sync.OnceFunc(func() { close(started) })
+		proxy.setInterceptor(func(request *http.Request) bool {
+			if request.Method == http.MethodPut {
+				reportStart()
+				<-released
+			}
+			return false
+		})
+		select {
+		case <-started:
+		case <-time.After(waitTimeout):
+			t.Fatal("no upload started")
+		}
+		requireNoError(t, cluster.Kill(name))
+		load.waitForProgress()
+	}
+	cluster.waitForStatus(hasArchived(1))
+	leader, _ := cluster.findLeader()
+	killDuringUpload(leader)
+	killDuringUpload(cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).Archive.Uploader)
+	cluster.archiveEvent("after-failover")
+	load.verifyTrace()
+}
+
+func TestS3RefusedKeysAndCorruptObjectsAreReported(t *testing.T) {
+	t.Parallel()
+	proxy, secret := startS3Proxy(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	cluster := startPlannedCluster(t, planArchiveCluster(t, proxy.Config))
+	proxy.writeSecret(t, secret+"-wrong")
+	cluster.restartAll()
+	refused := cluster.waitForStatus(hasWarning("signature"))
+	proxy.writeSecret(t, secret)
+	store, err := objectstore.Open(proxy.Config)
+	requireNoError(t, err)
+	corruptFirstObject := func() {
+		requireNoError(t, store.ListKeys(t.Context(), refused.ClusterID, func(key string) {
+			if strings.Contains(key, "/000000001-") {
+				requireNoError(t, store.PutObject(t.Context(), key, objectstore.NewTextContents("garbage")))
+			}
+		}))
+	}
+	requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-1"), "first"), http.StatusCreated)
+	cluster.waitForStatus(hasArchived(1))
+	corruptFirstObject()
+	cluster.archiveEvent("second")
+	cluster.restartAll()
+	cluster.requireEqualLogs()
+
+	// No local copy is left for a repair now.
+	corruptFirstObject()
+	cluster.restartAll()
+	gateway := cluster.GetMember("gateway-1")
+	requireStatusCode(t, postEvent(t, gateway, "first"), http.StatusTooManyRequests)
+	requireStatusCode(t, sendHTTP(t, http.MethodGet, gateway.HTTPURL+"/v1/events?from=1", "", ""), http.StatusOK)
+	if reply := sendHTTP(t, http.MethodGet, cluster.GetMember("voter-1").HTTPURL+"/v1/events", "", ""); !strings.Contains(reply.Detail, "/000000001-") {
+		t.Errorf("reply = %+v, expected it to name the object", reply)
+	}
+	cluster.waitForStatus(hasWarning("/000000001-"), "voter-1")
+	if _, err := store.OpenRange(t.Context(), "absent", 0, 1); !errors.Is(err, objectstore.ErrMissing) {
+		t.Errorf("OpenRange of an absent key returned %v", err)
+	}
+	for _, member := range cluster.ListMembers() {
+		log, err := os.ReadFile(member.LogFile)
+		if err != nil || strings.Contains(fmt.Sprint(string(log), member.Command, refused), secret) {
+			t.Errorf("the log, command or status of %s has the secret (%v)", member.Name, err)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+//go:build integration
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/testing/chaos/fsyncfault"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
+)
+
+func startDashboardCluster(t *testing.T) testCluster {
+	return startPlannedCluster(t, planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2}))
+}
+
+func putCursor(t *testing.T, member localcluster.Member, name string, nextOffset int) {
+	t.Helper()
+	reply := sendHTTP(t, http.MethodPut, member.HTTPURL+"/v1/cursors/"+url.PathEscape(name), "", fmt.Sprintf(`{"next_offset": %d}`, nextOffset))
+	requireStatusCode(t, reply, http.StatusOK)
+}
+
+func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	gateway := cluster.GetMember("gateway-1")
+	page := openPage(t, gateway.HTTPURL)
+	oldLeader, _ := cluster.findLeader()
+	page.waitForText("#summary.healthy", oldLeader+" leads term", "with a quorum")
+	page.waitForText("#members", "5 of 5 voters alive", "2 of 2 followers alive", "2 of 2 gateways alive")
+	page.waitForText("#cursors-note", "None")
+	requireStatusCode(t, postEvent(t, gateway, "scan"), http.StatusCreated)
+	putCursor(t, gateway, "billing", 0)
+	page.waitForText("#cursors", "billing\t0\t1")
+
+	requireNoError(t, cluster.Kill(oldLeader))
+	newLeader, replicas := cluster.findLeader()
+	page.waitForText("#summary", newLeader+" leads term")
+	page.waitForText("#elections", "suspected "+oldLeader, "phi", "kernel", newLeader+" won")
+	page.waitForText("#health tbody tr", oldLeader+"\tvoter\tdead")
+	page.waitForText("#replicas", oldLeader+"\tunreachable", "follower-1\tserving\t1\t0")
+
+	replicas = slices.DeleteFunc(replicas, func(name string) bool { return name == oldLeader })
+	requireNoError(t, cluster.Kill(replicas[:2]...))
+	page.MustReload()
+	page.waitForText("#summary.error", "No quorum: waiting for", oldLeader)
+	page.waitForText("#members", "2 of 5 voters alive")
+	missingNames := slices.Sorted(slices.Values([]string{oldLeader, replicas[0], replicas[1]}))
+	page.waitForText("#remedy", "Start "+strings.Join(missingNames, ", ")+", or repair the network", "quorlog recover", "Never empty")
+	page.waitForText("#cursors", "billing")
+	page.checkLayout("no-quorum")
+
+	requireNoError(t, cluster.Kill(newLeader, replicas[2]))
+	page.waitForText("#cursors-note", "Unknown: no voter answers")
+	page.waitForText("#elections-note", "Unknown: no answer from voter-1")
+	page.waitForText("#rate", "unknown")
+	page.checkLayout("no-voter")
+
+	requireNoError(t, cluster.Restart(append(replicas, oldLeader, newLeader)...))
+	page.waitForText("#summary.healthy", "with a quorum")
+	page.waitForElementCount("#remedy[hidden]", 1)
+}
+
+func TestDashboardGivesTheRemedyForStalledCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startSyncFaultCluster(t)
+	page := openPage(t, cluster.GetMember("voter-1").HTTPURL)
+	cluster.setSyncMode(fsyncfault.Stall)
+	cluster.appendUntilSyncsStall("stalled")
+	page.waitForText("#summary.error", "Commits are stalled")
+	page.waitForText("#remedy", "Repair the disk")
+	page.checkLayout("stalled-commits")
+}
+
+func TestDashboardOrdersAndFiltersLongLists(t *testing.T) {
+	t.Parallel()
+	cluster := startDashboardCluster(t)
+	gateway := cluster.GetMember("gateway-1")
+	requireStatusCode(t, postEvent(t, gateway, "scan"), http.StatusCreated)
+	for index := range 120 {
+		putCursor(t, gateway, fmt.Sprint("worker-", index), 1)
+	}
+	laggingName := "z<img src=x>" + strings.Repeat("z", 240)
+	putCursor(t, gateway, laggingName, 0)
+	requireNoError(t, cluster.Terminate("gateway-2"))
+	page := openPage(t, gateway.HTTPURL)
+
+	page.waitForText("#gateway-names", "left: gateway-2")
+	page.waitForText("#health tbody tr", "gateway-2\tgateway\tleft")
+	page.waitForText("#cursors tbody tr", laggingName+"\t0\t1")
+	page.waitForText("#cursors", "worker-9\t1\t0\nworker-10\t")
+	page.waitForText("#cursors-note", "The first 100 of 121")
+	page.checkLayout("long-lists")
+
+	page.enterText("#cursors-filter", "WORKER 119")
+	page.waitForText("#cursors tbody tr", "worker-119")
+	page.waitForText("#cursors-note", "matches 1 of 121")
+	page.enterText("#health-filter", "follower-1 alive")
+	page.waitForElementCount("#health tbody tr", 1)
+	page.enterText("#replicas-filter", "voter")
+	page.waitForElementCount("#replicas tbody tr", 3)
+	page.enterText("#elections-filter", "(no such text")
+	page.waitForText("#elections-note", "matches 0 of")
+}
+
+func TestDashboardKeepsATextSelectionThroughRefreshes(t *testing.T) {
+	t.Parallel()
+	gateway := startDashboardCluster(t).GetMember("gateway-1")
+	putCursor(t, gateway, "analytics", 0)
+	putCursor(t, gateway, "billing", 0)
+	page := openPage(t, gateway.HTTPURL)
+	page.waitForText("#cursors", "billing")
+	page.waitForText("#elections", "won")
+
+	// The last selection is in a row that changes its values and its position.
+	for index, selector := range []string{"#source", "#elections tr:last-child td:last-child", `#replicas [data-key="voter-2"] td`, `#cursors [data-key="billing"]`} {
+		selected := page.MustEval(`selector => { getSelection().selectAllChildren(document.querySelector(selector)); return String(getSelection()).trim(); }`, selector).Str()
+		requireStatusCode(t, postEvent(t, gateway, fmt.Sprint("scan-", index)), http.StatusCreated)
+		if strings.Contains(selector, "billing") {
+			putCursor(t, gateway, "analytics", index+1)
+		}
+		page.waitForText(`#cursors [data-key="analytics"]`, fmt.Sprint("\t", index+1))
+		if actual := page.MustEval(`() => String(getSelection()).trim()`).Str(); selected == "" || actual != selected {
+			t.Errorf("the selection in %s is %q after a refresh, expected %q", selector, actual, selected)
+		}
+	}
+	page.waitForText("#cursors", "billing\t0\t3\nanalytics\t4\t0")
+	page.waitForCondition(`String(getSelection()).includes("billing\t0\t3")`)
+	page.waitForText("#selection-note", "out of date")
+	page.MustEval(`() => getSelection().removeAllRanges()`)
+	page.waitForText("#cursors", "billing\t0\t4\nanalytics\t4\t0")
+	page.waitForElementCount("[data-outdated]", 0)
+}

@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+)
+
+func hasMaxFeatureLevel(s service.Status) bool { return s.FeatureLevel == wire.MaxFeatureLevel }
+
+// requireMaxFeatureLevel does not wait: a member that is ready must already know the level.
+func (c testCluster) requireMaxFeatureLevel(name string) {
+	c.t.Helper()
+	status, err := c.GetMember(name).FetchStatus(c.t.Context())
+	if err != nil || !hasMaxFeatureLevel(status) {
+		c.t.Fatalf("%s has feature level %d (error: %v), expected %d", name, status.FeatureLevel, err, wire.MaxFeatureLevel)
+	}
+}
+
+func TestNewClusterHasTheHighestFeatureLevelAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	cluster := startPlannedCluster(t, planArchiveCluster(t, newArchiveDirectory(t)))
+	for _, name := range cluster.ListMembers().ListNames() {
+		cluster.requireMaxFeatureLevel(name)
+	}
+	requireNoError(t, checkContains(cluster.runCommand("status"), "The feature level is 2."))
+
+	// The batch that set the level is then only in the archive, so the new disk gets it from a checkpoint.
+	offset := cluster.archiveEvent("first")
+	requireNoError(t, cluster.Wipe("voter-2"))
+	cluster.waitForStatus(hasRemoved(offset + 1))
+	requireNoError(t, cluster.Kill(cluster.ListMembers().ListNames()...))
+	requireNoError(t, cluster.Restart("voter-2"))
+	cluster.waitForStatus(hasMaxFeatureLevel, "voter-2")
+}

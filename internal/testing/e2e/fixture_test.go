@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+func TestDataOfEveryReleasedVersionOpens(t *testing.T) {
+	t.Parallel()
+	files, err := os.ReadDir(fixtureDirectory)
+	if err != nil || len(files) == 0 {
+		t.Fatalf("%s has no fixture: %v", fixtureDirectory, err)
+	}
+	for _, file := range files {
+		t.Run(file.Name(), func(t *testing.T) { checkFixture(t, filepath.Join(fixtureDirectory, file.Name())) })
+	}
+}
+
+func checkFixture(t *testing.T, path string) {
+	t.Run("data directories", func(t *testing.T) {
+		fixture := extractFixture(t, path)
+		for _, name := range []string{"voter-1", "voter-2", "voter-3", "follower-1"} {
+			startProcess(t, []string{"quorlog", "verify", filepath.Join(fixture.config.Directory, "data", name)}).waitForExit(0, "intact")
+		}
+		fixture.requireStoredData(clusterOutputs)
+	})
+	t.Run("restore from data directories", func(t *testing.T) {
+		fixture, survivors := extractFixture(t, path), filepath.Join(t.TempDir(), "survivors")
+		requireNoError(t, os.Rename(filepath.Join(fixture.config.Directory, "data"), survivors))
+		startRestore(t, fixture.config, "--source", filepath.Join(survivors, "voter-1"), "--source", filepath.Join(survivors, "voter-3")).waitForExit(0, "The log ends at offset")
+		fixture.requireStoredData(clusterOutputs)
+	})
+	t.Run("archive", func(t *testing.T) {
+		fixture := extractFixture(t, path)
+		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, "data")))
+		startRestore(t, fixture.config).waitForExit(0, "The archive ends at offset")
+		fixture.requireStoredData(archiveOutputs)
+	})
+}
+
+// requireStoredData starts the cluster, checks all that it stored, and extends its log and its archive.
+func (f *fixture) requireStoredData(outputDirectory string) {
+	t, cluster := f.t, f.startCluster()
+	f.requireSavedOutputs(cluster, outputDirectory)
+	requireGroupsToResume(t, cluster)
+	receipt, err := cluster.native.Append(t.Context(), "new", client.Event{})
+	requireNoError(t, err)
+	requireDuplicatesBefore(t, cluster.native, receipt.Offset)
+	cluster.waitForStatus(hasArchived(receipt.Offset + 1))
+	cluster.requireIntactDisks()
+}
+
+// requireDuplicatesBefore repeats every append before endOffset.
+func requireDuplicatesBefore(t *testing.T, native *client.Client, endOffset client.Offset) {
+	eventsByID, firstOffsets := map[string][]client.Event{}, map[string]client.Offset{}
+	for record, err := range native.Tail(newWaitContext(t), 0) {
+		if requireNoError(t, err); record.Offset == endOffset {
+			break
+		}
+		if eventsByID[record.RequestID] == nil {
+			firstOffsets[record.RequestID] = record.Offset
+		}
+		eventsByID[record.RequestID] = append(eventsByID[record.RequestID], record.Event)
+	}
+	for requestID, events := range eventsByID {
+		receipt, err := native.FindRequest(t.Context(), requestID)
+		if err == nil && !strings.HasPrefix(requestID, event.KafkaIDPrefix) {
+			receipt, err = native.Append(t.Context(), requestID, events...)
+		}
+		if err != nil || receipt.Offset != firstOffsets[requestID] || receipt.Count != len(events) {
+			t.Errorf("a repeat of %s returned %+v and %v, expected %d events at offset %d", requestID, receipt, err, len(events), firstOffsets[requestID])
+		}
+	}
+}
+
+func requireGroupsToResume(t *testing.T, cluster kafkaCluster) {
+	cursors, err := cluster.native.ListCursors(t.Context(), "")
+	requireNoError(t, err)
+	for _, cursor := range cursors {
+		if !strings.HasSuffix(cursor.Name, "-group") {
+			continue
+		}
+		consumer := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(cursor.Name))
+		if offset := pollRecords(t, consumer, 1)[0].Offset; offset != int64(cursor.NextOffset) {
+			t.Errorf("group %s resumed at offset %d, expected %d", cursor.Name, offset, cursor.NextOffset)
+		}
+		consumer.Close()
+	}
+}

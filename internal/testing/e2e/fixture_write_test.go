@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+var fixtureVersion = flag.String("write-fixture", "", "write the fixture of this `version` to "+fixtureDirectory)
+
+// The current version's fixture takes the same checks as the released ones, so this writer stays correct between releases.
+func TestDataOfThisVersionOpens(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "current.zip")
+	if *fixtureVersion != "" {
+		path = filepath.Join(fixtureDirectory, *fixtureVersion+".zip")
+	}
+	// O_EXCL protects a released fixture from being rewritten by a later version.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	requireNoError(t, err)
+	writer := zip.NewWriter(file)
+	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(writeFixture(t))), writer.Close(), file.Close()))
+	checkFixture(t, path)
+}
+
+// writeFixture stores every kind of data twice: where only the archive has it, and where only the voters' logs do.
+func writeFixture(t *testing.T) (directory string) {
+	fixture := newFixture(t)
+	cluster := fixture.startCluster("--compression", "s2")
+	appendEveryKindOfData(t, cluster, "archived")
+	requireNoError(t, cluster.Stop())
+
+	// Uncompressed zeros displace the local window, and keep the zip file small.
+	cluster = fixture.startCluster("--compression", "none")
+	var receipts []client.Receipt
+	for index := range windowEventCount {
+		receipt, err := cluster.native.Append(t.Context(), fmt.Sprint("zeros/", index), client.Event{Data: make([]byte, fillerEventBytes)})
+		requireNoError(t, err)
+		receipts = append(receipts, receipt)
+	}
+	cluster.waitForStatus(hasRemoved(receipts[0].Offset))
+	cluster.waitForStatus(hasArchived(receipts[len(receipts)-1].Offset + 1))
+	fixture.saveOutputs(cluster, archiveOutputs)
+	requireNoError(t, cluster.Stop())
+
+	fixture.suspendUploads()
+	cluster = fixture.startCluster("--compression", "zstd")
+	appendEveryKindOfData(t, cluster, "local")
+	fixture.saveOutputs(cluster, clusterOutputs)
+	// After SIGKILL no checkpoint or index run covers the last batches, so opening them needs a replay.
+	requireNoError(t, errors.Join(cluster.Kill(cluster.ListMembers().ListNames()...), cluster.Stop()))
+
+	checkLogs(t, fixture.config.Directory)
+	for _, name := range []string{"credentials", "logs", "run"} {
+		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, name)))
+	}
+	return fixture.config.Directory
+}
+
+func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
+	ctx, empty := newWaitContext(t), []byte{}
+	for requestID, events := range map[string][]client.Event{
+		"plain":                                {{Data: []byte("Grüße\x00\xff")}},
+		"depot-17/123":                         {{Key: []byte("parcel-9"), Data: bytes.Repeat([]byte(`{"status":"scanned"}`), 500)}},
+		"0194417c-93a5-7cc3-98c4-dc0c0c07398f": {{Data: empty}, {IsDataNull: true, Key: empty}, {Data: []byte("3"), ProducerTime: client.NewProducerTime(1250)}},
+		"01JGZ8Q4V5T3X7N2M9K6B1C0DE":           {{Headers: []client.Header{{Name: "a", Value: []byte("1")}, {Name: "a", Value: empty}, {Name: "b", IsValueNull: true}}}},
+	} {
+		_, err := cluster.native.Append(ctx, name+":"+requestID, events...)
+		requireNoError(t, err)
+	}
+	receipt, err := cluster.native.AppendAfter(ctx, name+":after", name+":plain", client.Event{Data: []byte("after")})
+	requireNoError(t, err)
+	for _, cursor := range []string{name + "-kept", name + "-deleted"} {
+		_, err = cluster.native.SaveCursor(ctx, cursor, receipt.Offset)
+		requireNoError(t, err)
+	}
+	requireNoError(t, cluster.native.DeleteCursor(ctx, name+"-deleted"))
+
+	for _, token := range []string{name + "-kept", name + "-revoked"} {
+		cluster.runCommand("token", "create", "--name", token, "--scope", "read", "--output", filepath.Join(t.TempDir(), "token"))
+	}
+	cluster.runCommand("token", "revoke", name+"-revoked")
+
+	kafka := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(name+"-group"), kgo.DisableAutoCommit())
+	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("key", "kafka")).FirstErr())
+	requireNoError(t, kafka.CommitRecords(ctx, pollRecords(t, kafka, 2)...))
+	kafka.Close()
+}

@@ -1,0 +1,104 @@
+//go:build integration
+
+package e2e
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/tools/localcluster"
+)
+
+// releasedCommit is v0.1.0.
+const releasedCommit = "f52c558e4fdc67936682cfe38405ec7b8f56a308"
+
+// buildReleasedBinary returns the path of a binary that is built from releasedCommit.
+func buildReleasedBinary(t *testing.T) string {
+	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").CombinedOutput(); err != nil {
+		t.Fatalf("this test builds commit %s (v0.1.0), which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", releasedCommit, err, output)
+	}
+	directory := t.TempDir()
+	runOutsideCheckout(t, directory, `git -C "$SOURCE" archive -o "$CHECKOUT/source.tar" `+releasedCommit+`
+cd "$CHECKOUT"; tar -xf source.tar; go build -buildvcs=false -o "$GOBIN" ./cmd/quorlog`)
+	return filepath.Join(directory, "quorlog")
+}
+
+// mixedCluster is a cluster in which each member runs the released or the current binary.
+type mixedCluster struct {
+	testCluster
+	releasedBinary, currentBinary string
+}
+
+// startMixedCluster runs the released binary on the members that isReleased selects.
+func startMixedCluster(t *testing.T, config localcluster.Config, releasedBinary string, isReleased func(localcluster.Member) bool) mixedCluster {
+	linkDirectory, wrapCommand := t.TempDir(), config.WrapCommand
+	config.WrapCommand = func(member localcluster.Member) []string {
+		binary := config.Executable
+		if isReleased(member) {
+			binary = releasedBinary
+		}
+		member.Command[0] = filepath.Join(linkDirectory, member.Name, "quorlog")
+		linkBinary(t, binary, member)
+		if wrapCommand != nil {
+			return wrapCommand(member)
+		}
+		return member.Command
+	}
+	return mixedCluster{startPlannedCluster(t, config), releasedBinary, config.Executable}
+}
+
+// linkBinary selects the binary of the member's next start.
+func linkBinary(t testing.TB, binary string, member localcluster.Member) {
+	path := member.Command[0]
+	requireNoError(t, cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.RemoveAll(path), os.Symlink(binary, path)))
+}
+
+// restartWithBinary restarts a member as docs/operations.md describes, and waits until all are ready.
+func (c mixedCluster) restartWithBinary(binary, name string) {
+	c.t.Helper()
+	c.t.Logf("restarting %s with %s", name, binary)
+	linkBinary(c.t, binary, c.GetMember(name))
+	requireNoError(c.t, errors.Join(c.Terminate(name), c.Restart(name)))
+	c.waitUntilReady()
+	// Only the current binary reports this field.
+	c.waitForStatus(func(s service.Status) bool { return (s.MaxFeatureLevel != 0) == (binary == c.currentBinary) }, name)
+}
+
+// startReleasedCommand is startCommand with the released binary, and so with the released Go client.
+func (c mixedCluster) startReleasedCommand(arguments ...string) *testProcess {
+	c.config.Executable = c.releasedBinary
+	return c.startCommand(arguments...)
+}
+
+func (c mixedCluster) listNames(role service.Role) []string {
+	return c.ListMembers().FilterByRole(role).ListNames()
+}
+
+func (c mixedCluster) requireFeatureLevel1() {
+	c.t.Helper()
+	for _, member := range c.ListMembers() {
+		status, err := member.FetchStatus(c.t.Context())
+		requireNoError(c.t, err)
+		if status.FeatureLevel > wire.FeatureLevel1 {
+			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected 1", member.Name, status.FeatureLevel)
+		}
+	}
+}
+
+func (c mixedCluster) waitForLog(name, expected string) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		log, err := os.ReadFile(c.GetMember(name).LogFile)
+		if err = cmp.Or(err, checkContains(string(log), expected)); err != nil {
+			return fmt.Errorf("the log of %s: %w", name, err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// location is a host that a voter's volume has left. It keeps its address and its freshness marker.
+type location struct {
+	address   string
+	runtime   *vfs.Memory
+	bootCount int
+}
+
+// moveVolume attaches this voter's intact disk to a new host, or to the previous one if isReturning.
+func (v *voter) moveVolume(isReturning bool) {
+	c, d := v.cluster, &v.disk
+	v.kill()
+	next := location{address: fmt.Sprint("moved-", c.random.Uint32()), runtime: vfs.NewMemory(), bootCount: c.random.IntN(1 << 30)}
+	if isReturning && d.previousLocation != nil {
+		next = *d.previousLocation
+	}
+	c.tracef("the volume of %s moves from %s to %s", v.name, v.address, next.address)
+	d.previousLocation = &location{address: v.address, runtime: d.runtime, bootCount: d.bootCount}
+	v.address, d.runtime, d.bootCount, d.hasMarker = next.address, next.runtime, next.bootCount, false
+}
+
+// buildForkedDirectory returns a copy of data after it ran in a copy of the cluster, where every voter but absentVoters took a
+// new incarnation and a leader wrote batchCount batches. With one batch, the directory knows of no further commit.
+// An empty data gives the directory of another cluster.
+func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVoters ...*voter) *vfs.Memory {
+	c, config := v.cluster, v.getStoreConfig()
+	config.FS, config.RuntimeFS = data.Clone(), vfs.NewMemory()
+	forked := config.FS.(*vfs.Memory)
+	forked.SetCapacity(-1)
+	store, image, err := voterstore.Open(config)
+	c.checker.requireSuccess(err)
+	state, last := image.State, image.Committed
+	if len(image.Tail) > 0 {
+		last = image.Tail[len(image.Tail)-1].Tip()
+	}
+	if !state.IsEstablished {
+		state.ClusterID = event.NewClusterID([16]byte(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), 0)), event.Tip{})
+	}
+	state.IsEstablished, state.HasLostData, state.IsSuperseded = true, false, false
+	state.Term += drawElement[event.Term](c.random, 1, 5)
+	for id, copied := range c.voters {
+		if !slices.Contains(absentVoters, copied) {
+			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + 1, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
+		}
+	}
+	write := raft.DiskWrite{Sequence: 1, State: &state}
+	for commitIndex := image.Committed.Index; len(write.Batches) < batchCount; commitIndex = last.Index {
+		batch := event.BuildBatch(last, state.Term, commitIndex, last.Timestamp+1, nil)
+		write.Batches, last = append(write.Batches, batch), batch.Tip()
+	}
+	c.checker.requireSuccess(store.Apply([]raft.DiskWrite{write}))
+	c.checker.requireSuccess(store.Close())
+	return forked
+}
+
+// misplaceDirectory sets this voter's directory aside, and gives it another.
+func (v *voter) misplaceDirectory(other *vfs.Memory) {
+	v.kill()
+	v.cluster.tracef("%s gets a forked or foreign directory", v.name)
+	original := v.disk.data
+	v.replaceDisk(other)
+	v.disk.setAside = original
+}
+
+// restoreOwnDirectory undoes misplaceDirectory, unless the voter has recovered on the other directory.
+func (v *voter) restoreOwnDirectory() {
+	if original := v.disk.setAside; original != nil {
+		v.cluster.tracef("%s gets its own directory back", v.name)
+		v.replaceDisk(original)
+	}
+}
+
+// areDiverged is the check that two voters' drivers make when they connect.
+func areDiverged(a, b *voter) bool {
+	return (a.disk.isDiverged || b.disk.isDiverged) &&
+		(raft.HasDiverged(a.summary.Commit, b.summary.Commit, a.findTip) || raft.HasDiverged(b.summary.Commit, a.summary.Commit, b.findTip))
+}
+
+func (v *voter) findTip(index event.Index) (event.Tip, bool) {
+	if !v.disk.isDiverged {
+		return v.cluster.checker.log[index-1].Tip(), true
+	}
+	if index <= v.disk.store.Log().Base().Index {
+		return v.cluster.checker.log[index-1].Tip(), true // The archive has it.
+	}
+	tip, err := v.disk.store.Log().FindTip(index)
+	return tip, err == nil
+}
+
+func (f *faultInjector) moveVolumes() {
+	isReturning := f.drawChance(0.7)
+	for range 1 + f.random.IntN(f.getMajority()) {
+		if target := f.drawVoter(); !target.hasLostDisk() && !target.isContested() && len(f.checker.log) > 0 {
+			target.moveVolume(isReturning)
+			f.scheduleUndo(target.start)
+		}
+	}
+}
+
+func (f *faultInjector) misplaceDirectory() {
+	target := f.drawVoter()
+	if !f.mayLoseDisk(target) || target.hasLostDisk() || target.isContested() || len(f.checker.log) == 0 {
+		return
+	}
+	target.kill()
+	source := drawElement(f.random, vfs.NewMemory(), target.disk.data, drawElement(f.random, append(target.disk.images, target.disk.data)...))
+	var absentVoters []*voter
+	for range drawElement(f.random, 0, f.getMajority()-1) {
+		if absent := drawElement(f.random, f.voters...); absent != target {
+			absentVoters = append(absentVoters, absent)
+		}
+	}
+	target.misplaceDirectory(target.buildForkedDirectory(source, drawElement(f.random, 1, 1, 3, 50), absentVoters...))
+	f.scheduleUnlessStopped(0, target.start)
+	f.scheduleUndo(func() {
+		target.restoreOwnDirectory()
+		target.start()
+	})
+}
+
+// misplaceDirectoryAfterPowerCut gives a voter a forked directory while no voter is trusted, and the others' recoveries are
+// at different steps. Independent faults rarely coincide in this way.
+func (f *faultInjector) misplaceDirectoryAfterPowerCut() {
+	f.rebootAllVoters()
+	for _, inject := range []func(){f.stallDisk, f.killVoter, f.killVoter, f.misplaceDirectory} {
+		f.scheduleUnlessStopped(f.drawDuration(0, drawElement(f.random, 150*time.Millisecond, time.Second)), inject)
+	}
+}
+
+// duplicateVoter starts a second machine under a voter's name, with an empty disk or a copy, and sometimes with
+// the same DNS name. The first stays as it is: running, cut off, or about to restart. One of them is removed later.
+func (f *faultInjector) duplicateVoter() {
+	target := f.drawVoter()
+	if !f.mayLoseDisk(target) || len(f.checker.log) == 0 || target.isContested() || target.disk.setAside != nil || len(f.hosts) == maxHostCount {
+		return
+	}
+	duplicate := target.replaceMachine()
+	if f.drawChance(0.3) {
+		duplicate.address = target.address
+	}
+	if len(target.disk.images) > 0 && f.drawChance(0.3) {
+		duplicate.disk.data = drawElement(f.random, target.disk.images...).Clone()
+		duplicate.disk.data.Crash(f.random)
+	}
+	f.scheduleUndo(duplicate.start)
+	if f.drawChance(0.5) {
+		f.scheduleUnlessStopped(f.drawDuration(0, faultDuration/2), drawElement(f.random, duplicate.removeRival, duplicate.undoReplacement))
+	}
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var (
+	isMutationEnabled = flag.Bool("planted-bugs", false, "TestPlantedBugs builds each bug, and runs the scripts and then up to -seeds seeds on it")
+	measuresSeeds     = flag.Bool("detecting-seeds", false, "TestPlantedBugs runs the seeds also on a bug that a script detects")
+)
+
+var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*` + safetyViolationPattern.String())
+
+// Without -planted-bugs, this test checks only that each bug still matches the source.
+func TestPlantedBugs(t *testing.T) {
+	for _, bug := range slices.Concat(plantedBugs, plantedNodeBugs) {
+		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
+			scriptNames, seedReport := listDetectingTests(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
+			if len(scriptNames) == 0 || *measuresSeeds {
+				seedReport = findDetectingSeed(t, binaryPath)
+			}
+			if len(scriptNames) == 0 && seedReport == "" {
+				t.Fatalf("no script and none of %d seeds violated a safety check", *seedCount)
+			}
+			t.Logf("seed: %s; scripts: %v", seedReport, scriptNames)
+		})
+	}
+	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
+		if !strings.Contains(runMutant(t, binaryPath, "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", *seedCount)), " still follows ") {
+			t.Fatalf("none of %d seeds found a voter that follows an exited leader", *seedCount)
+		}
+	})
+	for _, bug := range plantedDriverBugs {
+		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
+			if len(listDetectingTests(t, binaryPath, "-test.run=^"+bug.testName+"$")) == 0 {
+				t.Fatalf("%s reported no violation of P1 to P5", bug.testName)
+			}
+		})
+	}
+}
+
+// runWithMutant calls check, in a subtest, with the test binary of packageName that has bug.
+func runWithMutant(t *testing.T, bug plantedBug, packageName string, check func(t *testing.T, binaryPath string)) {
+	t.Run(bug.name, func(t *testing.T) {
+		sourcePath := filepath.Join("..", "..", bug.file)
+		source, err := os.ReadFile(sourcePath)
+		requireNoError(t, err)
+		if matchCount := strings.Count(string(source), bug.original); matchCount != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1; update the planted bug", bug.file, matchCount, bug.original)
+		}
+		if *isMutationEnabled {
+			t.Parallel()
+			check(t, buildMutant(t, packageName, sourcePath, strings.Replace(string(source), bug.original, bug.replacement, 1)))
+		}
+	})
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// buildMutant compiles the tests of packageName with source in place of the file at sourcePath.
+func buildMutant(t *testing.T, packageName, sourcePath, source string) (binaryPath string) {
+	directory := t.TempDir()
+	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutantPath}})
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(mutantPath, []byte(source), 0o600))
+	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	binaryPath = filepath.Join(directory, packageName+".test")
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath, "../"+packageName).CombinedOutput(); err != nil {
+		t.Fatalf("cannot build the mutant: %v\n%s", err, output)
+	}
+	return binaryPath
+}
+
+// runMutant ignores the exit code: a panic, a timeout or a failed expectation is not a detection.
+func runMutant(t *testing.T, binaryPath string, arguments ...string) string {
+	output, _ := exec.CommandContext(t.Context(), binaryPath, append(arguments, "-test.timeout=100s")...).CombinedOutput()
+	return string(output)
+}
+
+// listDetectingTests returns those of the tests that selectionFlag selects that violate a safety check.
+func listDetectingTests(t *testing.T, binaryPath, selectionFlag string) (names []string) {
+	output := runMutant(t, binaryPath, selectionFlag)
+	for report := range strings.SplitSeq("\n"+output, "\n--- FAIL: ") {
+		if safetyViolationPattern.MatchString(report) {
+			names = append(names, strings.Fields(report)[0])
+		}
+	}
+	return names
+}
+
+// findDetectingSeed describes the lowest seed that violates a safety check, or returns "".
+func findDetectingSeed(t *testing.T, binaryPath string) string {
+	output := runMutant(t, binaryPath, "-test.run=TestSeeds", "-safety-only", fmt.Sprint("-seeds=", *seedCount))
+	matches := failedSeedPattern.FindAllStringSubmatch(output, -1)
+	if len(matches) == 0 {
+		return ""
+	}
+	parseSeed := func(match []string) int {
+		seed, err := strconv.Atoi(match[1])
+		requireNoError(t, err)
+		return seed
+	}
+	lowest := slices.MinFunc(matches, func(a, b []string) int { return parseSeed(a) - parseSeed(b) })
+	return fmt.Sprintf("%s (%s)", lowest[1], lowest[2])
+}

@@ -1,0 +1,125 @@
+package loadgen
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/tools/checker"
+)
+
+func (g *Generator) newVoterSession(firstIndex int) *session {
+	return &session{dialer: g.dialer, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
+}
+
+// fetchEndOffset makes a leader read at the offset where the run started.
+func (g *Generator) fetchEndOffset(ctx context.Context) (event.Offset, error) {
+	source := g.newVoterSession(0)
+	defer source.close()
+	read := service.ReadRequest{From: g.firstOffset, Limit: 1, Consistency: service.ConsistencyLeader}
+	reply, err := source.retryRequest(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: read}, g.config.Timeout)
+	if err != nil {
+		return 0, fmt.Errorf("%w within %v: %w", ErrNoLeaderRead, g.config.Timeout, err)
+	}
+	return reply.Page.EndOffset, nil
+}
+
+// readLog reads everything since the start of the run from the voters.
+func (g *Generator) readLog(ctx context.Context) (*checker.Log, error) {
+	endOffset, err := g.fetchEndOffset(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if endOffset < g.firstOffset {
+		return nil, fmt.Errorf("the log ends at offset %d, and ended at %d before the run", endOffset, g.firstOffset)
+	}
+	getBoundary := func(index int) event.Offset {
+		return g.firstOffset + (endOffset-g.firstOffset)*event.Offset(index)/readBackRangeCount
+	}
+	var ranges [readBackRangeCount]checker.Log
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range ranges {
+		group.Go(func() (err error) {
+			source := g.newVoterSession(i)
+			defer source.close()
+			ranges[i], err = g.readRange(ctx, source, getBoundary(i), getBoundary(i+1))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	log := &checker.Log{FirstOffset: g.firstOffset, TopicOffsets: checker.TopicOffsets{}}
+	for i := range ranges {
+		log.Events.AddList(&ranges[i].Events, 0)
+		log.TopicOffsets.MergeOffsets(ranges[i].TopicOffsets)
+	}
+	return log, nil
+}
+
+func (g *Generator) readRange(ctx context.Context, source *session, from, end event.Offset) (log checker.Log, err error) {
+	log = checker.Log{FirstOffset: from, TopicOffsets: checker.TopicOffsets{}}
+	verifier := eventVerifier{workload: &g.workload, expectedWriter: g.config.ExpectedWriter}
+	var records []event.Record
+	// The range may start inside an append, and the verifier has to see that append's first event.
+	for offset := from - min(from-g.firstOffset, maxEventCount); offset < end; {
+		read := service.ReadRequest{From: offset, Limit: int(min(end-offset, bulkReadLimit)), Consistency: service.ConsistencyLeader}
+		reply, err := source.retryRequest(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: read}, g.config.Timeout)
+		if err != nil {
+			return log, fmt.Errorf("read offset %d: %w", offset, err)
+		}
+		page := reply.Page
+		if page.From != offset || page.NextOffset <= offset || page.NextOffset > end {
+			return log, fmt.Errorf("a leader read of %d events at offset %d returned offsets [%d, %d)", read.Limit, offset, page.From, page.NextOffset)
+		}
+		for _, batch := range page.Batches {
+			if records, err = batch.AppendRecords(records[:0], page.From, page.NextOffset); err != nil {
+				return log, err
+			}
+			for i := range records {
+				if stored := verifier.verifyRecord(&records[i]); records[i].Offset >= from {
+					log.Events.Add(stored)
+					log.TopicOffsets.RecordEvent(records[i].Topic, batch.FirstOffset())
+				}
+			}
+		}
+		offset = page.NextOffset
+	}
+	return log, nil
+}
+
+// eventVerifier compares consecutive records with the regenerated events of their appends.
+type eventVerifier struct {
+	workload       *workload
+	expectedWriter string
+	buffer         eventBuffer
+	number         checker.AppendNumber
+	// expected holds the events of append number that have not been seen yet.
+	expected []event.Event
+}
+
+func (v *eventVerifier) verifyRecord(record *event.Record) checker.StoredEvent {
+	number := v.workload.parseRequestID(record.RequestID)
+	stored := checker.StoredEvent{Digest: checker.DigestRecord(record), Timestamp: record.Timestamp, Append: number}
+	if number != checker.Foreign {
+		if number != v.number || len(v.expected) == 0 {
+			v.expected = v.workload.generateEvents(number, &v.buffer)
+		}
+		hasExpectedWriter := v.expectedWriter == "" || record.Writer == v.expectedWriter
+		stored.IsIntact, stored.IsLast = hasExpectedWriter && areEventsEqual(record.Event, v.expected[0]), len(v.expected) == 1
+		v.expected = v.expected[1:]
+	}
+	v.number = number
+	return stored
+}
+
+func areEventsEqual(a, b event.Event) bool {
+	return bytes.Equal(a.Data, b.Data) && bytes.Equal(a.Key, b.Key) && (a.Key == nil) == (b.Key == nil) && a.Topic == b.Topic &&
+		slices.EqualFunc(a.Headers, b.Headers, func(a, b event.Header) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) })
+}

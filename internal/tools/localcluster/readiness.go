@@ -1,0 +1,129 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+func checkListening(ctx context.Context, member Member) error {
+	_, err := member.FetchStatus(ctx)
+	return err
+}
+
+func checkReady(ctx context.Context, member Member, aliveNames []string) error {
+	status, err := member.FetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.IsReady || !status.HasQuorum || status.Leader == nil {
+		return fmt.Errorf("state=%s ready=%t has_quorum=%t waiting_for=%v warnings=%q",
+			status.State, status.IsReady, status.HasQuorum, status.WaitingFor, status.Warnings)
+	}
+	view, err := member.FetchMembers(ctx)
+	if err != nil {
+		return err
+	}
+	isAlive := make(map[string]bool, len(view))
+	for _, peer := range view {
+		isAlive[peer.Name] = peer.State == service.Alive
+	}
+	for _, name := range aliveNames {
+		if !isAlive[name] {
+			return fmt.Errorf("it does not list %s as alive", name)
+		}
+	}
+	return nil
+}
+
+// WaitUntilReady waits until every member is ready, knows a leader with a quorum and lists all
+// the others as alive. It ignores members that are down after Kill or Terminate. If another
+// member exits, it returns an *ExitError.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	names := slices.DeleteFunc(c.ListMembers().ListNames(), func(name string) bool { return c.isSignaled(c.getProcess(name)) })
+	return c.waitUntilAll(ctx, names, func(ctx context.Context, member Member) error { return checkReady(ctx, member, names) })
+}
+
+// waitUntilAll polls each named member until check has succeeded on it once.
+func (c *Cluster) waitUntilAll(ctx context.Context, names []string, check func(context.Context, Member) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, name := range names {
+		watched := c.getProcess(name)
+		go func() {
+			select {
+			case <-watched.exited:
+				cancel(watched.describeExit())
+			case <-ctx.Done():
+			}
+		}()
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPolls)
+	for _, name := range names {
+		group.Go(func() error {
+			if err := pollUntilSuccess(ctx, func() error { return check(ctx, c.GetMember(name)) }); err != nil {
+				return fmt.Errorf("%s is not ready: %w", name, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if exit, hasExited := errors.AsType[*ExitError](context.Cause(ctx)); hasExited {
+		return exit
+	}
+	return err
+}
+
+// pollUntilSuccess returns nil once check does. If ctx ends first, it returns the last error
+// of check that the end of ctx did not cause.
+func pollUntilSuccess(ctx context.Context, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// WaitForLeader returns the status of the first voter to report that it leads with a quorum.
+// Paused voters do not delay it.
+func (c *Cluster) WaitForLeader(ctx context.Context) (service.Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	voters := c.planned.FilterByRole(service.RoleVoter)
+	leaders := make(chan service.Status, len(voters))
+	for _, voter := range voters {
+		go func() {
+			_ = pollUntilSuccess(ctx, func() error { // The select below reports the end of ctx.
+				status, err := voter.FetchStatus(ctx)
+				if err != nil || status.State != service.StateLeader || !status.HasQuorum {
+					return errors.New("not the leader")
+				}
+				leaders <- status
+				return nil
+			})
+		}()
+	}
+	select {
+	case status := <-leaders:
+		return status, nil
+	case <-ctx.Done():
+		return service.Status{}, fmt.Errorf("no voter leads with a quorum: %w", context.Cause(ctx))
+	}
+}

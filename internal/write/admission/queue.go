@@ -1,0 +1,309 @@
+// Package admission decides when a member sends an append to the leader, and when it refuses one.
+//
+//	client -> its sender's window -> the member's queue -> the member's window   -> leader
+//	          (blocks a flood)       (refuses late ones)   (arrival time, bytes)    (marks replies)
+//
+// A full window only delays an append, so it may be wrong. Only a long wait causes a refusal, and
+// a refused append was never sent. The appends of one sender keep their order.
+//
+// The package does no I/O, starts no goroutine and reads no clock. See journal/admission.md.
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
+
+// Decision ends the wait of an append.
+type Decision uint8
+
+// The decisions.
+const (
+	Send Decision = iota
+	Refuse
+)
+
+// Queue holds a member's appends from their arrival to their result. The zero value is empty. It is
+// not safe for concurrent use.
+type Queue[Value any] struct {
+	// SenderWindowBytes bounds what one client puts in front of the others' appends, and 0 selects 2 MiB.
+	// A client that exceeds it is blocked, and yields to all that do not.
+	SenderWindowBytes int
+
+	senders senderTable[Value]
+	// blockedSenders are those with an entry in stageBlocked, and blockedIndex selects the last that was served.
+	blockedSenders []*sender[Value]
+	blockedIndex   int
+	// waiting is in the order of queuedAt, and inFlight in that of sentAt.
+	waiting, inFlight      entryList[Value]
+	queuedCount            int
+	window                 window
+	shedder                shedder
+	lastSendAt, lastScanAt clock.Instant
+}
+
+// Add queues an append. A later Dispatch passes value to its callback.
+func (q *Queue[Value]) Add(now clock.Instant, e *Entry[Value], value Value, request Request) {
+	*e = Entry[Value]{
+		value: value, sender: q.senders.ensureSender(request.Sender), byteCount: request.ByteCount,
+		queuedAt: now, priority: getPriority(now, request.AttemptNumber),
+	}
+	if q.queuedCount == 0 {
+		q.lastScanAt = now
+	}
+	if s := e.sender; s != nil && (s.windowBytes >= q.getSenderWindowBytes() || s.blocked.first != nil) {
+		q.moveEntry(e, stageBlocked)
+	} else {
+		q.moveEntry(e, stageWaiting)
+	}
+}
+
+// Remove ends an append in any stage. It accepts an Entry that is not in the Queue.
+func (q *Queue[Value]) Remove(e *Entry[Value]) { q.moveEntry(e, stageAbsent) }
+
+// ObserveReply precedes the Remove of an append that the leader has answered.
+func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Reply) {
+	defer q.countDuplicates(e.sender, reply.IsDuplicate)
+	if e.stage != stageInFlight {
+		return
+	}
+	if reply.IsMarked {
+		q.window.markedUntil = now.Add(holdDuration)
+	}
+	oldestQueuedAt := now
+	if q.waiting.first != nil {
+		oldestQueuedAt = q.waiting.first.queuedAt
+	}
+	q.shedder.observeReply(now, e.queuedAt, oldestQueuedAt, q.window.isCongested(now))
+	if reply.IsNewlyStored {
+		// The latency of an append that was sent before the end of a stall measures neither the path nor a rate.
+		previousLimitBytes, hasSpannedStall := q.window.limitBytes, e.sentAt < q.shedder.resumedAt
+		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogDelay(now), e.loadAtSend, !reply.IsMarked && !hasSpannedStall)
+		if hasSpannedStall {
+			q.window.limitBytes = max(q.window.limitBytes, previousLimitBytes)
+		}
+		for q.inFlight.first != e {
+			q.moveEntry(q.inFlight.first, stageHeld)
+		}
+	}
+}
+
+// countDuplicates releases the windows of a sender that resends. No stored append would show that
+// its appends are held, and lookups share their reads only while many wait.
+func (q *Queue[Value]) countDuplicates(s *sender[Value], isDuplicate bool) {
+	if s == nil {
+		return
+	}
+	if s.duplicateCount++; !isDuplicate {
+		s.duplicateCount = 0
+	}
+	if s.duplicateCount != minResendCount || !q.isResending(s) {
+		return
+	}
+	for e := q.inFlight.first; e != nil; {
+		current := e
+		if e = e.next; current.sender == s {
+			q.moveEntry(current, stageHeld)
+		}
+	}
+}
+
+// isResending is false for a flood, which could otherwise put any number of new appends behind a few duplicates.
+func (q *Queue[Value]) isResending(s *sender[Value]) bool {
+	return s != nil && s.duplicateCount >= minResendCount && s.byteCount <= 2*q.getSenderWindowBytes()
+}
+
+// Dispatch passes every append whose wait ends at now to apply, which may call Remove. It must follow
+// each other input, and is due at GetDeadline.
+func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) {
+	if q.queuedCount == 0 {
+		return
+	}
+	isScanDue := now >= q.GetDeadline()
+	if isScanDue {
+		if q.lastScanAt = now; !q.IsStalled(now) {
+			q.refuseLateEntries(now, apply)
+		}
+	}
+	for _, s := range slices.Backward(q.blockedSenders) {
+		q.unblockEntries(now, s)
+	}
+	if !isScanDue && q.window.isLeaderBehind(now) {
+		return // Appends that leave together share the leader's system calls.
+	}
+	for q.waiting.first != nil && q.isInWindow(now, q.waiting.first) {
+		q.sendEntry(now, q.waiting.first, apply)
+	}
+	if q.waiting.first == nil {
+		q.serveBlockedSenders(now, apply)
+	}
+	if q.queuedCount > 0 && now.Sub(q.lastSendAt) >= targetDelay && now >= q.window.markedUntil {
+		q.sendEntry(now, q.selectProbe(), apply)
+	}
+}
+
+// unblockEntries moves a blocked sender's minimum to the member's queue, and all its appends once they fit its window.
+// In an overload, a sender would otherwise stay blocked indefinitely after one burst.
+func (q *Queue[Value]) unblockEntries(now clock.Instant, s *sender[Value]) {
+	fitsWindow := s.byteCount < q.getSenderWindowBytes()
+	for e := s.blocked.first; e != nil && (fitsWindow || s.windowBytes < minSenderBytes); e = s.blocked.first {
+		if e.queuedAt = now; !fitsWindow {
+			e.priority = maxPriority
+		}
+		q.moveEntry(e, stageWaiting)
+	}
+}
+
+// serveBlockedSenders shares what the other clients leave of the member's window, one append in turn. The limit
+// applies without congestion too, or each end of the marks would release the full windows of all floods at once.
+func (q *Queue[Value]) serveBlockedSenders(now clock.Instant, apply func(Value, Decision)) {
+	for skippedCount := 0; skippedCount < len(q.blockedSenders) && q.window.inFlightBytes < q.window.limitBytes; {
+		q.blockedIndex = (q.blockedIndex + 1) % len(q.blockedSenders)
+		if s := q.blockedSenders[q.blockedIndex]; s.windowBytes >= q.getSenderWindowBytes() {
+			skippedCount++
+		} else {
+			skippedCount, s.blocked.first.queuedAt, s.blocked.first.isSurplus = 0, now, true
+			q.sendEntry(now, s.blocked.first, apply)
+		}
+	}
+}
+
+// GetDeadline returns when Dispatch is next due without another input.
+func (q *Queue[Value]) GetDeadline() clock.Instant {
+	if q.queuedCount == 0 {
+		return clock.Never
+	}
+	return q.lastScanAt.Add(scanInterval)
+}
+
+// IsStalled reports whether no append has been answered lately.
+func (q *Queue[Value]) IsStalled(now clock.Instant) bool { return q.shedder.isStalled(now) }
+
+// IsCongested reports whether the window limits the bytes in flight.
+func (q *Queue[Value]) IsCongested(now clock.Instant) bool { return q.window.isCongested(now) }
+
+// GetQueuedCount returns the number of appends that await a Decision.
+func (q *Queue[Value]) GetQueuedCount() int { return q.queuedCount }
+
+// GetSenderBytes returns the size of a sender's appends in all stages.
+func (q *Queue[Value]) GetSenderBytes(id SenderID) int {
+	if s := q.senders.byID[id]; s != nil {
+		return s.byteCount
+	}
+	return 0
+}
+
+// TrimCapacity releases the memory of a past backlog.
+func (q *Queue[Value]) TrimCapacity() { q.senders.trimCapacity() }
+
+func (q *Queue[Value]) getSenderWindowBytes() int {
+	return cmp.Or(q.SenderWindowBytes, defaultSenderWindowBytes)
+}
+
+func (q *Queue[Value]) isInWindow(now clock.Instant, e *Entry[Value]) bool {
+	oldest := q.inFlight.first
+	return oldest == nil || q.window.isOpen(now, e.queuedAt.Sub(oldest.queuedAt), now.Sub(max(oldest.sentAt, q.shedder.resumedAt)))
+}
+
+// selectProbe returns an append to send although a window is full. All that is in flight may be held,
+// which only a later append can show. One whose sender has nothing at the leader is least likely to be held too.
+func (q *Queue[Value]) selectProbe() *Entry[Value] {
+	if q.waiting.first == nil {
+		selected := q.blockedSenders[0]
+		q.blockedSenders = append(slices.Delete(q.blockedSenders, 0, 1), selected)
+		return selected.blocked.first
+	}
+	for e := q.waiting.first; e != nil; e = e.next {
+		if e.sender == nil || e.sender.sentCount == 0 {
+			e.queuedAt = q.waiting.first.queuedAt // The probe must not advance the window.
+			return e
+		}
+	}
+	return q.waiting.first
+}
+
+func (q *Queue[Value]) sendEntry(now clock.Instant, e *Entry[Value], apply func(Value, Decision)) {
+	if q.isResending(e.sender) {
+		q.moveEntry(e, stageHeld)
+	} else {
+		q.moveEntry(e, stageInFlight)
+	}
+	e.sentAt, e.loadAtSend, q.lastSendAt = now, q.window.load, now
+	apply(e.value, Send)
+}
+
+func (q *Queue[Value]) refuseLateEntries(now clock.Instant, apply func(Value, Decision)) {
+	for _, s := range slices.Backward(q.blockedSenders) {
+		for e := s.blocked.first; e != nil && now.Sub(e.queuedAt) >= maxWait+2*q.window.baseLatency; e = s.blocked.first {
+			q.Remove(e)
+			apply(e.value, Refuse)
+		}
+	}
+	for next := q.waiting.first; next != nil && now < q.shedder.overloadedUntil; {
+		e, wait := next, now.Sub(next.queuedAt)
+		if wait < targetDelay {
+			return
+		}
+		if next = e.next; wait >= time.Duration(e.priority)*targetDelay {
+			q.shedder.prolongOverload(now)
+			q.Remove(e)
+			apply(e.value, Refuse)
+		}
+	}
+}
+
+// moveEntry is the only function that changes a stage, and so the lists and the counts.
+func (q *Queue[Value]) moveEntry(e *Entry[Value], target stage) {
+	s := e.sender
+	wasBlocked := s != nil && s.blocked.first != nil
+	if list := q.adjustCounts(e, -1); list != nil {
+		list.remove(e)
+	}
+	// Blocked appends are not offered, so a flood hardly raises its member's share of the leader.
+	if e.stage = target; target == stageWaiting {
+		q.window.offeredBytes += e.byteCount
+	}
+	if list := q.adjustCounts(e, 1); list != nil {
+		list.pushBack(e)
+	}
+	if s == nil {
+		return
+	}
+	if isBlocked := s.blocked.first != nil; isBlocked && !wasBlocked {
+		q.blockedSenders = append(q.blockedSenders, s)
+	} else if wasBlocked && !isBlocked {
+		q.blockedSenders = slices.DeleteFunc(q.blockedSenders, func(other *sender[Value]) bool { return other == s })
+	}
+	if target == stageAbsent {
+		if e.sender = nil; s.byteCount == 0 {
+			q.senders.removeSender(s)
+		}
+	}
+}
+
+// adjustCounts adds e to the counts of its stage if sign is 1, and subtracts it if sign is -1. It returns the stage's list, or nil.
+func (q *Queue[Value]) adjustCounts(e *Entry[Value], sign int) (list *entryList[Value]) {
+	byteCount, windowBytes, sentCount := sign*e.byteCount, 0, 0
+	switch e.stage {
+	case stageAbsent:
+		return nil
+	case stageBlocked:
+		list, q.queuedCount = &e.sender.blocked, q.queuedCount+sign
+	case stageWaiting:
+		list, q.queuedCount, windowBytes = &q.waiting, q.queuedCount+sign, byteCount
+	case stageInFlight:
+		list, windowBytes, sentCount = &q.inFlight, byteCount, sign
+		if q.window.inFlightBytes += byteCount; e.isSurplus {
+			q.window.surplusBytes += byteCount
+		}
+	case stageHeld:
+		sentCount = sign
+	}
+	if s := e.sender; s != nil {
+		s.byteCount, s.windowBytes, s.sentCount = s.byteCount+byteCount, s.windowBytes+windowBytes, s.sentCount+sentCount
+	}
+	return list
+}

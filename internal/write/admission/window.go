@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
+
+// window bounds a member's appends in flight.
+type window struct {
+	load
+	markedUntil clock.Instant
+	// baseLatency is the minimum of the last unmarked replies, or a lower latency since. A single sample would
+	// differ between members, and so would their shares.
+	minLatency               clock.RecentMinimum
+	baseLatency, lastLatency time.Duration
+	// limitBytes applies during congestion.
+	limitBytes int
+	// surplusBytes is the part of inFlightBytes with Entry.isSurplus. It keeps no other append waiting.
+	surplusBytes int
+}
+
+// load is recorded when an append is sent. Its reply then gives the rates over its latency.
+type load struct {
+	// offeredBytes is the sum of all that has entered the member's queue.
+	offeredBytes, inFlightBytes int
+}
+
+func (w *window) isCongested(now clock.Instant) bool {
+	return now < w.markedUntil || w.inFlightBytes >= congestedBytes
+}
+
+func (w *window) isLeaderBehind(now clock.Instant) bool {
+	return now < w.markedUntil && w.lastLatency-w.baseLatency >= targetDelay && w.inFlightBytes > 0
+}
+
+// observeLatency takes the latency of an append that has passed through the leader's whole queue.
+//
+// This is the rule of FAST TCP. The latency settles at baseLatency + targetDelay * (1 + offered / answered).
+// All members see the same latency, so all have the same share answered.
+//
+// backlogDelay is the latency that the backlog of a stall explains. At most maxWait of it counts,
+// because appends would otherwise expire in a leader that is also overloaded.
+func (w *window) observeLatency(now clock.Instant, latency, backlogDelay time.Duration, atSend load, mayRaiseBase bool) {
+	if w.lastLatency = latency; mayRaiseBase && w.inFlightBytes < congestedBytes {
+		w.baseLatency = w.minLatency.ObserveSample(now, latency, stallTimeout)
+	}
+	w.baseLatency = min(w.baseLatency, latency)
+	answeredBytes := float64(atSend.inFlightBytes)
+	offeredBytes := min(float64(w.offeredBytes-atSend.offeredBytes), maxOverloadFactor*answeredBytes)
+	w.limitBytes = int((answeredBytes*float64(max(w.baseLatency, min(backlogDelay, maxWait))+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))
+}
+
+// isOpen reports whether an append may be sent that arrived span after the oldest one in flight,
+// which has waited for oldestWait.
+//
+// Without congestion the window covers the arrivals of two round trips, so that a backlog drains on
+// any path. One long latency may have been a pause, so it counts only as far as oldestWait confirms
+// it. The backlog of a pause then reaches the leader oldest first.
+func (w *window) isOpen(now clock.Instant, span, oldestWait time.Duration) bool {
+	if w.isCongested(now) && w.inFlightBytes-w.surplusBytes >= w.limitBytes {
+		return false
+	}
+	return span <= targetDelay+2*min(w.lastLatency, oldestWait)
+}

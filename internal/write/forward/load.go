@@ -1,0 +1,59 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
+
+// LoadMeter decides on the leader whether it is busy: whether packets from other hosts cost it
+// so much that members should merge them. The zero value is not busy.
+type LoadMeter struct {
+	intervalStart, busyUntil clock.Instant
+	isBusy                   bool
+}
+
+// ObserveInterval records the socket reads and the requests from other hosts since the previous call.
+func (m *LoadMeter) ObserveInterval(now clock.Instant, readCount, requestCount int64) {
+	seconds := now.Sub(m.intervalStart).Seconds()
+	if float64(readCount) > busyReadsPerSecond*seconds || m.isBusy && float64(requestCount) > busyRequestsPerSecond*seconds {
+		m.busyUntil = now.Add(busyDuration)
+	}
+	m.intervalStart, m.isBusy = now, now < m.busyUntil
+}
+
+// IsBusy returns the value for Announcement.IsBusy.
+func (m *LoadMeter) IsBusy() bool { return m.isBusy }
+
+// IsLeaderBusy reports whether a leader has recently announced that it is busy. A gateway should
+// then name a relay with SetRelay.
+func (f *Forwarder[Token]) IsLeaderBusy(now clock.Instant) bool { return now < f.leaderBusyUntil }
+
+// GetFlushInterval returns the minimum time between two writes of Sends.
+func (f *Forwarder[Token]) GetFlushInterval(now clock.Instant) time.Duration {
+	if !f.IsLeaderBusy(now) && now >= f.relayingUntil {
+		return 0
+	}
+	return f.smoothedLatency / flushesPerRoundTrip
+}
+
+func (f *Forwarder[Token]) observeLatency(latency time.Duration) {
+	f.routeLatency.Observe(latency)
+	f.smoothedLatency += (min(latency, flushesPerRoundTrip*maxFlushInterval) - f.smoothedLatency) / latencySmoothing
+}
+
+// bulkDetector finds the periods in which a member's own appends exceed bulkBytes.
+type bulkDetector struct {
+	intervalEnd, bulkUntil clock.Instant
+	byteCount              int
+}
+
+func (d *bulkDetector) observeAppend(now clock.Instant, byteCount int) (isBulk bool) {
+	if now >= d.intervalEnd {
+		d.intervalEnd, d.byteCount = now.Add(bulkInterval), 0
+	}
+	if d.byteCount += byteCount; d.byteCount > bulkBytes {
+		d.bulkUntil = d.intervalEnd.Add(bulkInterval)
+	}
+	return now < d.bulkUntil
+}

@@ -1,0 +1,127 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+)
+
+// Kind selects what an Operation asks of the leader. Its values are part of the wire format.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	KindAppend Kind = iota + 1
+	KindFindRequest
+	KindConfirmCommit
+	// KindState is a call of package logstate. It is idempotent, and so is resent like a query.
+	KindState
+)
+
+// Operation is work that only the leader can do.
+type Operation struct {
+	Kind Kind
+	// Append is complete for KindAppend. KindFindRequest uses only its RequestID, and KindState its Payload.
+	Append event.Append
+	// ChainPosition and Origin are used only by KindAppend.
+	ChainPosition chain.Position
+	Origin        Origin
+}
+
+// Outcome is the answer to an Operation.
+type Outcome struct {
+	// Receipt answers KindAppend and KindFindRequest.
+	Receipt event.Receipt
+	// Commit answers KindConfirmCommit.
+	Commit event.Tip
+	// Document answers KindState.
+	Document string
+	// Problem is nil on success.
+	Problem *problem.Error
+	// Tag is zero unless the operation has an Origin; see Authenticator.ComputeTag.
+	Tag Tag
+}
+
+// Err returns Problem as an error that is nil on success.
+func (o Outcome) Err() error {
+	if o.Problem == nil {
+		return nil
+	}
+	return o.Problem
+}
+
+// Announcement is a voter's statement of who leads.
+type Announcement struct {
+	service.Leadership
+	// IsBusy is true from a leader that asks for fewer packets; see LoadMeter.
+	IsBusy bool
+	// IsLeaderSilent is true from a voter that has missed the leader's latest heartbeats.
+	IsLeaderSilent bool
+}
+
+// CopyID identifies one transmission of an operation.
+type CopyID struct {
+	// Attempt identifies the call of Forwarder.Submit.
+	Attempt uint64
+	// Number counts that attempt's copies from 1.
+	Number uint32
+}
+
+// Request is one copy of an operation.
+type Request struct {
+	ID CopyID
+	Operation
+	// Timeout is the time that the receiver has to answer, counted from the arrival.
+	Timeout time.Duration
+	// IsIndirect asks the receiver to pass the operation to Forwarder.SubmitForPeer.
+	IsIndirect bool
+}
+
+// Reply answers the Request with the same ID.
+type Reply struct {
+	ID CopyID
+	Outcome
+	// IsMarked is the result of admission.Marker.ObserveReply.
+	IsMarked bool
+}
+
+// IsNewlyStored reports whether the outcome of an append is a receipt, and not that of a duplicate.
+func (o Outcome) IsNewlyStored() bool { return o.Problem == nil && !o.Receipt.Duplicate }
+
+// Send is a Request with its destination.
+type Send struct {
+	Voter   string
+	Request Request
+}
+
+// Result ends the attempt that was submitted with Token. Its code is never problem.NotLeader,
+// except after Forwarder.SubmitForPeer.
+type Result[Token any] struct {
+	Token Token
+	Outcome
+}
+
+// Effects is the work that inputs left for the driver.
+type Effects[Token any] struct {
+	// Sends are transmitted in order.
+	Sends []Send
+	// Pings name voters to ask for an announcement.
+	Pings []string
+	// ArePingsUrgent asks those voters to announce a new leader to this member before the others.
+	ArePingsUrgent bool
+	// Redials name voters whose connections made no progress. The Forwarder already regards them
+	// as disconnected. The driver aborts each connection, and calls Connect once it has a new one.
+	Redials []string
+	Results []Result[Token]
+
+	// RelaySends are transmitted in order to the relay.
+	RelaySends []Request
+	// PingsRelay asks for a ping that carries the current time.
+	PingsRelay bool
+	// ClosesRelay asks the driver to close the connection to the relay, which the Forwarder already
+	// regards as disconnected.
+	ClosesRelay bool
+}

@@ -1,0 +1,246 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/phi"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
+// leader handles fewer packets. It carries only first copies of appends. Who leads and what is
+// committed is learned only from voters.
+
+// Pong is a relay's answer to a ping.
+type Pong struct {
+	// PingTime repeats the time in the ping, which is on the clock of the ping's sender.
+	PingTime clock.Instant
+	// HasRoute is true if the relay reaches a leader.
+	HasRoute bool
+}
+
+// relayConn is the connection to a relay.
+type relayConn struct {
+	// name is empty while there is no connection.
+	name string
+	// isResponsive is true from a timely Pong until a bypass.
+	isResponsive bool
+	// latency is fitted to the receipts that the relay passes on, and roundTrip to its pongs.
+	latency, roundTrip phi.Model
+	previousRoundTrip  time.Duration
+	// pingAt and bypassAt are clock.Never unless scheduled. bypassAt belongs to the ping of pingedAt.
+	pingAt, bypassAt, pingedAt clock.Instant
+	// contactAt is the time of the last pong or timely reply.
+	contactAt clock.Instant
+	// isBypassPostponed limits each ping to one postponement. A member whose every Tick is late
+	// would otherwise never bypass a paused relay.
+	isBypassPostponed bool
+	// The latest bypass lasts until bypassEnd at least, which is bypassDuration after its start.
+	bypassEnd      clock.Instant
+	bypassDuration time.Duration
+	// routeLossAt is when the relay began to report no route, or clock.Never.
+	routeLossAt clock.Instant
+	comparison  routeComparison
+}
+
+var noRelayConn = relayConn{
+	latency: phi.NewModel(relayLatencyBounds), roundTrip: phi.NewModel(relayRoundTripBounds),
+	pingAt: clock.Never, bypassAt: clock.Never, routeLossAt: clock.Never, comparison: routeComparison{pingedAt: clock.Never, bypassAt: clock.Never},
+}
+
+// observeLateReply postpones what is scheduled for a responsive relay.
+func (r *relayConn) observeLateReply(now clock.Instant) {
+	if r.bypassAt != clock.Never {
+		r.bypassAt = max(r.bypassAt, min(now.Add(r.roundTrip.GetTimeout()), r.pingedAt.Add(lateReplyTimeout)))
+	} else if r.isResponsive && r.pingAt != clock.Never {
+		r.pingAt = max(r.pingAt, min(now.Add(relayPingDelay), r.contactAt.Add(lateReplyTimeout)))
+	}
+}
+
+func (r *relayConn) getDeadline() clock.Instant {
+	return min(r.pingAt, r.bypassAt, r.comparison.bypassAt)
+}
+
+// SetRelay names the relay for new appends, or none if name is empty. The connection to any other
+// relay is closed once its copies are answered.
+func (f *Forwarder[Token]) SetRelay(name string) {
+	f.relayName = name
+	f.closeDrainedRelay()
+}
+
+// IsRelayUsable reports whether new appends may take the relay that SetRelay named.
+func (f *Forwarder[Token]) IsRelayUsable() bool {
+	return f.relay.isResponsive && f.relay.name == f.relayName
+}
+
+// GetRelayStatistics returns the counts since New.
+func (f *Forwarder[Token]) GetRelayStatistics() service.RelayStatistics { return f.relayStatistics }
+
+// ConnectRelay reports a connection to the relay called name, which replaces any earlier one.
+func (f *Forwarder[Token]) ConnectRelay(now clock.Instant, name string) {
+	f.DisconnectRelay(now)
+	f.relay.name, f.relay.pingAt = name, now
+	f.closeDrainedRelay()
+}
+
+// DisconnectRelay reports that the connection to the relay has ended.
+func (f *Forwarder[Token]) DisconnectRelay(now clock.Instant) {
+	f.bypassRelay(now)
+	f.relay = noRelayConn
+}
+
+func (f *Forwarder[Token]) closeDrainedRelay() {
+	if f.relay.name != "" && f.relay.name != f.relayName && f.pending.relayedCount == 0 {
+		f.relay, f.effects.ClosesRelay = noRelayConn, true
+	}
+}
+
+// SubmitForGateway is Submit on a relay, for an append that gateway sent. That append takes no
+// further relay, so routes cannot form a cycle when member lists differ.
+func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
+	f.relayingUntil = now.Add(relayingDuration)
+	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
+	f.admitAttempt(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
+}
+
+// AnswerPing returns this member's answer, as a relay, to a ping that carries pingTime.
+func (f *Forwarder[Token]) AnswerPing(pingTime clock.Instant) Pong {
+	return Pong{PingTime: pingTime, HasRoute: f.route.exists() && !f.isClosed}
+}
+
+// ReceiveRelayReply is ReceiveReply for the relay. A relay can answer only the copies that it was
+// sent, and its replies prove nothing else about the log. A receipt or a conflict without the
+// leader's tag answers nothing, and causes a bypass.
+func (f *Forwarder[Token]) ReceiveRelayReply(now clock.Instant, reply Reply) {
+	isTimely := false
+	if a := f.pending.byID[reply.ID.Attempt]; a != nil && a.wasRelayed && reply.ID.Number == 1 {
+		isTimely = a.copyCount == 1 && now.Sub(a.sentAt) < min(f.relay.latency.GetTimeout(), lateReplyTimeout)
+		f.observeProgress(now, a, &reply)
+		f.handleRelayReply(now, a, reply)
+		f.dispatchAppends(now)
+	}
+	if isTimely {
+		f.recordRelayContact(now)
+	} else {
+		f.relay.observeLateReply(now)
+	}
+	f.closeDrainedRelay()
+}
+
+func (f *Forwarder[Token]) handleRelayReply(now clock.Instant, a *attempt[Token], reply Reply) {
+	switch {
+	case !f.authenticator.isAuthentic(a.id, a.operation.Append, reply.Outcome):
+		// Without isRelayed, the attempt was already resent, and the connection may be closed.
+		if a.isRelayed {
+			f.bypassRelay(now)
+		}
+	case !a.markAnswered(1):
+	case reply.Problem == nil:
+		if a.copyCount == 1 {
+			f.relay.latency.Observe(now.Sub(a.sentAt))
+		}
+		f.finishAttempt(a, Outcome{Receipt: reply.Receipt})
+	default:
+		isHedged := a.isHedged()
+		f.pending.setRelayed(a, false)
+		// A hedge's answer was not acted on, and a change of the route did not resend it.
+		if f.handleProblem(now, a, reply); isHedged && f.pending.byID[a.id] != nil {
+			f.sendCopy(now, a)
+		}
+	}
+}
+
+// ReceivePong handles the relay's answer to a ping.
+func (f *Forwarder[Token]) ReceivePong(now clock.Instant, pong Pong) {
+	relay, roundTrip := &f.relay, now.Sub(pong.PingTime)
+	if relay.name == "" {
+		return
+	}
+	// A relay whose round trip is near its timeout would be bypassed again and again.
+	isNear := roundTrip <= min(max(negligibleRoundTrip, f.smoothedLatency), maxRelayRoundTrip)
+	if relay.isResponsive || isNear {
+		relay.roundTrip.Observe(roundTrip)
+	}
+	// The timeouts would follow a delay that grows gradually.
+	isFar := min(roundTrip, relay.previousRoundTrip) > maxRelayRoundTrip
+	switch relay.previousRoundTrip = roundTrip; {
+	case isFar && relay.isResponsive:
+		f.bypassRelay(now)
+	case pong.HasRoute:
+		relay.isResponsive = relay.isResponsive || isNear && now >= relay.bypassEnd
+		relay.routeLossAt = clock.Never
+		f.startRouteComparison(now)
+	case relay.isResponsive:
+		relay.routeLossAt = min(relay.routeLossAt, now)
+		f.pingAt = min(f.pingAt, now.Add(busyPingDelay))
+		if f.route.isDirect() && f.router.findConn(f.route.voter).lastMessageAt > max(relay.routeLossAt, f.routeStart).Add(relayRouteDelay) {
+			f.bypassRelay(now)
+		}
+	}
+	f.recordRelayContact(now)
+}
+
+func (f *Forwarder[Token]) recordRelayContact(now clock.Instant) {
+	if !f.relay.isResponsive {
+		return
+	}
+	f.relay.contactAt, f.relay.pingAt, f.relay.bypassAt = now, clock.Never, clock.Never
+	if f.pending.relayedCount > 0 {
+		f.relay.pingAt = now.Add(relayPingDelay)
+	}
+}
+
+func (f *Forwarder[Token]) canRelay(a *attempt[Token]) bool {
+	return a.mayUseRelay && a.copyCount == 0 && f.IsRelayUsable()
+}
+
+func (f *Forwarder[Token]) sendToRelay(now clock.Instant, a *attempt[Token]) {
+	f.effects.RelaySends = append(f.effects.RelaySends, f.buildRequest(now, a))
+	a.wasRelayed = true
+	f.pending.setRelayed(a, true)
+	f.hedgeBudget.RecordRequest()
+	if f.relay.bypassAt == clock.Never && f.relay.pingAt == clock.Never {
+		f.relay.pingAt = now.Add(relayPingDelay)
+	}
+}
+
+func (f *Forwarder[Token]) tickRelay(now clock.Instant) {
+	f.tickRouteComparison(now)
+	relay := &f.relay
+	switch {
+	case clock.MeasurePause(now, relay.bypassAt) > 0 && !relay.isBypassPostponed:
+		relay.bypassAt, relay.isBypassPostponed = now.Add(relayRoundTripBounds.MinTimeout), true
+	case now >= relay.bypassAt:
+		f.bypassRelay(now)
+	case now >= relay.pingAt && relay.isResponsive:
+		f.effects.PingsRelay, relay.pingAt, relay.bypassAt = true, clock.Never, now.Add(relay.roundTrip.GetTimeout())
+		relay.pingedAt, relay.isBypassPostponed = now, false
+	case now >= relay.pingAt:
+		f.effects.PingsRelay, relay.pingAt = true, now.Add(relayProbeInterval)
+	}
+}
+
+// bypassRelay resends the relayed attempts on the route. Their first copies stay unanswered, so a
+// refusal of the second is not final.
+func (f *Forwarder[Token]) bypassRelay(now clock.Instant) {
+	relay := &f.relay
+	if relay.isResponsive {
+		f.relayStatistics.BypassCount++
+	}
+	if now.Sub(relay.bypassEnd) > bypassBackoff.Max {
+		relay.bypassDuration = 0
+	}
+	relay.bypassDuration = bypassBackoff.GetDelay(relay.bypassDuration)
+	relay.bypassEnd = now.Add(relay.bypassDuration)
+	relay.isResponsive, relay.pingAt, relay.bypassAt, relay.comparison = false, relay.bypassEnd, clock.Never, noRelayConn.comparison
+	if f.pending.relayedCount == 0 {
+		return
+	}
+	for _, a := range f.pending.listInOrder() {
+		if a.isRelayed {
+			f.pending.setRelayed(a, false)
+			f.sendCopy(now, a)
+		}
+	}
+}

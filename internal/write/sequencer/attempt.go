@@ -1,0 +1,150 @@
+package sequencer
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// GetQueuedBytes returns what an append counts toward Limits.MaxPendingBytes.
+func GetQueuedBytes(request *event.Append) int { return request.Size() + attemptOverheadBytes }
+
+// attempt is an admitted Request that has no reply yet.
+type attempt struct {
+	*Request
+	state *idState
+	// predecessor is the state of Append.After, or nil.
+	predecessor *idState
+	// orderDeadline is when the attempt is refused unless its request ID has been ordered.
+	orderDeadline clock.Instant
+	arrivalTime   clock.Instant
+	byteCount     int
+	// isOriginal is true once this copy is in a batch.
+	isOriginal bool
+	// isHeld is true while the attempt waits for a predecessor or a deferred lookup.
+	isHeld bool
+
+	// isHeldInChain is true while the attempt is at heapIndex in chain.held.
+	isHeldInChain bool
+	heapIndex     int
+	// chain is the state of ChainPosition's chain until the attempt is settled, and otherwise nil.
+	chain *chainState
+	// requiredCommitIndex is valid in Sequencer.awaitingCommit.
+	requiredCommitIndex event.Index
+
+	arrivalNumber  uint64
+	setIndex       int
+	list           *attemptList
+	previous, next *attempt
+}
+
+func (a *attempt) isWaitingForPredecessor() bool {
+	return a.predecessor != nil && a.list == &a.predecessor.waiters
+}
+
+// attemptList is an intrusive doubly linked list.
+type attemptList struct {
+	first, last      *attempt
+	count, byteCount int
+}
+
+func (l *attemptList) pushBack(added *attempt)  { l.insertBetween(added, l.last, nil) }
+func (l *attemptList) pushFront(added *attempt) { l.insertBetween(added, nil, l.first) }
+
+func (l *attemptList) insertBetween(added, previous, next *attempt) {
+	added.list = l
+	l.linkNeighbors(previous, added)
+	l.linkNeighbors(added, next)
+	l.count++
+	l.byteCount += added.byteCount
+}
+
+func (l *attemptList) remove(removed *attempt) {
+	l.linkNeighbors(removed.previous, removed.next)
+	removed.list, removed.previous, removed.next = nil, nil, nil
+	l.count--
+	l.byteCount -= removed.byteCount
+}
+
+// linkNeighbors makes two attempts adjacent. nil denotes an end of the list.
+func (l *attemptList) linkNeighbors(previous, next *attempt) {
+	if previous == nil {
+		l.first = next
+	} else {
+		previous.next = next
+	}
+	if next == nil {
+		l.last = previous
+	} else {
+		next.previous = previous
+	}
+}
+
+// attemptSet is a set with constant-time removal and a deterministic order.
+type attemptSet struct {
+	attempts     []*attempt
+	byteCount    int
+	arrivalCount uint64
+	free         freeList[attempt]
+}
+
+func (s *attemptSet) add(request *Request) *attempt {
+	added := s.free.takeObject()
+	*added = attempt{Request: request, byteCount: GetQueuedBytes(&request.Append), arrivalNumber: s.arrivalCount, setIndex: len(s.attempts)}
+	s.attempts = append(s.attempts, added)
+	s.byteCount += added.byteCount
+	s.arrivalCount++
+	return added
+}
+
+func (s *attemptSet) remove(removed *attempt) {
+	lastIndex := len(s.attempts) - 1
+	moved := s.attempts[lastIndex]
+	s.attempts[removed.setIndex], moved.setIndex = moved, removed.setIndex
+	s.attempts[lastIndex] = nil
+	s.attempts = s.attempts[:lastIndex]
+	s.byteCount -= removed.byteCount
+}
+
+// selectAttempts returns the matching attempts in arrival order, so that a gateway that resends
+// on each reply keeps its chains in order.
+func (s *attemptSet) selectAttempts(matches func(*attempt) bool) []*attempt {
+	var selected []*attempt
+	for _, current := range s.attempts {
+		if matches(current) {
+			selected = append(selected, current)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *attempt) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) })
+	return selected
+}
+
+// unlinkAttempt removes an attempt from its list or heap, if any, and returns it.
+func (s *Sequencer) unlinkAttempt(current *attempt) *attempt {
+	if current.isHeld {
+		current.isHeld = false
+		s.heldBytes -= current.byteCount
+		s.heldCount--
+	}
+	if current.isHeldInChain {
+		heap.Remove(&current.chain.held, current.heapIndex)
+	}
+	if current.list != nil {
+		current.list.remove(current)
+	}
+	return current
+}
+
+// removeAttempt accompanies every reply, so an attempt cannot be ordered after its refusal.
+func (s *Sequencer) removeAttempt(current *attempt) {
+	s.unlinkAttempt(current)
+	current.state.attemptCount--
+	s.ids.release(current.state)
+	if current.predecessor != nil {
+		s.ids.release(current.predecessor)
+	}
+	s.pending.remove(current)
+}

@@ -1,0 +1,79 @@
+package sequencer
+
+import (
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+)
+
+// NextBatch answers expired attempts, and returns the next batch to encode and propose, or nil.
+func (s *Sequencer) NextBatch(now clock.Instant, timestamp event.Timestamp) *event.Draft {
+	s.expireAttempts(now)
+	s.routeReleasedAttempts()
+	defer s.evictHeldAttempts(now)
+	if s.admission != AdmissionOpen || s.IsWaitingForIndex() || !s.window.admitsBatch(&s.ready, &s.limits) {
+		return nil
+	}
+	states, batchBytes := s.orderReadyAttempts()
+	if len(states) == 0 {
+		return nil
+	}
+	draft := &event.Draft{Term: s.term, CommitIndex: s.commitIndex, Timestamp: timestamp, Appends: s.batchAppends}
+	s.batchAppends = nil
+	s.lastIndex++
+	s.window.add(states, batchBytes)
+	return draft
+}
+
+// orderReadyAttempts moves one batch of appends from ready to batchAppends, and returns their
+// states. `after` is checked here and not on arrival: a queued predecessor can still expire.
+func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
+	states = make([]*idState, 0, min(s.ready.count, s.limits.BatchBytes/attemptOverheadBytes))
+	s.batchAppends = make([]event.Append, 0, cap(states))
+	for s.ready.first != nil {
+		size := s.ready.first.Append.Size()
+		if batchBytes > 0 && batchBytes+size > s.limits.BatchBytes {
+			break
+		}
+		switch current := s.unlinkAttempt(s.ready.first); {
+		case current.state.status != statusAbsent:
+			s.routeAttempt(current)
+		case current.isAheadOfChain():
+			s.holdInChain(current)
+		case current.predecessor != nil && current.predecessor.status < statusOrdered:
+			s.holdAttempt(current)
+		default:
+			s.orderAttempt(current)
+			states = append(states, current.state)
+			batchBytes += size
+		}
+		s.routeReleasedAttempts()
+	}
+	return states, batchBytes
+}
+
+func (s *Sequencer) orderAttempt(current *attempt) {
+	s.batchAppends = append(s.batchAppends, current.Append)
+	current.isOriginal, current.Append.Payload, current.Append.Writer = true, nil, ""
+	state := current.state
+	state.status = statusOrdered
+	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentHash: current.ContentHash}
+	s.endOffset += event.Offset(current.Append.EventCount)
+	state.referenceCount++
+	// The waiters of an absent ID are its successors, which have already passed through ready.
+	for state.waiters.last != nil {
+		s.ready.pushFront(s.unlinkAttempt(state.waiters.last))
+	}
+	state.waiters.pushBack(current)
+	if current.chain != nil {
+		s.settleAttempt(current)
+	}
+}
+
+// holdAttempt keeps an attempt until its predecessor is ordered. The predecessor may be in a
+// slow relay or about to be resent, so an immediate refusal would break a valid chain.
+func (s *Sequencer) holdAttempt(current *attempt) {
+	s.lookups.addIfUnresolved(current.predecessor, current.ChainPosition.ChainID)
+	current.predecessor.waiters.pushBack(current)
+	s.markHeld(current)
+}

@@ -1,0 +1,50 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+)
+
+// getOrderDeadline reserves the end of an attempt's time for the commit, or for the refusal to
+// reach the producer. Without the margin, a long queue would order only appends that are about
+// to time out, and goodput would fall to zero.
+func getOrderDeadline(now, deadline clock.Instant) clock.Instant {
+	return deadline.Add(-min(deadline.Sub(now)/4, maxOrderMargin))
+}
+
+func (a *attempt) getExpiry() clock.Instant {
+	if a.state.status == statusOrdered {
+		return a.Deadline
+	}
+	return a.orderDeadline
+}
+
+// GetNextExpiry returns when to call NextBatch even without new inputs, or clock.Never.
+func (s *Sequencer) GetNextExpiry() clock.Instant { return s.nextExpiry }
+
+// expireAttempts scans all pending attempts. In a healthy cluster that happens once for each
+// timeout period, which costs less than a priority queue operation for each append.
+func (s *Sequencer) expireAttempts(now clock.Instant) {
+	if now < s.nextExpiry {
+		return
+	}
+	cutoff := now.Add(time.Duration(len(s.pending.attempts)) * scanIntervalPerAttempt)
+	s.nextExpiry = clock.Never
+	expired := s.pending.selectAttempts(func(current *attempt) bool {
+		expiry := current.getExpiry()
+		if expiry > cutoff {
+			s.nextExpiry = min(s.nextExpiry, expiry)
+		}
+		return expiry <= cutoff
+	})
+	for _, current := range expired {
+		if current.isHeldInChain || current.list == &s.released {
+			s.refuseAttempt(current, errChainIncomplete)
+		} else if current.isWaitingForPredecessor() && current.predecessor.status == statusAbsent {
+			s.refuseAttempt(current, newPredecessorMissingError(current))
+		} else {
+			s.refuseAttempt(current, errExpiredUnordered)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+// Package sequencer makes a leader's decisions about appends: admission, duplicates, `after`,
+// offsets and batch boundaries. It does no I/O, reads no clock and is deterministic.
+//
+// A driver creates one Sequencer for each term that it leads. After any inputs it calls
+// SetIndexedOffset, then NextBatch and NextLookup until they return nothing, and then
+// TakeReplies. It does the same when the index advances, and at GetNextExpiry.
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+)
+
+// Request is one copy of an append that has reached the leader.
+type Request struct {
+	Append event.Append
+	// ContentHash is Append.HashContent(). The Sequencer itself reads no payload.
+	ContentHash   event.ContentHash
+	ChainPosition chain.Position
+	Deadline      clock.Instant
+	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.
+	AbsentBefore event.Offset
+	// Callback is called exactly once, by Replies.Deliver.
+	Callback service.AppendCallback
+}
+
+// Sequencer orders the appends of one term. It is not safe for concurrent use.
+type Sequencer struct {
+	limits         Limits
+	admission      Admission
+	hasSteppedDown bool
+	term           event.Term
+	// lastIndex and endOffset describe the last built batch. Invariant: commitIndex <= lastIndex.
+	lastIndex   event.Index
+	endOffset   event.Offset
+	commitIndex event.Index
+	// probeOffset is the lowest positive AbsentBefore of the last Submit that had one. Later requests have
+	// newer probes, as a rule. Evicting IDs beyond it would make each append of a backlog need a lookup.
+	probeOffset event.Offset
+
+	ids     idTable
+	chains  chain.Table[*chainState]
+	lookups lookupQueue
+	window  window
+
+	// pending holds every unanswered attempt. Each is also in one list or one chain's heap.
+	pending attemptSet
+	// ready holds attempts whose request ID was absent when they were queued.
+	ready attemptList
+	// released holds attempts whose chain has changed, until NextBatch routes them.
+	released attemptList
+	// awaitingCommit holds settled duplicates, by ascending requiredCommitIndex.
+	awaitingCommit attemptList
+	// heldBytes and heldCount cover the attempts with isHeld.
+	heldBytes, heldCount int
+	// nextExpiry is not later than any pending attempt's expiry.
+	nextExpiry clock.Instant
+
+	replies      Replies
+	batchAppends []event.Append
+}
+
+// New returns the sequencer of the leader of tip.Term. tip must be committed and end the log.
+func New(limits Limits, tip event.Tip) *Sequencer {
+	return &Sequencer{
+		limits:      limits,
+		term:        tip.Term,
+		lastIndex:   tip.Index,
+		endOffset:   tip.EndOffset,
+		commitIndex: tip.Index,
+		ids:         idTable{states: newIDMap(), committed: newCommittedIDs(), firstOffset: tip.EndOffset},
+		nextExpiry:  clock.Never,
+	}
+}
+
+// Submit takes copies of appends. It retains and modifies the requests.
+func (s *Sequencer) Submit(now clock.Instant, requests ...*Request) {
+	var hashes [32]uint64
+	hasProbe := false
+	for chunk := range slices.Chunk(requests, len(hashes)) {
+		for i := range chunk {
+			hashes[i] = s.ids.states.hashRequestID(chunk[i].Append.RequestID)
+			if offset := chunk[i].AbsentBefore; offset > 0 && (!hasProbe || offset < s.probeOffset) {
+				s.probeOffset, hasProbe = offset, true
+			}
+		}
+		for i := range chunk {
+			s.ids.prefetchBuckets(hashes[i])
+		}
+		for i := range chunk {
+			s.submitRequest(now, chunk[i], hashes[i])
+		}
+	}
+}
+
+func (s *Sequencer) submitRequest(now clock.Instant, request *Request, hash uint64) {
+	state := s.ids.acquire(request.Append.RequestID, hash, request.AbsentBefore)
+	defer s.ids.release(state)
+	switch {
+	case s.hasSteppedDown:
+		s.addError(request.Callback, ErrNotLeader)
+	case state.status == statusCommitted && request.ChainPosition.IsZero():
+		s.addDuplicateReply(request, state.original)
+	case request.Deadline <= now:
+		s.refuseRequest(request, state, errExpiredUnordered)
+	case s.pending.byteCount-s.heldBytes+s.lookups.getByteCount() >= s.limits.MaxPendingBytes:
+		// The append's own size is not counted, or small appends would starve large ones.
+		s.refuseRequest(request, state, ErrQueueFull)
+	default:
+		s.routeAttempt(s.admitRequest(now, request, state))
+	}
+}
+
+func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idState) *attempt {
+	admitted := s.pending.add(request)
+	admitted.arrivalTime, admitted.orderDeadline = now, getOrderDeadline(now, request.Deadline)
+	s.nextExpiry = min(s.nextExpiry, admitted.orderDeadline)
+	admitted.state = state
+	state.referenceCount++
+	state.attemptCount++
+	if after := request.Append.After; after != "" {
+		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
+		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)
+	}
+	if !request.ChainPosition.IsZero() {
+		s.joinChain(admitted)
+	}
+	return admitted
+}
+
+// routeAttempt answers or queues an attempt that is in no list, by its own request ID's status.
+func (s *Sequencer) routeAttempt(current *attempt) {
+	if current.chain != nil && current.state.status >= statusOrdered && s.settleDuplicate(current) {
+		return
+	}
+	switch state := current.state; {
+	case state.status == statusCommitted:
+		s.acknowledgeAttempt(current)
+	case state.status != statusAbsent:
+		// A conflict with an uncommitted original waits too, since the original may be lost.
+		s.lookups.addIfUnresolved(state, current.ChainPosition.ChainID)
+		if state.waiters.pushBack(current); state.isLookupDeferred {
+			s.markHeld(current)
+		}
+	case s.admission.getRefusal() != nil:
+		s.refuseAttempt(current, s.admission.getRefusal())
+	default:
+		s.ready.pushBack(current)
+	}
+}
+
+// routeAttempts routes each attempt of a list that routeAttempt no longer selects.
+func (s *Sequencer) routeAttempts(list *attemptList) {
+	for list.first != nil {
+		s.routeAttempt(s.unlinkAttempt(list.first))
+	}
+}
+
+// SetAdmission changes the admission state, which is initially AdmissionOpen.
+func (s *Sequencer) SetAdmission(admission Admission) {
+	if s.admission = admission; admission.getRefusal() != nil {
+		s.routeAttempts(&s.ready)
+	}
+}
+
+// SetIndexedOffset takes dedup.Index.GetIndexedOffset, which decreases when the index rebuilds.
+func (s *Sequencer) SetIndexedOffset(indexedOffset event.Offset) {
+	s.ids.indexedOffset = indexedOffset
+	s.ids.evictBefore(min(indexedOffset, s.probeOffset), s.limits.CachedIDs)
+	s.ids.evictBefore(indexedOffset, s.limits.CachedIDs+s.limits.MaxBacklogIDs)
+}
+
+// IsWaitingForIndex reports whether no batch is built until SetIndexedOffset gets a higher offset.
+func (s *Sequencer) IsWaitingForIndex() bool {
+	return !s.ids.isLogCovered() || s.ids.committed.getCount()-s.limits.CachedIDs >= s.limits.MaxUnindexedIDs
+}
+
+// Commit acknowledges the appends of all batches through tip.
+func (s *Sequencer) Commit(tip event.Tip) {
+	for ; s.commitIndex < tip.Index && !s.hasSteppedDown; s.commitIndex++ {
+		states := s.window.removeOldest()
+		s.replies = slices.Grow(s.replies, len(states))
+		for _, state := range states {
+			s.ids.prefetchBuckets(state.hash)
+		}
+		for _, state := range states {
+			s.ids.markCommitted(state)
+			s.routeAttempts(&state.waiters)
+			s.ids.release(state)
+		}
+	}
+	for s.awaitingCommit.first != nil && s.awaitingCommit.first.requiredCommitIndex <= s.commitIndex {
+		s.routeAttempt(s.unlinkAttempt(s.awaitingCommit.first))
+	}
+}
+
+// StepDown ends the term. Attempts whose request ID is in an uncommitted batch end as
+// problem.OutcomeUnknown; the others, and all later ones, as problem.NotLeader.
+// The newest rejectedCount batches entered no log, so they count as never built.
+func (s *Sequencer) StepDown(rejectedCount int) {
+	for _, rejected := range s.window.getNewest(rejectedCount) {
+		for _, state := range rejected.states {
+			state.status = statusAbsent
+		}
+	}
+	s.hasSteppedDown, s.nextExpiry = true, clock.Never
+	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
+		if current.state.status == statusOrdered {
+			s.addError(current.Callback, errLeadershipLost)
+		} else {
+			s.addError(current.Callback, ErrNotLeader)
+		}
+		s.removeAttempt(current)
+	}
+}

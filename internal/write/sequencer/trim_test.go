@@ -1,0 +1,42 @@
+package sequencer
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+)
+
+func TestTrimmedTablesFindEveryRemainingID(t *testing.T) {
+	s := New(GetDefaultLimits(), event.Tip{})
+	ids, endOffset := &s.ids, event.Offset(0)
+	var states []*idState
+	for _, remainingCount := range []int{1000, 0, 1, 1024, 1023} {
+		for range 20_000 {
+			requestID := "request-" + strconv.Itoa(int(endOffset))
+			state := ids.acquire(requestID, ids.states.hashRequestID(requestID), 0)
+			state.original = dedup.Original{Offset: endOffset}
+			ids.markCommitted(state)
+			states, endOffset = append(states, state), endOffset+1
+		}
+		removedCount := len(states) - remainingCount
+		for _, state := range states[:removedCount] {
+			ids.committed.removeOldest()
+			ids.release(state)
+		}
+		s.TrimQueues()
+		for i, state := range states {
+			original, isCommitted := ids.committed.find(state.requestID, state.hash)
+			hasState := ids.states.find(state.requestID, state.hash) == state
+			if isExpected := i >= removedCount; isCommitted != isExpected || hasState != isExpected || isExpected && original != state.original {
+				t.Fatalf("%s has %+v, is committed: %t and has a state: %t; expected %t", state.requestID, original, isCommitted, hasState, isExpected)
+			}
+		}
+		states = states[removedCount:]
+		committed := &ids.committed
+		if longest := max(len(ids.states.buckets), len(committed.buckets), len(committed.entries.elements), len(committed.idBytes.elements)); longest > 16<<10 {
+			t.Fatalf("a table has %d elements for %d request IDs", longest, remainingCount)
+		}
+	}
+}

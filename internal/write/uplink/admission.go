@@ -1,0 +1,136 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/transport"
+)
+
+// errForeignHistory ends the connection to a voter of a copy of the cluster.
+var errForeignHistory = errors.New("the voter holds another history")
+
+func isOtherHistory(err error) bool {
+	return errors.Is(err, errForeignHistory) || errors.Is(err, transport.ErrClusterMismatch)
+}
+
+// CommittedLog is a member's own view of the committed log.
+type CommittedLog interface {
+	Tip() event.Tip
+	// AwaitTip waits until index is committed, and returns the tip that ends there.
+	AwaitTip(ctx context.Context, index event.Index) (event.Tip, error)
+}
+
+// voterAdmission withholds the announcements of one connection until the voter has shown that it holds
+// the anchor, the highest tip that this member knows its cluster to have committed. A copy of the
+// cluster has the same ID and names, and its leader would capture every member with one higher term.
+// The proof is made when the connection opens, so a failover does not wait for it.
+type voterAdmission struct {
+	isAdmitted bool
+	// requested is the anchor whose index the voter was asked for, or zero.
+	requested event.Tip
+	// latest is the voter's last announcement.
+	latest announcement
+}
+
+// getAnchorLocked ignores announcements on a voter, whose own replica knows better.
+func (c *Client) getAnchorLocked() event.Tip {
+	var anchor event.Tip
+	if c.log != nil {
+		anchor = c.log.Tip()
+	}
+	if !c.config.IsVoter {
+		for _, known := range []event.Tip{c.seedCommit, c.forwarder.GetLeadership().Commit} {
+			if known.Index > anchor.Index {
+				anchor = known
+			}
+		}
+	}
+	return anchor
+}
+
+// admitAnnouncementLocked returns the part of received that the member may act on.
+func (c *Client) admitAnnouncementLocked(peer *voterPeer, received announcement) (announcement, error) {
+	state := &peer.admission
+	if state.latest = received; !state.isAdmitted {
+		if err := c.examineVoterLocked(peer); err != nil || !state.isAdmitted {
+			return announcement{}, err
+		}
+	}
+	// A voter on a fork's directory may hold the anchor too. If its commit became the next anchor,
+	// this member would reject every voter of its own cluster.
+	if received.Leader == "" {
+		received.Commit = event.Tip{}
+	}
+	c.config.Dialer.Identity.RaiseFeatureLevel(received.featureLevel)
+	return received, nil
+}
+
+func (c *Client) examineVoterLocked(peer *voterPeer) error {
+	state, anchor := &peer.admission, c.getAnchorLocked()
+	switch view := state.latest; {
+	case view.clusterID.IsZero():
+	case peer.conn.Version() < wire.Version2, anchor.Index == 0 && view.Leader != "", anchor.Index > 0 && view.Commit == anchor:
+		c.admitVoterLocked(peer)
+	case view.Leader == peer.name && view.HasQuorum && view.Term > anchor.Term && view.Commit.Index < anchor.Index:
+		return fmt.Errorf("%w: it leads term %d with a log that ends at batch %d, and batch %d was committed in term %d",
+			errForeignHistory, view.Term, view.Commit.Index, anchor.Index, anchor.Term)
+	case anchor.Index > 0 && state.requested.Index == 0:
+		state.requested = anchor
+		queueMessage(peer.conn, kindTipRequest, encodeTip, anchor)
+		peer.conn.FlushAsync()
+	}
+	return nil
+}
+
+// admitVoterLocked also sends the receipt key, with which a leader vouches for a relayed receipt.
+func (c *Client) admitVoterLocked(peer *voterPeer) {
+	peer.admission.isAdmitted, peer.foreignAddress = true, ""
+	queueMessage(peer.conn, kindReceiptKey, (*wire.Encoder).PutRaw, c.receiptKey[:])
+	if c.config.ReportSlowness != nil && peer.conn.Version() >= wire.Version2 {
+		_ = peer.conn.Queue(kindProbeRequest) // The queue is still almost empty.
+	}
+	peer.conn.FlushAsync()
+}
+
+// checkTipReplyLocked admits the voter if stated is the anchor that it was asked for.
+func (c *Client) checkTipReplyLocked(peer *voterPeer, stated event.Tip) error {
+	if expected := peer.admission.requested; expected.Index == 0 || stated != expected {
+		return fmt.Errorf("%w: its batch %d has checksum %016x, expected batch %d with %016x",
+			errForeignHistory, stated.Index, stated.Checksum, expected.Index, expected.Checksum)
+	}
+	c.admitVoterLocked(peer)
+	return nil
+}
+
+// ListWarnings names the voters that are not used because they hold another history, or may do so.
+func (c *Client) ListWarnings() (warnings []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, peer := range c.peers {
+		if peer.foreignAddress != "" {
+			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: peer.name, Address: peer.foreignAddress}))
+		} else if warning := c.describeIgnoredAddressLocked(peer); warning != "" {
+			warnings = append(warnings, warning)
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
+}
+
+// answerTipRequest replies once this voter has committed the requested index, which may be never.
+func (s *Server) answerTipRequest(conn *transport.Conn, requested event.Tip) {
+	stated, err := s.config.Client.log.AwaitTip(conn.Context(), requested.Index)
+	if err != nil {
+		return
+	}
+	// The member acts on the announcement that it has withheld, so that one must be current.
+	s.sendAnnouncement(conn)
+	queueMessage(conn, kindTipReply, encodeTip, stated)
+	conn.FlushAsync()
+}

@@ -1,0 +1,230 @@
+package uplink
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/detect/slowgateway"
+	"github.com/quorlog/quorlog/internal/net/rawtimer"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+// ClientConfig holds a Client's dependencies.
+type ClientConfig struct {
+	// Dialer's Identity adopts the cluster ID of the first voter that announces a leader, unless IsVoter is set.
+	Dialer transport.Dialer
+	// IsVoter leaves the cluster ID to this process's own replica. A restored voter that heard the old
+	// cluster's leader would otherwise serve the new history to the old cluster's members and clients.
+	IsVoter bool
+	// ListVoters returns the voters that gossip knows. Call Client.RefreshVoters when the answer changes.
+	ListVoters func() []service.Endpoint
+	// ListGateways returns the live gateways, from which a relay is selected. It must not call the Client.
+	ListGateways func() []service.Endpoint
+	// ReportSlowness is nil except on gateways. It gets each change of GetHealth's SlowEvidence, and must not call the Client.
+	ReportSlowness func(evidence string)
+	// MaxPendingBytes and ClientWindowBytes are as in forward.Config.
+	MaxPendingBytes   int
+	ClientWindowBytes int
+	RelayMode         RelayMode
+	Logger            *slog.Logger
+}
+
+// Client is a member's path to the leader. It implements service.Appender,
+// service.RequestFinder and service.CommitConfirmer, and is safe for concurrent use.
+type Client struct {
+	config        ClientConfig
+	receiptKey    forward.ReceiptKey
+	votersChanged notify.Signal
+	confirmations confirmationRounds
+	// log is nil until SetLog.
+	log CommittedLog
+
+	mutex     sync.Mutex
+	forwarder *forward.Forwarder[completion]
+	peers     map[string]*voterPeer
+	stated    statedAddresses
+	// seedCommit is the argument of SetOrigin.
+	seedCommit event.Tip
+	// leaderSeenAt is about when a leader was last known, or the start.
+	leaderSeenAt clock.Instant
+	relay        relayPeer
+	pacer        flushPacer
+	verdict      slowgateway.Verdict
+	// unsupportedCopies is empty outside applyInput.
+	unsupportedCopies []forward.CopyID
+	// slowEvidence is the last argument of ReportSlowness.
+	slowEvidence string
+	// timer fires at timerDeadline, which is never after the deadline of forwarder or pacer. It is nil until Run.
+	timer         *rawtimer.Timer
+	timerDeadline clock.Instant
+	lastSendAt    clock.Instant
+}
+
+// completion receives an attempt's result.
+type completion interface{ complete(forward.Outcome) }
+
+type appendCompletion service.AppendCallback
+
+func (f appendCompletion) complete(outcome forward.Outcome) { f(outcome.Receipt, outcome.Err()) }
+
+type outcomeCompletion func(forward.Outcome)
+
+func (f outcomeCompletion) complete(outcome forward.Outcome) { f(outcome) }
+
+// NewClient returns a Client that holds requests until Run has connected it.
+func NewClient(config ClientConfig) *Client {
+	receiptKey := generateReceiptKey()
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, forward.DefaultMaxPendingBytes)
+	forwarderConfig := forward.Config{MaxPendingBytes: config.MaxPendingBytes, ClientWindowBytes: config.ClientWindowBytes, Seed: rand.Uint64(), ReceiptKey: receiptKey}
+	return &Client{
+		config:        config,
+		receiptKey:    receiptKey,
+		votersChanged: notify.NewSignal(),
+		forwarder:     forward.New[completion](forwarderConfig, clock.Now()),
+		peers:         map[string]*voterPeer{},
+		stated:        statedAddresses{suggested: map[string]string{}},
+		relay:         relayPeer{targetChanged: notify.NewSignal()},
+		leaderSeenAt:  clock.Now(),
+	}
+}
+
+// SetLog must precede Run, and is required on a voter.
+func (c *Client) SetLog(log CommittedLog) { c.log = log }
+
+// Run keeps a connection to every voter until ctx ends. It then fails the pending requests.
+func (c *Client) Run(ctx context.Context) {
+	timer, err := rawtimer.New(c.handleTimer)
+	if err != nil {
+		c.config.Logger.Error("the uplink stopped", "error", err)
+		c.Close()
+		return
+	}
+	defer timer.Close()
+	c.applyInput(func(clock.Instant) { c.timer, c.timerDeadline = timer, clock.Never })
+	timer.Reset(0)
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	peers.Go(func() { c.maintainRelayConnection(ctx) })
+	c.RefreshVoters()
+	for {
+		select {
+		case <-c.votersChanged:
+			c.updatePeers(ctx, &peers)
+		case <-ctx.Done():
+			c.Close()
+			return
+		}
+	}
+}
+
+func (c *Client) handleTimer() {
+	c.applyInput(func(now clock.Instant) {
+		c.timerDeadline = clock.Never
+		c.forwarder.ProbeKernels(now, c.getKernelSilence)
+		c.forwarder.Tick(now)
+	})
+}
+
+// Close fails the pending requests and all later ones. An append that may commit gets problem.OutcomeUnknown.
+func (c *Client) Close() { c.applyInput(func(clock.Instant) { c.forwarder.Close() }) }
+
+// RefreshVoters makes the client read ListVoters again, and redial disconnected voters at once.
+// It never blocks.
+func (c *Client) RefreshVoters() { c.votersChanged.Notify() }
+
+// Append implements service.Appender. An append that was resent after a failure can get
+// Receipt.Duplicate from its own first copy; see forward.Forwarder.ReceiveReply.
+func (c *Client) Append(request event.Append, deadline time.Time, callback service.AppendCallback) {
+	c.AppendInChain(request, chain.Position{}, deadline, callback)
+}
+
+// AppendInChain implements chain.Appender.
+func (c *Client) AppendInChain(request event.Append, position chain.Position, deadline time.Time, callback service.AppendCallback) {
+	c.submitOperation(forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}, deadline, appendCompletion(callback))
+}
+
+// AppendAfterLocalCopy is AppendInChain through forward.Forwarder.SubmitAfterLocalCopy.
+func (c *Client) AppendAfterLocalCopy(request event.Append, position chain.Position, deadline time.Time, localErr error, callback service.AppendCallback) {
+	operation := forward.Operation{Kind: forward.KindAppend, Append: request, ChainPosition: position}
+	c.applyInput(func(now clock.Instant) {
+		c.forwarder.SubmitAfterLocalCopy(now, operation, clock.FromTime(deadline), localErr, appendCompletion(callback))
+	})
+}
+
+// GetLeadership returns what the voters have announced. It names a leader only while this member
+// can reach it, directly or through another voter.
+func (c *Client) GetLeadership() service.Leadership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.forwarder.GetLeadership()
+}
+
+// GetEndOffset returns the end of the committed log, as far as announcements and receipts show it.
+func (c *Client) GetEndOffset() event.Offset {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.forwarder.GetEndOffset()
+}
+
+func (c *Client) submitOperation(operation forward.Operation, deadline time.Time, receiver completion) {
+	c.applyInput(func(now clock.Instant) { c.forwarder.Submit(now, operation, clock.FromTime(deadline), receiver) })
+}
+
+// applyInput runs input under the mutex, and then performs the forwarder's effects.
+func (c *Client) applyInput(input func(now clock.Instant)) {
+	work := deferredWorkPool.Get().(*deferredWork)
+	c.mutex.Lock()
+	now := clock.Now()
+	input(now)
+	c.queueEffects(now, work)
+	c.refuseUnsupportedCopies(now, work)
+	// A deadline that moves later leaves the timer alone, so that an append costs no timer operation.
+	if deadline := min(c.forwarder.NextDeadline(), c.pacer.getDeadline()); deadline < c.timerDeadline && c.timer != nil {
+		c.timerDeadline = deadline
+		c.timer.Reset(deadline.Sub(now))
+	}
+	c.mutex.Unlock()
+	work.flushAndComplete()
+	deferredWorkPool.Put(work)
+}
+
+func (c *Client) queueEffects(now clock.Instant, work *deferredWork) {
+	effects := c.forwarder.TakeEffects()
+	for i := range effects.Sends {
+		peer := c.peers[effects.Sends[i].Voter]
+		c.queueRequest(peer.conn, effects.Sends[i].Request)
+		c.pacer.addRequest(peer.conn, work)
+	}
+	c.pacer.flushIfDue(now, c.forwarder.GetFlushInterval(now), work)
+	c.queueRelayEffects(now, &effects, work)
+	pingKind := kindPing
+	if effects.ArePingsUrgent {
+		pingKind = kindUrgentPing
+	}
+	for _, voter := range effects.Pings {
+		conn := c.peers[voter].conn
+		_ = conn.Queue(pingKind) // A ping that cannot be queued is unanswered, which ends the connection.
+		work.addFlush(conn)
+	}
+	for _, voter := range effects.Redials {
+		c.peers[voter].disconnect(errStalled)
+	}
+	if len(work.flushes) > 0 {
+		work.isBurst, c.lastSendAt = now.Sub(c.lastSendAt) < burstInterval, now
+	}
+	work.results = append(work.results, effects.Results...)
+	// The forwarder reuses these slices, which would keep payloads and callbacks reachable.
+	clear(effects.Sends)
+	clear(effects.RelaySends)
+	clear(effects.Results)
+}

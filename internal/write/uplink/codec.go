@@ -1,0 +1,266 @@
+// Package uplink carries appends and leader queries from every member to the leader, and the
+// voters' announcements of who leads to every member. Package forward makes the decisions.
+package uplink
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+// The frames of transport.ChannelUplink, whose handshake has the version:
+//
+//	to the voter    receipt key   32 bytes (once the voter is admitted)
+//	                tip request   tip (from wire version 2; see voterAdmission)
+//	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
+//	                echo          the probe's time u64
+//	                ping          (empty; answered by an announcement)
+//	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
+//	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
+//	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
+//	                              busy bool | leader silent bool | commit stalled bool |
+//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool
+//	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
+//	                tip reply     the voter's tip at the requested index
+//	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
+//	                              receipt, commit tip, problem or document bytes
+//	                marked reply  (the same, from a congested leader; see admission.Marker)
+//
+// The argument is an origin, an append and an optional chain.Position for forward.KindAppend, request ID bytes
+// for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
+// An origin is gateway bytes, and then attempt u64 unless those are empty.
+const (
+	kindPing transport.Kind = iota + 1
+	kindRequest
+	kindAnnouncement
+	kindReply
+	kindUrgentPing
+	kindMarkedReply
+	kindReceiptKey
+	kindTipRequest
+	kindTipReply
+	kindProbeRequest
+	kindProbe
+	kindEcho
+)
+
+// operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.
+const operationHasWriter = 1 << 7
+
+// The values of a reply's outcome field.
+const (
+	outcomeReceipt = iota
+	outcomeCommit
+	outcomeProblem
+	outcomeDocument
+	// outcomeHasTag is a flag on the other values.
+	outcomeHasTag = 1 << 7
+)
+
+type announcement struct {
+	clusterID event.ClusterID
+	// featureLevel is 0, and not encoded, on a connection of wire version 1.
+	featureLevel wire.FeatureLevel
+	// voterAddresses is from encodeVoterAddresses. It and IsLinkCongested are encoded only with featureLevel.
+	voterAddresses string
+	forward.Announcement
+}
+
+func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
+	a.clusterID.Encode(encoder)
+	encoder.PutUvarint(uint64(a.Term))
+	encoder.PutString(a.Leader)
+	encoder.PutBool(a.HasQuorum)
+	a.Commit.Encode(encoder)
+	encoder.PutBool(a.IsBusy)
+	encoder.PutBool(a.IsLeaderSilent)
+	encoder.PutBool(a.IsCommitStalled)
+	if a.featureLevel != 0 {
+		encoder.PutUint8(uint8(a.featureLevel))
+		encoder.PutString(a.voterAddresses)
+		encoder.PutBool(a.IsLinkCongested)
+	}
+}
+
+func decodeAnnouncement(payload []byte) (announcement, error) {
+	decoder := wire.NewDecoder(payload)
+	decoded := announcement{clusterID: event.DecodeClusterID(decoder)}
+	decoded.Leadership = service.Leadership{
+		Term:      event.Term(decoder.ReadUvarint()),
+		Leader:    decoder.ReadString(),
+		HasQuorum: decoder.ReadBool(),
+		Commit:    event.DecodeTip(decoder),
+	}
+	decoded.IsBusy, decoded.IsLeaderSilent, decoded.IsCommitStalled = decoder.ReadBool(), decoder.ReadBool(), decoder.ReadBool()
+	if decoder.Len() > 0 {
+		if decoded.featureLevel = wire.FeatureLevel(decoder.ReadUint8()); !decoded.featureLevel.IsSupported() {
+			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
+		}
+		decoded.voterAddresses, decoded.IsLinkCongested = decoder.ReadString(), decoder.ReadBool()
+	}
+	return decoded, decoder.Finish()
+}
+
+func encodeTip(encoder *wire.Encoder, tip event.Tip) { tip.Encode(encoder) }
+
+func decodeTip(payload []byte) (event.Tip, error) {
+	decoder := wire.NewDecoder(payload)
+	tip := event.DecodeTip(decoder)
+	return tip, decoder.Finish()
+}
+
+func encodeCopyID(encoder *wire.Encoder, id forward.CopyID) {
+	encoder.PutUint64(id.Attempt)
+	encoder.PutUint32(id.Number)
+}
+
+func decodeCopyID(decoder *wire.Decoder) forward.CopyID {
+	return forward.CopyID{Attempt: decoder.ReadUint64(), Number: decoder.ReadUint32()}
+}
+
+func encodeOrigin(encoder *wire.Encoder, origin forward.Origin) {
+	if encoder.PutString(origin.Gateway); origin.Gateway != "" {
+		encoder.PutUint64(origin.Attempt)
+	}
+}
+
+func decodeOrigin(decoder *wire.Decoder) (origin forward.Origin) {
+	if origin.Gateway = decoder.ReadString(); origin.Gateway != "" {
+		origin.Attempt = decoder.ReadUint64()
+	}
+	return origin
+}
+
+func encodeRequest(encoder *wire.Encoder, request forward.Request) {
+	encodeCopyID(encoder, request.ID)
+	encoder.PutUvarint(uint64(request.Timeout))
+	encoder.PutBool(request.IsIndirect)
+	if writer := request.Append.Writer; writer == "" {
+		encoder.PutUint8(uint8(request.Kind))
+	} else {
+		encoder.PutUint8(uint8(request.Kind) | operationHasWriter)
+		encoder.PutString(writer)
+	}
+	switch request.Kind {
+	case forward.KindAppend:
+		encodeOrigin(encoder, request.Origin)
+		request.Append.Encode(encoder)
+		request.ChainPosition.Encode(encoder)
+	case forward.KindFindRequest:
+		encoder.PutString(request.Append.RequestID)
+	case forward.KindState:
+		encoder.PutBytes(request.Append.Payload)
+	}
+}
+
+func decodeRequest(payload []byte) (request forward.Request, err error) {
+	decoder := wire.NewDecoder(payload)
+	request.ID = decodeCopyID(decoder)
+	request.Timeout = time.Duration(min(decoder.ReadUvarint(), uint64(maxTimeout)))
+	request.IsIndirect = decoder.ReadBool()
+	operation, writer := decodeOperation(decoder)
+	switch request.Kind = operation; request.Kind {
+	case forward.KindAppend:
+		request.Origin = decodeOrigin(decoder)
+		if request.Append, err = event.DecodeAppend(decoder); err != nil {
+			return request, err
+		}
+		request.Append.Writer, request.ChainPosition = writer, chain.DecodePosition(decoder)
+	case forward.KindFindRequest:
+		request.Append.RequestID = decoder.ReadString()
+	case forward.KindState:
+		request.Append.Payload = []byte(decoder.ReadString())
+	case forward.KindConfirmCommit:
+	default:
+		decoder.Failf("unknown operation %d", request.Kind)
+	}
+	return request, decoder.Finish()
+}
+
+// decodeOperation returns a writer that aliases the frame, like the payload, which saves the leader an allocation.
+func decodeOperation(decoder *wire.Decoder) (operation forward.Kind, writer string) {
+	encoded := decoder.ReadUint8()
+	if encoded != uint8(forward.KindAppend)|operationHasWriter {
+		return forward.Kind(encoded), ""
+	}
+	if writer = decoder.ReadAliasedString(); writer == "" || len(writer) > event.MaxWriterBytes {
+		decoder.Failf("the writer has %d bytes, expected 1 to %d", len(writer), event.MaxWriterBytes)
+	}
+	return forward.KindAppend, writer
+}
+
+func encodeOutcomeHeader(encoder *wire.Encoder, outcome uint8, tag forward.Tag) {
+	if tag == (forward.Tag{}) {
+		encoder.PutUint8(outcome)
+		return
+	}
+	encoder.PutUint8(outcome | outcomeHasTag)
+	encoder.PutRaw(tag[:])
+}
+
+func decodeOutcomeHeader(decoder *wire.Decoder) (outcome uint8, tag forward.Tag) {
+	if outcome = decoder.ReadUint8(); outcome&outcomeHasTag != 0 {
+		copy(tag[:], decoder.ReadRaw(len(tag)))
+	}
+	return outcome &^ outcomeHasTag, tag
+}
+
+func encodeReply(encoder *wire.Encoder, reply forward.Reply) {
+	encodeCopyID(encoder, reply.ID)
+	switch {
+	case reply.Problem != nil:
+		encodeOutcomeHeader(encoder, outcomeProblem, reply.Tag)
+		reply.Problem.Encode(encoder)
+	case reply.Document != "":
+		encodeOutcomeHeader(encoder, outcomeDocument, reply.Tag)
+		encoder.PutString(reply.Document)
+	case reply.Commit != event.Tip{}:
+		encodeOutcomeHeader(encoder, outcomeCommit, reply.Tag)
+		reply.Commit.Encode(encoder)
+	default:
+		encodeOutcomeHeader(encoder, outcomeReceipt, reply.Tag)
+		reply.Receipt.Encode(encoder)
+	}
+}
+
+func decodeReply(payload []byte) (forward.Reply, error) {
+	decoder := wire.NewDecoder(payload)
+	reply := forward.Reply{ID: decodeCopyID(decoder)}
+	var outcome uint8
+	switch outcome, reply.Tag = decodeOutcomeHeader(decoder); outcome {
+	case outcomeReceipt:
+		reply.Receipt = event.DecodeReceipt(decoder)
+	case outcomeCommit:
+		reply.Commit = event.DecodeTip(decoder)
+	case outcomeDocument:
+		reply.Document = decoder.ReadString()
+	case outcomeProblem:
+		reply.Problem = problem.Decode(decoder)
+	default:
+		decoder.Failf("unknown outcome %d", outcome)
+	}
+	return reply, decoder.Finish()
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
+// queueMessage queues one frame without a system call. If the queue is full it aborts conn,
+// because the client resends on a new connection but would wait for a dropped frame.
+func queueMessage[Message any](conn *transport.Conn, kind transport.Kind, encode func(*wire.Encoder, Message), message Message) {
+	encoder := encoderPool.Get().(*wire.Encoder)
+	encode(encoder, message)
+	if conn.Queue(kind, encoder.Buffer) != nil && conn.Context().Err() == nil {
+		conn.Abort()
+	}
+	if transport.IsCopied(encoder.Buffer) {
+		encoder.Buffer = encoder.Buffer[:0]
+		encoderPool.Put(encoder)
+	}
+}

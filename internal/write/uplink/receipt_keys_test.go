@@ -1,0 +1,35 @@
+package uplink
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+func TestReceiptKeyOfADepartedMemberIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table receiptKeyTable
+		connectMember := func(name string) (disconnect func()) {
+			ctx, cancel := context.WithCancel(t.Context())
+			if err := table.storeKey(ctx, name, new(forward.ReceiptKey)[:]); err != nil {
+				t.Fatal(err)
+			}
+			return cancel
+		}
+		connectMember("connected")
+		connectMember("departed")()
+		disconnect := connectMember("partitioned")
+		time.Sleep(receiptKeyRetention)
+		disconnect()
+		time.Sleep(time.Minute)
+		connectMember("new")
+		for name, expected := range map[string]bool{"connected": true, "departed": false, "partitioned": true, "new": true} {
+			if hasKey := table.prepareTagger(&forward.Operation{Origin: forward.Origin{Gateway: name}}) != nil; hasKey != expected {
+				t.Errorf("hasKey of %s is %t, expected %t", name, hasKey, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,235 @@
+package uplink
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/detect/slowgateway"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/write/admission"
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+// Leader executes operations on a voter. Each method fails with problem.NotLeader while the
+// voter does not lead. problem.RequestIDConflict must refer to a committed append.
+type Leader interface {
+	chain.Appender
+	service.RequestFinder
+	service.CommitConfirmer
+	// CallState is logstate.Caller.
+	CallState(ctx context.Context, request []byte) (reply []byte, err error)
+	// ListVoters returns where the processes listen that own the voters' names. It needs no leadership.
+	// An address is empty if it may belong to the cluster from which the data directory was copied.
+	ListVoters() []service.Endpoint
+}
+
+// ServerConfig holds a Server's dependencies. All are required.
+type ServerConfig struct {
+	Identity *transport.Identity
+	Leader   Leader
+	// GetLeadership returns this voter's own view. Members send to a voter as soon as it names
+	// itself with HasQuorum, so it should do that only once Leader accepts operations.
+	GetLeadership func() service.Leadership
+	// GetLeaderSilence returns the time since the last heartbeat of the leader that this voter follows.
+	GetLeaderSilence func() time.Duration
+	// Client is this voter's own uplink. It carries the requests of members that cannot reach the
+	// leader, and its CommittedLog answers tip requests.
+	Client *Client
+	Logger *slog.Logger
+	// HasFewThreads treats members on this host like remote ones, so that they merge their packets too.
+	HasFewThreads bool
+}
+
+// Server is a voter's side of every member's uplink.
+type Server struct {
+	config            ServerConfig
+	leadershipChanged notify.Signal
+	receiptKeys       receiptKeyTable
+	replies           replyFlusher
+	marker            admission.Marker
+	// These count what has arrived from other hosts since the last interval of load.
+	remoteReadCount, remoteFrameCount atomic.Int64
+	loadSurged                        notify.Signal
+
+	// mutex is held from reading the leadership to queueing it, so that no connection gets an
+	// older announcement after a newer one.
+	mutex sync.Mutex
+	// groups maps each connection to its announcement group.
+	groups          map[*transport.Conn]int
+	load            forward.LoadMeter
+	connectionCount int
+	latest          announcement
+	// urgentUntil holds the connections that have sent an urgent ping.
+	urgentUntil map[*transport.Conn]time.Time
+	// probedGateways holds the connections that have sent a probe request, with their records in slowGateways.
+	probedGateways map[*transport.Conn]*slowgateway.Gateway
+	slowGateways   slowgateway.Detector
+	// needsBroadcast is true while some connections have not been sent the latest leadership.
+	needsBroadcast bool
+}
+
+// NewServer returns a Server. It announces changes only while Run is running.
+func NewServer(config ServerConfig) *Server {
+	return &Server{
+		config: config, leadershipChanged: notify.NewSignal(), loadSurged: notify.NewSignal(),
+		groups: map[*transport.Conn]int{}, urgentUntil: map[*transport.Conn]time.Time{},
+		probedGateways: map[*transport.Conn]*slowgateway.Gateway{},
+	}
+}
+
+// ObserveCommitDuration calls admission.Marker.ObserveCommitDuration.
+func (s *Server) ObserveCommitDuration(duration time.Duration) {
+	s.marker.ObserveCommitDuration(duration)
+}
+
+// ServeConn is the transport.Handler of transport.ChannelUplink.
+func (s *Server) ServeConn(conn *transport.Conn) {
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	s.addConnection(conn)
+	s.sendAnnouncement(conn)
+	for isRemote, frameCount := s.isMetered(conn), int64(0); ; {
+		frame, err := conn.Receive()
+		if err != nil {
+			break
+		}
+		if frameCount++; isRemote && !conn.HasBufferedFrame() {
+			s.countRemoteRead(frameCount)
+			frameCount = 0
+		}
+		if err := s.handleFrame(conn, frame, &queries); err != nil {
+			s.config.Logger.Warn("closing an uplink connection after an invalid frame", "member", conn.Peer().Name, "error", err)
+			break
+		}
+	}
+	s.removeConnection(conn)
+	conn.Close()
+	_ = queries.Wait() // Queries report their errors in replies.
+}
+
+func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, queries *errgroup.Group) error {
+	switch frame.Kind {
+	case kindRequest:
+		return s.handleRequest(conn, frame.Payload, queries)
+	case kindUrgentPing:
+		s.markUrgent(conn)
+		s.sendAnnouncement(conn)
+	case kindPing:
+		s.sendAnnouncement(conn)
+	case kindReceiptKey:
+		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
+	case kindTipRequest:
+		requested, err := decodeTip(frame.Payload)
+		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested); return nil }) {
+			err = fmt.Errorf("a tip request follows %d unanswered queries", maxConcurrentQueries)
+		}
+		return err
+	case kindProbeRequest:
+		s.addProbedGateway(conn)
+	case kindEcho:
+		return s.handleEcho(conn, frame.Payload)
+	default:
+		return fmt.Errorf("unexpected frame kind %d", frame.Kind)
+	}
+	return nil
+}
+
+func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *errgroup.Group) error {
+	request, err := decodeRequest(payload)
+	if err != nil {
+		return err
+	}
+	id := request.ID
+	if request.Kind == forward.KindState {
+		if err := logstate.AuthorizeCall(conn.Peer().Role, request.Append.Payload); err != nil {
+			sendReply(conn, id, forward.Outcome{Problem: convertError(err, problem.Forbidden)})
+			return nil
+		}
+	}
+	switch {
+	case request.IsIndirect:
+		s.forwardRequest(conn, request)
+	case request.Kind == forward.KindAppend:
+		arrivalTime := time.Now()
+		arrivedAt := clock.FromTime(arrivalTime)
+		tagger := s.receiptKeys.prepareTagger(&request.Operation)
+		s.marker.ObserveArrival()
+		s.config.Leader.AppendInChain(request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout), func(receipt event.Receipt, err error) {
+			outcome := tagger.addTag(forward.Outcome{Receipt: receipt, Problem: convertError(err, problem.OutcomeUnknown)})
+			if err != nil {
+				conn.CopyNextFrames()
+			}
+			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, outcome.IsNewlyStored()), encodeReply, forward.Reply{ID: id, Outcome: outcome})
+			s.replies.requestFlush(conn)
+		})
+	default:
+		s.startQuery(conn, request, queries)
+	}
+	return nil
+}
+
+func (s *Server) forwardRequest(conn *transport.Conn, request forward.Request) {
+	client, receiver := s.config.Client, &peerCompletion{conn: conn, id: request.ID}
+	client.applyInput(func(now clock.Instant) {
+		client.forwarder.SubmitForPeer(now, request.Operation, now.Add(request.Timeout), receiver)
+	})
+}
+
+func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queries *errgroup.Group) {
+	isStarted := queries.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(conn.Context(), request.Timeout)
+		defer cancel()
+		var outcome forward.Outcome
+		var err error
+		switch request.Kind {
+		case forward.KindFindRequest:
+			outcome.Receipt, err = s.config.Leader.FindRequest(ctx, request.Append.RequestID)
+		case forward.KindState:
+			var reply []byte
+			reply, err = s.config.Leader.CallState(ctx, request.Append.Payload)
+			outcome.Document = string(reply)
+		default:
+			outcome.Commit, err = s.config.Leader.ConfirmCommit(ctx)
+		}
+		outcome.Problem = convertError(err, problem.NoQuorum)
+		sendReply(conn, request.ID, outcome)
+		return nil
+	})
+	if !isStarted {
+		detail := fmt.Sprintf("the leader already runs %d queries for this member; retry later", maxConcurrentQueries)
+		sendReply(conn, request.ID, forward.Outcome{Problem: &problem.Error{Code: problem.Overloaded, Detail: detail}})
+	}
+}
+
+// selectReplyKind must be called once for each append.
+func (s *Server) selectReplyKind(now, arrivedAt clock.Instant, isNewlyStored bool) transport.Kind {
+	if s.marker.ObserveReply(now, now.Sub(arrivedAt), isNewlyStored) {
+		return kindMarkedReply
+	}
+	return kindReply
+}
+
+func sendReply(conn *transport.Conn, id forward.CopyID, outcome forward.Outcome) {
+	queueMessage(conn, kindReply, encodeReply, forward.Reply{ID: id, Outcome: outcome})
+	conn.FlushAsync()
+}
+
+func convertError(err error, defaultCode problem.Code) *problem.Error {
+	if err == nil {
+		return nil
+	}
+	return problem.Convert(err, defaultCode)
+}

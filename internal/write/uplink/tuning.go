@@ -1,0 +1,71 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/backoff"
+	"github.com/quorlog/quorlog/internal/write/forward"
+)
+
+// Connections to voters.
+const (
+	// dialTimeout outlasts a tolerated pause of the voter, and ends before TCP's backoff grows.
+	dialTimeout = 2 * time.Second
+	// A needed voter that does not answer a SYN is redialed after minConnectTimeout, because TCP
+	// repeats a SYN only after a second. The timeout grows by 1/connectTimeoutGrowth each time, so that
+	// it comes to exceed any round trip.
+	minConnectTimeout    = 50 * time.Millisecond
+	connectTimeoutGrowth = 8
+	// replicaRedialDelay is the first delay after a voter that is not needed closed the connection.
+	// All members lose it at once. Gossip of its restart, or its election, ends the delay early.
+	replicaRedialDelay = 2 * time.Second
+	// leaderLossDelay is how long no leader must be known before the suggested address of an
+	// unreachable voter is tried too. It outlasts a failover. All voters may have moved.
+	leaderLossDelay = 2 * time.Second
+)
+
+var (
+	// redialBackoff's minimum keeps hundreds of members from dialing a dead leader during the election.
+	// The delay stays there for a voter that this member needs.
+	redialBackoff = backoff.Policy{Min: 250 * time.Millisecond, Max: 4 * time.Second}
+	// disputeBackoff delays the redial of a process that does not confirm the leadership that other
+	// voters report of its name. A new leader may be slow to commit.
+	disputeBackoff = backoff.Policy{Min: time.Second, Max: 16 * time.Second}
+)
+
+// Announcements.
+const (
+	// The leader repeats its announcement to one group of connections at a time, so that it does
+	// not wake all members at the same instant.
+	announcementGroupCount = 20
+	// groupInterval spreads the announcements evenly over time.
+	groupInterval = forward.AnnouncementInterval / announcementGroupCount
+	// replicaBroadcastDelay merges the changes that a voter which does not lead goes through in
+	// an election. Members act on the leader's own announcement, and each broadcast wakes them all.
+	replicaBroadcastDelay = 100 * time.Millisecond
+	// A new leader announces itself to the members that sent an urgent ping within urgentDuration,
+	// and urgentLead later to the rest, whose packets would delay the first commits.
+	urgentDuration = 3 * forward.AnnouncementInterval
+	urgentLead     = 30 * time.Millisecond
+	// surgeReadCount ends an interval of load early, so that a sudden peak builds no backlog first.
+	surgeReadCount = 1000
+	// leaderSilenceThreshold is four heartbeats. A member asks only after a longer silence of its own route.
+	leaderSilenceThreshold = 100 * time.Millisecond
+)
+
+// Requests and replies.
+const (
+	// burstInterval separates a lone request, which is written on the caller's goroutine, from a
+	// burst, whose requests share the writes of a background goroutine.
+	burstInterval = 100 * time.Microsecond
+	// maxTimeout caps a request's timeout, which keeps deadline arithmetic from overflowing.
+	maxTimeout = 24 * time.Hour
+	// maxPacedBytes fills the largest packet, so waiting for more requests would save none.
+	maxPacedBytes = 56 << 10
+	// maxConcurrentQueries bounds the goroutines that one connection occupies.
+	maxConcurrentQueries = 1024
+	// maxReplyGroupCount bounds the replies that a connection buffers.
+	maxReplyGroupCount = 512
+	// receiptKeyRetention is the least time for which a key outlasts its connection.
+	receiptKeyRetention = 24 * time.Hour
+)
