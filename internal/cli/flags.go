@@ -26,11 +26,21 @@ func markAlternatives(command *cobra.Command, names ...string) {
 	}
 }
 
+// commandLineOnlyAnnotation marks a flag that has no environment variable.
+const commandLineOnlyAnnotation = "quorlog_command_line_only"
+
+func markCommandLineOnly(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(flags.SetAnnotation(name, commandLineOnlyAnnotation, nil))
+	}
+}
+
 // applyEnvironment sets each flag that the command line omits from its non-empty variable.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var omittedNames []string
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if !flag.Changed && !slices.ContainsFunc(flag.Annotations[alternativesAnnotation], flags.Changed) {
+		_, isCommandLineOnly := flag.Annotations[commandLineOnlyAnnotation]
+		if !isCommandLineOnly && !flag.Changed && !slices.ContainsFunc(flag.Annotations[alternativesAnnotation], flags.Changed) {
 			omittedNames = append(omittedNames, flag.Name)
 		}
 	})

@@ -42,6 +42,8 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it beyond the end of its archive")
 	markAlternatives(command, "from", "since")
 	markAlternatives(command, "key", "key-base64")
+	// QUORLOG_KEY or QUORLOG_TOPIC, exported for append, would omit events and advance a cursor past them.
+	markCommandLineOnly(flags, "key", "key-base64", "topic", "partition", "until")
 	return options
 }
 
@@ -67,6 +69,7 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 	if err := checkOffsetArgument(command, cluster, start.From); err != nil {
 		return err
 	}
+	warnOfUnknownTopic(command, cluster, start.Filter)
 	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
 	if printer.encoder.Encoding = eventjson.Encoding(o.encoding.value); command.Flags().Changed("encoding") && !command.Flags().Changed("format") {
 		printer.format = formatJSONLines

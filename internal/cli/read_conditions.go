@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/quorlog/quorlog/client"
@@ -21,6 +24,18 @@ func parseReadConditions(flags *pflag.FlagSet) (request client.ReadRequest, err 
 		request.Until, err = parseTimeFlag(flags.Lookup("until"))
 	}
 	return request, err
+}
+
+// warnOfUnknownTopic ignores a failed lookup, which needs a quorum although the read may not.
+func warnOfUnknownTopic(command *cobra.Command, cluster *client.Client, filter client.Filter) {
+	if !filter.HasTopic() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), topicLookupTimeout)
+	defer cancel()
+	if _, err := cluster.GetTopic(ctx, filter.Topic); errors.Is(err, client.ErrNotFound) {
+		printWarnings(command.ErrOrStderr(), fmt.Sprintf("topic %q does not exist; `quorlog topics` lists those that do", filter.Topic))
+	}
 }
 
 // listFlagValues returns nothing for a flag that the user did not set.

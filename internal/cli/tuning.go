@@ -70,3 +70,6 @@ const (
 	// restoreProgressInterval limits the output of a long restore.
 	restoreProgressInterval = 5 * time.Second
 )
+
+// topicLookupTimeout bounds the delay that the check of --topic adds to a read without a quorum.
+const topicLookupTimeout = time.Second
