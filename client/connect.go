@@ -67,6 +67,9 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 			l.pingDelays = appendPingDelays
 		}
 	})
+	if err := s.checkVoters(opened.address, discovery.Voters); err != nil {
+		return err
+	}
 	s.recordDiscovery(opened.address, discovery)
 	if discovery.Origin != nil {
 		opened.leader = discovery.Origin.Leader

@@ -64,9 +64,11 @@ type serverSet struct {
 
 	mutex sync.Mutex
 	// servers holds the configured servers in order, then the discovered ones, newest first.
-	servers          []server
-	configuredCount  int
-	hasConnected     bool
+	servers         []server
+	configuredCount int
+	hasConnected    bool
+	// voters is from the last server that passed checkVoters.
+	voters           service.VoterSet
 	refusals         refusalSeries
 	overloadMoveTime time.Time
 	// silentAddress is that of the last server that was replaced, at silenceTime.

@@ -149,7 +149,7 @@ The model is deterministic, so the test's bounds are its results.
 | 40 | 1,280 | 6,960; 3,200 | Not run |
 | 100 | 3,200 | **No client connects**: all 48 attempts of each reach the timeout of 4 s | Not run |
 
-So hedges make a backlog of handshakes up to 2.5 times as long, and in the model one of 3.2 s on every server does not drain. That was not tried on real servers.
+So hedges make a backlog of handshakes up to 2.5 times as long, and in the model one of 3.2 s on every server does not drain. That was not tried on real servers, which unlike the model refuse most handshakes that have waited 300 ms while their CPU is saturated.
 
 | Option | Verdict (reasoned) |
 |---|---|

@@ -103,6 +103,18 @@ A reader already compared its highest batch on each new connection. A producer h
 its last request ID, and only if the new server follows another leader than the last one did. Doing so on every connection would send
 each reconnect storm to the leader's index.
 
+A member that follows a copy stays alive in the original's gossip. An audit found that correct gateways recommended such a follower, and 7 of 10 Kafka consumers read the copy's events.
+
+| Option | Result |
+|---|---|
+| Omit the sources whose proofs have failed | A member knows only those that it has read from. |
+| Put the voters' addresses in each gossip record | A new record format, which v0.1.0 cannot read |
+| The leader announces the members that are not connected to it | No help while the original has no leader, which is when a member follows a copy |
+| Compare the voters that both members dial, at the time of use | Chosen. The Go client has them in its discovery. For Kafka clients, the member asks the few brokers that it is about to name. |
+
+Two more findings concerned the anchor. A voter on a fork's directory announced its own commit, first without a leader and then while naming the real one. Members took that as their anchor, and rejected
+their own cluster until a restart. Only a leader's own commit counts now.
+
 ## What remains
 
 - A member that starts while none of its seeds has a leader has only gossip's addresses, which may be a copy's.

@@ -86,6 +86,14 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 
 // selectClientBrokers returns the partition's leader first. A broker may occur more than once.
 func (c *connection) selectClientBrokers(received *request) []broker {
+	for {
+		if brokers := c.selectUncheckedBrokers(received); c.topology.checkBrokers(brokers, c.Name) {
+			return brokers
+		}
+	}
+}
+
+func (c *connection) selectUncheckedBrokers(received *request) []broker {
 	view, key := c.topology.getTopology(), c.getRoutingKey(received)
 	gateways, followers := view.selectGateways(key), selectBrokers(view.followers, key, 1)
 	if received.version == kafkaJSMetadataVersion && len(followers) == 0 {

@@ -27,6 +27,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Registry gets the metrics.
 	Registry metrics.Registry
+	// FollowsOtherVoters, unless nil, asks the member at a native address whether it is in a copy of this cluster.
+	FollowsOtherVoters func(ctx context.Context, address string) (bool, error)
 }
 
 type server struct {
@@ -41,6 +43,7 @@ type server struct {
 
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
+	s.topology.followsOtherVoters = config.FollowsOtherVoters
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
 	return s

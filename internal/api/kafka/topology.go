@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"context"
 	"net"
 	"slices"
 	"strconv"
@@ -21,6 +22,8 @@ const FollowerNodeID = 1
 type broker struct {
 	kmsg.MetadataResponseBroker
 	name string
+	// address is that of the native protocol.
+	address string
 }
 
 // topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
@@ -41,7 +44,7 @@ func newTopology(members []service.Member) (built topology) {
 	for _, member := range members {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
-		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name}
+		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name, member.Address}
 		switch isAlive := member.State == service.Alive; {
 		case err != nil:
 		case member.IsSlowGateway() && isAlive:
@@ -75,18 +78,21 @@ func (t topology) selectGateways(routingKey string) []broker {
 }
 
 type topologyCache struct {
-	inspector service.Inspector
+	inspector          service.Inspector
+	followsOtherVoters func(ctx context.Context, address string) (bool, error)
 
 	mutex   sync.Mutex
 	current topology
 	expiry  time.Time
+	// checks is keyed by broker.address.
+	checks map[string]*brokerCheck
 }
 
 func (c *topologyCache) getTopology() topology {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); now.After(c.expiry) {
-		c.current, c.expiry = newTopology(c.inspector.ListMembers()), now.Add(topologyLifetime)
+		c.current, c.expiry = newTopology(c.removeForeignLocked(now, c.inspector.ListMembers())), now.Add(topologyLifetime)
 	}
 	return c.current
 }

@@ -98,3 +98,11 @@ const (
 	// follower may be alive in gossip and still be lagging, or unreachable for that consumer.
 	redirectInterval = time.Minute
 )
+
+// Checks of the brokers that metadata names.
+const (
+	// brokerCheckLifetime bounds the handshakes that a storm of metadata requests causes.
+	brokerCheckLifetime = 2 * time.Second
+	// brokerCheckTimeout is the longest that a silent broker delays a metadata request.
+	brokerCheckTimeout = 250 * time.Millisecond
+)

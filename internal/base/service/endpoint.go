@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -28,4 +29,18 @@ type Origin struct {
 	Leader Endpoint `json:"leader"`
 	// Commit is a recent committed tip.
 	Commit event.Tip `json:"commit"`
+}
+
+// VoterSet is the voters at the addresses that a member dials. Unlike an Origin, it outlasts elections and outages.
+type VoterSet []Endpoint
+
+// Contradicts reports whether most voters differ, as they do between a cluster and a running copy. An empty set contradicts none.
+func (s VoterSet) Contradicts(other VoterSet) bool {
+	sharedCount, voterCount := 0, min(len(s), len(other))
+	for _, voter := range s {
+		if slices.Contains(other, voter) {
+			sharedCount++
+		}
+	}
+	return voterCount > 0 && 2*sharedCount <= voterCount
 }

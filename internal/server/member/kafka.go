@@ -9,6 +9,7 @@ import (
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 func (c Config) validateKafka() error {
@@ -52,6 +53,13 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Store: kafkastate.Store{State: h.State}, Logger: h.Config.Logger, Registry: h.Metrics,
+			FollowsOtherVoters: h.followsOtherVoters,
 		})
 	}
+}
+
+func (h *Host) followsOtherVoters(ctx context.Context, address string) (bool, error) {
+	var discovery clientproto.Discovery
+	_, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
+	return discovery.Voters.Contradicts(h.Uplink.ListVoters()), err
 }

@@ -184,6 +184,18 @@ func TestFollowerOfACopySpreadsNoFork(t *testing.T) {
 	for _, name := range []string{"follower-2", "follower-3"} {
 		requireLogData(t, own.GetMember(name), ownData...)
 	}
+	// Gossip still lists follower-1, and each new client selects a random follower.
+	for range 20 {
+		reader, err := client.New(client.Config{Servers: []string{own.GetMember("voter-1").Address}})
+		requireNoError(t, err)
+		for record, err := range reader.Tail(newWaitContext(t), sharedEventCount) {
+			if requireNoError(t, err); record.RequestID != "own-0" {
+				t.Fatalf("a client of voter-1 read %q, expected own-0", record.RequestID)
+			}
+			break
+		}
+		reader.Close()
+	}
 }
 
 // Until its last voter has started, a copy's incarnations have the original's addresses.

@@ -62,9 +62,9 @@ func (c *Client) admitAnnouncementLocked(peer *voterPeer, received announcement)
 			return announcement{}, err
 		}
 	}
-	// A voter on a fork's directory may hold the anchor too. If its commit became the next anchor,
-	// this member would reject every voter of its own cluster.
-	if received.Leader == "" {
+	// A voter on a fork's directory may hold the anchor too, and may name the real leader. If its commit
+	// became the next anchor, this member would reject every voter of its own cluster.
+	if received.Leader != peer.name {
 		received.Commit = event.Tip{}
 	}
 	c.config.Dialer.Identity.RaiseFeatureLevel(received.featureLevel)

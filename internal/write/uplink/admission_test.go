@@ -172,12 +172,18 @@ func TestProcessThatDeniesItsLeadershipIsRedialed(t *testing.T) {
 	requireOffset(t, startAppend(gateway, "second"), 1)
 }
 
-func TestCommitOfVoterWithoutLeaderDoesNotBecomeTheAnchor(t *testing.T) {
+func TestOnlyALeadersOwnCommitBecomesTheAnchor(t *testing.T) {
+	for _, leader := range []string{"", "unconnected"} {
+		requireCommitIgnored(t, leader)
+	}
+}
+
+func requireCommitIgnored(t *testing.T, leader string) {
 	cluster := newTestCluster(t)
 	gateway := cluster.startGateway(t.Context())
 	forkCommit := event.Tip{Index: 100, EndOffset: 100, Checksum: 7}
 	cluster.mutex.Lock()
-	cluster.leadership = service.Leadership{Term: cluster.leadership.Term + 1, Commit: forkCommit}
+	cluster.leadership = service.Leadership{Term: cluster.leadership.Term + 1, Leader: leader, HasQuorum: leader != "", Commit: forkCommit}
 	cluster.mutex.Unlock()
 	for _, voter := range cluster.voters {
 		voter.server.Announce()
