@@ -27,8 +27,9 @@ func TestNewRejectsInvalidAddresses(t *testing.T) {
 
 func TestConcurrentAppendsGetTheirOwnReceipts(t *testing.T) {
 	cluster := newClient(t, client.Config{}, startServer(t, servicetest.NewLog().NewBackend()).address)
+	const workerCount = 300 // As workers finish, the session passes from coalesced writes to immediate ones.
 	var workers sync.WaitGroup
-	for worker := range 32 {
+	for worker := range workerCount {
 		workers.Go(func() {
 			for i := range 20 {
 				requestID := fmt.Sprint(worker, "-", i)

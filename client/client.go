@@ -73,6 +73,8 @@ type Client struct {
 	appendRetries, queryRetries *retryBudget
 
 	hasConfiguredClusterID bool
+
+	sharedTimeout sharedTimeout
 }
 
 // New validates config and returns a Client, which connects on first use.

@@ -59,6 +59,9 @@ func (c *Client) applyTimeout(ctx context.Context, wait time.Duration) (context.
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
 	}
+	if wait == 0 {
+		return c.sharedTimeout.deriveContext(ctx, c.timeout)
+	}
 	return context.WithTimeout(ctx, c.timeout+wait)
 }
 

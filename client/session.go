@@ -57,6 +57,8 @@ type session struct {
 	watchdog      watchdog
 	isRetired     bool
 	isAbandoned   bool
+	// isFlushScheduled is true until the timer of the coalesced requests fires.
+	isFlushScheduled bool
 	// failure is why the connection closed, and matches ErrUnreachable.
 	failure error
 }
@@ -98,13 +100,25 @@ func (s *session) startCall(request *clientproto.Request, handler replyHandler) 
 		s.peakCallCount = max(s.peakCallCount, len(s.calls))
 	}
 	isPipelined := len(s.calls) > 1
+	isCoalesced := len(s.calls) >= minCoalescedCallCount && s.conn.QueuedBytes() < maxCoalescedBytes
+	if isCoalesced && !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		time.AfterFunc(coalescingDelay, s.flushCoalescedRequests)
+	}
 	s.mutex.Unlock()
-	if isPipelined {
-		s.conn.FlushAsync()
-	} else {
+	if !isPipelined {
 		s.conn.Flush()
+	} else if !isCoalesced {
+		s.conn.FlushAsync()
 	}
 	return err
+}
+
+func (s *session) flushCoalescedRequests() {
+	s.mutex.Lock()
+	s.isFlushScheduled = false
+	s.mutex.Unlock()
+	s.conn.Flush()
 }
 
 func (s *session) queueLocked(request *clientproto.Request) error {

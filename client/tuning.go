@@ -121,6 +121,17 @@ const (
 // retryDelays follow the first retry, which is immediate.
 var retryDelays = backoff.Policy{Min: minRetryDelay, Max: maxRetryDelay}
 
+// Many concurrent appends. journal/client-append-cost.md has the measurements.
+const (
+	// maxTimeoutGroups bounds the live timers of a sharedTimeout, and its error at 0.1% of the timeout.
+	maxTimeoutGroups = 1000
+	// From minCoalescedCallCount outstanding calls, requests wait up to coalescingDelay to share a write
+	// of maxCoalescedBytes. At a latency of 4 ms, that takes 32,000 appends a second on one session.
+	minCoalescedCallCount = 128
+	coalescingDelay       = time.Millisecond
+	maxCoalescedBytes     = 32 << 10
+)
+
 // Reads and tails.
 const (
 	// maxOffsetRanges bounds an offsetSet at 64 KiB.
