@@ -86,6 +86,7 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [text-forms](text-forms.md): Text and JSON beside base64, and inputs that `append` refuses
 - [http-uploads](http-uploads.md): Order, memory and parsing of JSON Lines uploads
 - [client-failover](client-failover.md): When the Go client changes server
+- [client-append-cost](client-append-cost.md): The CPU cost of many concurrent appends in the Go client
 - [client-hedging](client-hedging.md): How the Go client leaves a slow or silent server, and shares its retries
 - [append-command](append-command.md): Request IDs of `quorlog append`
 - [kafka-producers](kafka-producers.md): Idempotent Kafka producers on request IDs

@@ -52,6 +52,10 @@ Workers that do nothing miss the target ratio of 3. One of them already uses 2.2
 In the first version's profile of four, the shared decoding took 36% of that, copying the matches 30%, and the four separate reads of the disk 11%.
 Sharing those reads could not close the gap. Decompressing on one goroutine for each reader would raise the ratio, but only by slowing the single worker.
 
+A prototype in the benchmark had each worker take whole batches and filter them itself. In three alternating runs on a busy machine, one worker received 3,612 to 3,829 thousand
+events a second instead of 862 to 1,109, and four 1,835 to 1,852 instead of 1,316 to 1,411. Both are faster, but the ratio falls to 0.5. It is not in the product: every worker would
+download the whole log, which wastes bandwidth for a small topic, and which a token that is limited to topics may not do.
+
 ## A regression in the client
 
 A load test whose producer, gateway and 200 readers share one CPU had seconds of lag even without a filtered tail, while the follower was nearly idle.
