@@ -64,3 +64,17 @@ With that limit and the lighter generator, on an otherwise idle machine:
 
 Three alternating 30 s runs on an idle machine: p99 was 117, 130 and 121 ms at `baseline`, and 27, 16 and 17 ms at `5efe097`. That includes the changes
 to the load generator and the limit on the followers' cache writes, so it is not a gain of the commit path. The 463 ms above was measured beside other jobs.
+
+## Topics and keys
+
+The machine is nearly saturated, so withheld CPU time decides most of these p99 figures, in ms. Only the last two rounds of the last row were quiet. `dev` indexes keys on two followers.
+
+| Without topics and keys | Its runs | With them, alternating |
+|---|---|---|
+| f52c558 | 25, 13, 8.6 | 49, 26, 33 |
+| The same cluster, in runs of 6 s | 11.9, 10.4, 11.5 | 12.6; only keys 13.6, 12.9; only topics 15.9 |
+| 6cb9643 | 13, 137, 288, 115, 177, 102, 66 | 186, 274, 189, 16, 130, 68, 61 |
+| The same commit, 137abc5 | 27, 25, 10.9, 8.6 | 66, 12.6, 10.5, 9.1 |
+
+In the last series f52c558 had 20, 41, 10.5 and 8.6. With TLS it had 51, 63, 19 and 15.9, and 137abc5 had 44, 34, 25 and 15.8.
+In the second, topics and keys added about 2% to the CPU time of all members, mostly in the gateways.

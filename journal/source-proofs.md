@@ -112,6 +112,9 @@ A member that follows a copy stays alive in the original's gossip. An audit foun
 | The leader announces the members that are not connected to it | No help while the original has no leader, which is when a member follows a copy |
 | Compare the voters that both members dial, at the time of use | Chosen. The Go client has them in its discovery. For Kafka clients, the member asks the few brokers that it is about to name. |
 
+The first version compared the dialed addresses. Those include the seeds' suggestions, so the forked follower matched again after a few elections. It also refused every server
+after three voters had moved one at a time. Members now report the announced addresses, with the earlier ones that led to them.
+
 Two more findings concerned the anchor. A voter on a fork's directory announced its own commit, first without a leader and then while naming the real one. Members took that as their anchor, and rejected
 their own cluster until a restart. Only a leader's own commit counts now.
 

@@ -31,16 +31,32 @@ type Origin struct {
 	Commit event.Tip `json:"commit"`
 }
 
-// VoterSet is the voters at the addresses that a member dials. Unlike an Origin, it outlasts elections and outages.
+// VoterSet is the addresses that a cluster has stated for its voters, oldest first. Unlike an Origin, it outlasts elections and outages.
 type VoterSet []Endpoint
 
-// Contradicts reports whether most voters differ, as they do between a cluster and a running copy. An empty set contradicts none.
+// maxVoterSetLength holds five voters and eleven moves.
+const maxVoterSetLength = 16
+
+// Contradicts reports whether most voters have no address in common, as between a cluster and a running copy. An empty set contradicts none.
 func (s VoterSet) Contradicts(other VoterSet) bool {
-	sharedCount, voterCount := 0, min(len(s), len(other))
-	for _, voter := range s {
-		if slices.Contains(other, voter) {
-			sharedCount++
-		}
+	shared := slices.DeleteFunc(slices.Clone(s), func(voter Endpoint) bool { return !slices.Contains(other, voter) })
+	voterCount := min(s.countNames(), other.countNames())
+	return voterCount > 0 && 2*shared.countNames() <= voterCount
+}
+
+// AddStatement returns the set after current was stated. Earlier addresses remain unless most voters moved at once.
+func (s VoterSet) AddStatement(current VoterSet) VoterSet {
+	if s.Contradicts(current) {
+		return current
 	}
-	return voterCount > 0 && 2*sharedCount <= voterCount
+	merged := append(slices.DeleteFunc(slices.Clone(s), func(voter Endpoint) bool { return slices.Contains(current, voter) }), current...)
+	return merged[max(0, len(merged)-maxVoterSetLength):]
+}
+
+func (s VoterSet) countNames() int {
+	names := map[string]bool{}
+	for _, voter := range s {
+		names[voter.Name] = true
+	}
+	return len(names)
 }

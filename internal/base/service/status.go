@@ -66,8 +66,8 @@ type Status struct {
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Origin is nil while the member follows no leader. It is sent only in a clientproto.Discovery.
 	Origin *Origin `json:"-"`
-	// DialedVoters is sent there too. It is empty below feature level 2, at which voters announce no addresses.
-	DialedVoters VoterSet `json:"-"`
+	// StatedVoters is sent there too. It is empty below feature level 2, at which voters announce no addresses.
+	StatedVoters VoterSet `json:"-"`
 	// Voters is the voter set, on voters only.
 	Voters []Endpoint `json:"voters,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.

@@ -74,6 +74,6 @@ type Discovery struct {
 	Addresses map[service.Role][]string `json:"addresses"`
 	// Origin is nil while the member follows no leader, and from v0.1.0.
 	Origin *service.Origin `json:"origin,omitempty"`
-	// Voters is service.Status.DialedVoters.
+	// Voters is service.Status.StatedVoters.
 	Voters service.VoterSet `json:"voters,omitempty"`
 }

@@ -55,7 +55,7 @@ func (a roleAdapter) GetStatus() service.Status {
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
 	if a.host.Identity.FeatureLevel() >= wire.FeatureLevel2 {
-		status.DialedVoters = a.host.Uplink.ListVoters()
+		status.StatedVoters = a.host.Uplink.GetStatedVoters()
 	}
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()

@@ -61,5 +61,5 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 func (h *Host) followsOtherVoters(ctx context.Context, address string) (bool, error) {
 	var discovery clientproto.Discovery
 	_, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
-	return discovery.Voters.Contradicts(h.Uplink.ListVoters()), err
+	return discovery.Voters.Contradicts(h.Uplink.GetStatedVoters()), err
 }

@@ -26,6 +26,8 @@ type statedAddresses struct {
 	encoded string
 	term    event.Term
 	byName  map[string]string
+	// lineage has byName and the addresses that led to it. It is immutable.
+	lineage service.VoterSet
 	// isFromReplica is true after adoptReplicaAddresses.
 	isFromReplica bool
 	// suggested holds the addresses from SuggestVoters.
@@ -45,11 +47,20 @@ func encodeVoterAddresses(voters []service.Endpoint) string {
 
 func (s *statedAddresses) replaceAddresses(encoded string) {
 	s.encoded, s.byName = encoded, map[string]string{}
+	var current service.VoterSet
 	for field := range strings.SplitSeq(encoded, ",") {
 		if name, address, isValid := strings.Cut(field, "="); isValid {
-			s.byName[name] = address
+			s.byName[name], current = address, append(current, service.Endpoint{Name: name, Address: address})
 		}
 	}
+	s.lineage = s.lineage.AddStatement(current)
+}
+
+// GetStatedVoters omits the addresses that only gossip or a seed has suggested.
+func (c *Client) GetStatedVoters() service.VoterSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stated.lineage
 }
 
 // SetOrigin tells a client that has not found a leader yet where its cluster is: the addresses of
