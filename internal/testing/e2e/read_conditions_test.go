@@ -130,6 +130,10 @@ func TestEveryInterfaceReadsByKeyTopicPartitionAndEndTime(t *testing.T) {
 			results[member.Name+" TailRange"] = tailWithClient(t, reader, client.TailRequest{Until: until, Filter: variant.filter})
 		}
 		for name, offsets := range results {
+			expected := expected
+			if variant.filter.Topic == "unused" && (name == "read" || name == "tail") {
+				expected = "warning: topic \"unused\" does not exist; `quorlog topics` lists those that do\n"
+			}
 			if offsets != expected {
 				t.Errorf("%s with %s returned %q, expected %q", name, conditions, offsets, expected)
 			}
