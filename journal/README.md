@@ -140,3 +140,4 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [assumptions-storage](assumptions-storage.md): Assumptions about Linux, S3 and libraries, compared with their sources
 - [assumptions-kafka](assumptions-kafka.md): Assumptions about Kafka, compared with its source
 - [assumptions-network](assumptions-network.md): Assumptions about TCP, Linux and libraries, compared with their sources
+- [package-tree](package-tree.md): Directories for the subsystems

@@ -26,12 +26,12 @@ func markAlternatives(command *cobra.Command, names ...string) {
 	}
 }
 
-// commandLineOnlyAnnotation marks a flag that has no environment variable.
-const commandLineOnlyAnnotation = "quorlog_command_line_only"
+// readVariableAnnotation marks a flag whose environment variable starts with QUORLOG_READ_.
+const readVariableAnnotation = "quorlog_read_variable"
 
-func markCommandLineOnly(flags *pflag.FlagSet, names ...string) {
+func markReadVariables(flags *pflag.FlagSet, names ...string) {
 	for _, name := range names {
-		cobra.CheckErr(flags.SetAnnotation(name, commandLineOnlyAnnotation, nil))
+		cobra.CheckErr(flags.SetAnnotation(name, readVariableAnnotation, nil))
 	}
 }
 
@@ -39,13 +39,16 @@ func markCommandLineOnly(flags *pflag.FlagSet, names ...string) {
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var omittedNames []string
 	flags.VisitAll(func(flag *pflag.Flag) {
-		_, isCommandLineOnly := flag.Annotations[commandLineOnlyAnnotation]
-		if !isCommandLineOnly && !flag.Changed && !slices.ContainsFunc(flag.Annotations[alternativesAnnotation], flags.Changed) {
+		if !flag.Changed && !slices.ContainsFunc(flag.Annotations[alternativesAnnotation], flags.Changed) {
 			omittedNames = append(omittedNames, flag.Name)
 		}
 	})
 	for _, name := range omittedNames {
-		variable := "QUORLOG_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		prefix := "QUORLOG_"
+		if _, isReadVariable := flags.Lookup(name).Annotations[readVariableAnnotation]; isReadVariable {
+			prefix += "READ_"
+		}
+		variable := prefix + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 		if value := os.Getenv(variable); value != "" {
 			if err := flags.Set(name, value); err != nil {
 				return fmt.Errorf("%s: %w", variable, explainFlagError(err))

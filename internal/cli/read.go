@@ -43,7 +43,7 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	markAlternatives(command, "from", "since")
 	markAlternatives(command, "key", "key-base64")
 	// QUORLOG_KEY or QUORLOG_TOPIC, exported for append, would omit events and advance a cursor past them.
-	markCommandLineOnly(flags, "key", "key-base64", "topic", "partition", "until")
+	markReadVariables(flags, "key", "key-base64", "topic", "partition", "until")
 	return options
 }
 

@@ -45,8 +45,8 @@ func newRootCommand() *cobra.Command {
 		Long: `quorlog is a replicated, totally ordered event log with exactly-once appends.
 
 Start a local cluster with "quorlog dev". Every flag has an environment variable:
-QUORLOG_DATA_DIR sets --data-dir, and so on. The exceptions are --key, --key-base64,
---topic, --partition and --until of read and tail.`,
+QUORLOG_DATA_DIR sets --data-dir, and so on. For --key, --key-base64, --topic,
+--partition and --until of read and tail, it starts with QUORLOG_READ_.`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		Version:       formatVersion(),

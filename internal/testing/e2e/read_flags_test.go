@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestEnvironmentVariablesDoNotSelectEvents(t *testing.T) {
+func TestOnlyReadVariablesSelectEvents(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
 	runWithVariables := func(arguments string) string {
@@ -25,6 +25,11 @@ func TestEnvironmentVariablesDoNotSelectEvents(t *testing.T) {
 		if output := runWithVariables(arguments); output != expected {
 			t.Errorf("%s printed %q, expected %q", arguments, output, expected)
 		}
+	}
+	reader := startProcess(t, []string{cluster.config.Executable, "read"},
+		"QUORLOG_CLUSTER_FILE="+cluster.ManifestPath(), "QUORLOG_TIMEOUT="+waitTimeout.String(), "QUORLOG_READ_KEY=DE-2")
+	if reader.waitForExit(0, ""); reader.readOutput() != "first\n" {
+		t.Errorf("read with QUORLOG_READ_KEY printed %q, expected only the first event", reader.readOutput())
 	}
 }
 
