@@ -477,3 +477,18 @@ A model that wrote none of this code wrote a new recorder and checker, which det
 | `TestReplaysWaitForTheirTurn` | Looser by 50 ms. It also passes with unlimited scans of an idle log, which only the scheduler's own test detects. |
 
 `TestRunningGatewayFindsVotersThatAllMoved` now covers `searchLostLeader`. `TestSlowLinkIsNotMistakenForSilence` failed once under the race detector on a loaded machine, and the cause is unknown.
+
+## Copies of the cluster, keys and topics
+
+Two audits used a recorder and a checker that share no code with the project's. The first ran at 6cb9643, and the second followed the fixes.
+Random faults and mistakes gave no wrong answer. Scripts with a copy of the cluster found these, which are all [fixed](source-proofs.md):
+
+| Finding | Kind |
+|---|---|
+| A follower of a copy passed its events to the other followers | Wrong answer |
+| Correct members sent clients to that follower, and did so again after a few elections despite the first fix | Wrong answer |
+| A voter on a fork's directory made members reject their own cluster, in two ways | Stuck until a restart |
+| The first fix ended a tail after three voters had moved one at a time | Regression |
+
+The last audit, at 7537248, found nothing in 55 episodes with 1,041,767 acknowledged appends and 348,971 reads, 45,679 of them by key. Its checker caught all 36 planted errors.
+It did not cover peak load, loss of unsynced writes, full or corrupt log disks, clock steps, S3, upgrades, or a copy whose voters have the original's addresses.

@@ -199,3 +199,15 @@ func requireCommitIgnored(t *testing.T, leader string) {
 		t.Errorf("the anchor is %+v, expected the last commit that had a leader", anchor)
 	}
 }
+
+func TestSuggestedAddressesAreNotStatedVoters(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	gateway := cluster.startGateway(t.Context())
+	suggested := service.Endpoint{Name: "suggested", Address: "127.0.0.1:1"}
+	gateway.SuggestVoters([]service.Endpoint{suggested})
+	waitUntil(t, "the gateway dials the suggested address", func() bool { return slices.Contains(gateway.ListVoters(), suggested) })
+	if stated := gateway.GetStatedVoters(); slices.Contains(stated, suggested) {
+		t.Errorf("the stated voters are %v, expected them without %v", stated, suggested)
+	}
+}
