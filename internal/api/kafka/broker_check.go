@@ -2,7 +2,8 @@ package kafkaapi
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -15,20 +16,22 @@ import (
 type brokerCheck struct {
 	// isForeign is the broker's last answer.
 	isForeign bool
+	// isRefused shows a dead process before gossip does, which takes seconds when many die together.
+	isRefused bool
 	expiry    time.Time
 	// done is closed when the latest question has ended.
 	done chan struct{}
 }
 
-// checkBrokers returns false if one of brokers is foreign. The next topology omits it.
+// checkBrokers returns false if one of brokers is foreign, or a gateway that has just died. The next topology omits it.
 func (c *topologyCache) checkBrokers(brokers []broker, ownName string) bool {
-	var checks []*brokerCheck
+	checks := map[*brokerCheck]broker{}
 	var results []chan struct{}
 	c.mutex.Lock()
 	for _, selected := range brokers {
 		if c.followsOtherVoters != nil && selected.name != ownName {
 			check := c.refreshCheckLocked(time.Now(), selected.address)
-			checks, results = append(checks, check), append(results, check.done)
+			checks[check], results = selected, append(results, check.done)
 		}
 	}
 	c.mutex.Unlock()
@@ -37,7 +40,16 @@ func (c *topologyCache) checkBrokers(brokers []broker, ownName string) bool {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !slices.ContainsFunc(checks, func(check *brokerCheck) bool { return check.isForeign })
+	for check, selected := range checks {
+		if check.isForeign || check.isRefused && selected.isAliveGateway {
+			return false
+		}
+	}
+	return true
+}
+
+func isAliveGateway(member service.Member) bool {
+	return member.Role == service.RoleGateway && member.State == service.Alive
 }
 
 func (c *topologyCache) refreshCheckLocked(now time.Time, address string) *brokerCheck {
@@ -60,6 +72,9 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 	isForeign, err := c.followsOtherVoters(ctx, address)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if isRefused := errors.Is(err, syscall.ECONNREFUSED); isRefused != check.isRefused {
+		check.isRefused, c.expiry = isRefused, time.Time{}
+	}
 	if err == nil && isForeign != check.isForeign {
 		check.isForeign, c.expiry = isForeign, time.Time{}
 	}
@@ -73,6 +88,10 @@ func (c *topologyCache) removeForeignLocked(now time.Time, members []service.Mem
 		check := previous[member.Address]
 		if check != nil {
 			c.checks[member.Address] = check
+			if check.isRefused && isAliveGateway(member) {
+				member.State = service.Suspect
+				c.refreshCheckLocked(now, member.Address)
+			}
 		}
 		if check != nil && check.isForeign {
 			c.refreshCheckLocked(now, member.Address)

@@ -23,7 +23,8 @@ type broker struct {
 	kmsg.MetadataResponseBroker
 	name string
 	// address is that of the native protocol.
-	address string
+	address        string
+	isAliveGateway bool
 }
 
 // topology is immutable. Gossip lists all its brokers as alive, except the unreachable ones.
@@ -44,7 +45,7 @@ func newTopology(members []service.Member) (built topology) {
 	for _, member := range members {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
-		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name, member.Address}
+		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name, member.Address, isAliveGateway(member)}
 		switch isAlive := member.State == service.Alive; {
 		case err != nil:
 		case member.IsSlowGateway() && isAlive:
