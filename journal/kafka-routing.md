@@ -38,3 +38,9 @@ not cover a consumer that restarts from a stored offset. The guard for HTTP read
 A soak failed after 16 minutes: franz-go failed a producer's first record with "broker closed the connection immediately after a dial". A follower had been
 killed just as that round's clients connected. Its kernel closes in order once all bytes are read, and franz-go takes an end of stream before the first response
 for a wrong TLS or SASL setting. It retries after a reset. Kafka connections now have `SO_LINGER` 0 until the member closes them itself.
+
+## Dead gateways in the metadata
+
+Three seconds after 270 of 300 gateways were killed, gossip still listed most as alive. In 2 of 7 runs, 5 and 10 of 20 new Kafka clients then failed.
+A member already asks each broker for its voters before it names that broker. It now also omits a gateway that refuses that connection, and no client failed in five runs.
+Five runs are weak evidence at that failure rate, and a gateway that is silent instead of dead is still named.

@@ -82,7 +82,13 @@ func TestWatchRevealsLaggingParent(t *testing.T) {
 			c.waitUntilCurrent(follower)
 			c.waitForChildCounts(voters, 0, 0, 1)
 			requireNoError(t, voters[1].installBatches(c.listCommitted()))
-			c.waitForChildCounts(voters, 0, 1, 0)
+			// That report may be late, and an idle source sends no other, so the parent needs further batches to show that it keeps up.
+			c.replicas = voters[1:]
+			c.waitUntil("the follower has returned to its first parent", func() bool {
+				c.commitBatches(1, 1, 50)
+				c.waitUntilCurrent(follower)
+				return voters[0].childCount.Load() == 0 && voters[1].childCount.Load() == 1 && voters[2].childCount.Load() == 0
+			})
 		})
 	}
 }
