@@ -1,0 +1,37 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: 8,000 default Go clients with TLS append through 16 gateways that share one CPU. All gateways are killed and restarted.
+Expected: the earlier rate returns within 60 s. The environment can change each setting."""
+from harness import IS_CONTROL, Cluster, expect, list_states, require, run_case, start_members, stop_members
+from lib_stress import ADMIN_DIRECTORY, Load, get_setting, print_progress, secure_cluster, split_cpus
+
+CLIENT_COUNT, PROCESS_COUNT = get_setting("CLIENT_COUNT", 8000), 8
+INTERVAL_SECONDS, RAMP_SECONDS = get_setting("INTERVAL_SECONDS", 5), get_setting("RAMP_SECONDS", 15)
+RECOVERY_SECONDS = get_setting("RECOVERY_SECONDS", 60)
+
+
+def check_clients_recover():
+    gateway_cpus, voter_cpus, client_cpus = split_cpus(1, get_setting("VOTER_CPU_COUNT", 2))
+    cluster = Cluster(voter_flags=["--cpus", voter_cpus, "--memory-limit", "1GiB"])
+    gateways = [cluster.add_member("gateway", f"gateway-{index}") for index in range(get_setting("GATEWAY_COUNT", 16))]
+    for gateway in gateways:
+        gateway.flags += ["--cpus", gateway_cpus]
+    secure_cluster(cluster)
+    cluster.start_until_ready()
+    load = Load(gateways, PROCESS_COUNT, client_cpus, "-credentials", ADMIN_DIRECTORY, "-clients", CLIENT_COUNT // PROCESS_COUNT,
+                "-interval", f"{INTERVAL_SECONDS}s", "-ramp", f"{RAMP_SECONDS}s")
+    for _ in range(RAMP_SECONDS // 5 + 1):
+        load.measure(5, cluster.members, "ramp")
+    before = load.measure(5, cluster.members, "before")
+    require(before["acknowledged"] > 0.85 * CLIENT_COUNT / INTERVAL_SECONDS and not before["failed"], f"the cluster does not carry the load: {before}")
+    if not IS_CONTROL:
+        stop_members(gateways)
+        start_members(gateways)
+    for index in range(RECOVERY_SECONDS // 5):
+        after = load.measure(5, cluster.members, "after")
+        if after["acknowledged"] > 0.85 * before["acknowledged"] and after["waiting"] < CLIENT_COUNT / 20 and after["dials"] < CLIENT_COUNT / 50:
+            return f"recovered within {5 * index + 5} s: {after}"
+    print_progress(list_states(cluster.voters))
+    expect(False, f"{RECOVERY_SECONDS} s after the fault the rates are {after}; before it they were {before}; last error: {load.last_error}")
+
+
+run_case(check_clients_recover, go_programs=["paced_clients"])
