@@ -7,8 +7,10 @@ type FeatureLevel uint8
 const (
 	// FeatureLevel1 permits only what release v0.1.0 can read.
 	FeatureLevel1 FeatureLevel = 1
-	// FeatureLevel2 permits the formats of the release after v0.1.0.
+	// FeatureLevel2 permits the formats of release v0.2.0.
 	FeatureLevel2 FeatureLevel = 2
+	// FeatureLevel3 permits the formats of the release after v0.2.0.
+	FeatureLevel3 FeatureLevel = 3
 
 	// MaxFeatureLevel is the highest level that this binary can read.
 	MaxFeatureLevel = FeatureLevel(CurrentVersion)

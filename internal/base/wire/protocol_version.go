@@ -9,12 +9,14 @@ type Version uint8
 const (
 	// Version1 is the protocol of release v0.1.0.
 	Version1 Version = 1
-	// Version2 is the protocol of the release after v0.1.0.
+	// Version2 is the protocol of release v0.2.0.
 	Version2 Version = 2
+	// Version3 is the protocol of the release after v0.2.0.
+	Version3 Version = 3
 
 	// OldestVersion and CurrentVersion bound the versions that this binary implements.
 	OldestVersion  = Version1
-	CurrentVersion = Version2
+	CurrentVersion = Version3
 )
 
 // VersionRange is an inclusive range of wire versions.

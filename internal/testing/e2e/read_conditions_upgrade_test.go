@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
@@ -16,7 +17,7 @@ import (
 func TestReleasedFollowersIgnoreNoReadCondition(t *testing.T) {
 	t.Parallel()
 	config := planCluster(t, localcluster.Config{VoterCount: 1, FollowerCount: 2, GatewayCount: 1})
-	cluster := startMixedCluster(t, config, buildReleasedBinary(t), func(localcluster.Member) bool { return true })
+	cluster := startMixedCluster(t, config, buildReleasedBinary(t, wire.FeatureLevel1), func(localcluster.Member) bool { return true })
 	cluster.restartWithBinary(cluster.currentBinary, "gateway-1")
 	released := cluster.GetMember("follower-1")
 	_, err := connectToMember(t, cluster.GetMember("gateway-1")).Append(t.Context(), "a", client.Event{Key: []byte("DE12")}, client.Event{Key: []byte("DE1")})

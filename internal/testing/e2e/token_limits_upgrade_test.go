@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 func TestReleasedMemberRefusesLimitedTokensAndItsCursorsStayShared(t *testing.T) {
 	config := planCluster(t, localcluster.Config{VoterCount: 1, FollowerCount: 1, GatewayCount: 1, IsSecure: true})
-	c := startMixedCluster(t, config, buildReleasedBinary(t), func(localcluster.Member) bool { return true })
+	c := startMixedCluster(t, config, buildReleasedBinary(t, wire.FeatureLevel1), func(localcluster.Member) bool { return true })
 	c.restartWithBinary(c.currentBinary, "follower-1")
 	c.restartWithBinary(c.currentBinary, "voter-1")
 	billing, analytics := c.issueToken("create --name billing --scope read"), c.issueToken("create --name analytics --scope read")
@@ -34,7 +33,7 @@ func TestReleasedMemberRefusesLimitedTokensAndItsCursorsStayShared(t *testing.T)
 	}
 	moveCursors()
 	c.restartWithBinary(c.currentBinary, "gateway-1")
-	c.waitForStatus(func(status service.Status) bool { return status.FeatureLevel == wire.FeatureLevel2 }, c.ListMembers().ListNames()...)
+	c.waitForStatus(hasMaxFeatureLevel, c.ListMembers().ListNames()...)
 	moveCursors()
 
 	c.startReleasedCommand("cursors", "set", "new", "0", "--token-file", billing).waitForExit(0, "")

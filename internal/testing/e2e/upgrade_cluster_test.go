@@ -16,13 +16,17 @@ import (
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
-// releasedCommit is v0.1.0.
-const releasedCommit = "f52c558e4fdc67936682cfe38405ec7b8f56a308"
+// releasedCommits has v0.1.0 and v0.2.0, by their highest feature level.
+var releasedCommits = map[wire.FeatureLevel]string{
+	wire.FeatureLevel1: "f52c558e4fdc67936682cfe38405ec7b8f56a308",
+	wire.FeatureLevel2: "698a258e8045232ec994c157975503f541a70e34",
+}
 
-// buildReleasedBinary returns the path of a binary that is built from releasedCommit.
-func buildReleasedBinary(t *testing.T) string {
+// buildReleasedBinary returns the path of a binary that is built from the release of level.
+func buildReleasedBinary(t *testing.T, level wire.FeatureLevel) string {
+	releasedCommit := releasedCommits[level]
 	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").CombinedOutput(); err != nil {
-		t.Fatalf("this test builds commit %s (v0.1.0), which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", releasedCommit, err, output)
+		t.Fatalf("this test builds commit %s, which the checkout lacks; use a full clone, or run `git fetch --unshallow`: %v\n%s", releasedCommit, err, output)
 	}
 	directory := t.TempDir()
 	runOutsideCheckout(t, directory, `git -C "$SOURCE" archive -o "$CHECKOUT/source.tar" `+releasedCommit+`
@@ -67,8 +71,9 @@ func (c mixedCluster) restartWithBinary(binary, name string) {
 	linkBinary(c.t, binary, c.GetMember(name))
 	requireNoError(c.t, errors.Join(c.Terminate(name), c.Restart(name)))
 	c.waitUntilReady()
-	// Only the current binary reports this field.
-	c.waitForStatus(func(s service.Status) bool { return (s.MaxFeatureLevel != 0) == (binary == c.currentBinary) }, name)
+	c.waitForStatus(func(s service.Status) bool {
+		return (s.MaxFeatureLevel == wire.MaxFeatureLevel) == (binary == c.currentBinary)
+	}, name)
 }
 
 // startReleasedCommand is startCommand with the released binary, and so with the released Go client.
@@ -81,13 +86,13 @@ func (c mixedCluster) listNames(role service.Role) []string {
 	return c.ListMembers().FilterByRole(role).ListNames()
 }
 
-func (c mixedCluster) requireFeatureLevel1() {
+func (c mixedCluster) requireFeatureLevelAtMost(level wire.FeatureLevel) {
 	c.t.Helper()
 	for _, member := range c.ListMembers() {
 		status, err := member.FetchStatus(c.t.Context())
 		requireNoError(c.t, err)
-		if status.FeatureLevel > wire.FeatureLevel1 {
-			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected 1", member.Name, status.FeatureLevel)
+		if status.FeatureLevel > level {
+			c.t.Fatalf("%s has feature level %d while a member runs the released binary, expected %d", member.Name, status.FeatureLevel, level)
 		}
 	}
 }

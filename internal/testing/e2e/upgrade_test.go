@@ -21,52 +21,61 @@ import (
 // featureLevelObservation exceeds the delay after which a leader raises the feature level.
 const featureLevelObservation = 7 * time.Second
 
-// The cases run one after another, because each applies a fixed load in real time.
 func TestUpgradeFromTheReleasedVersion(t *testing.T) {
-	releasedBinary := buildReleasedBinary(t)
+	for level := range releasedCommits {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
+			t.Parallel()
+			checkUpgradeFromRelease(t, level)
+		})
+	}
+}
+
+// The cases run one after another, because each applies a fixed load in real time.
+func checkUpgradeFromRelease(t *testing.T, level wire.FeatureLevel) {
+	releasedBinary := buildReleasedBinary(t, level)
 	isAnyMember := func(localcluster.Member) bool { return true }
 	t.Run("documented order", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 5, FollowerCount: 2, GatewayCount: 2})
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
 		leader, replicas := c.findLeader()
-		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), replicas, []string{leader}))
+		c.upgradeUnderLoad(level, slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), replicas, []string{leader}))
 	})
 	t.Run("voters first", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 2, GatewayCount: 2})
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
 		leader, replicas := c.findLeader()
-		c.upgradeUnderLoad(slices.Concat([]string{leader}, replicas, c.listNames(service.RoleFollower), c.listNames(service.RoleGateway)))
+		c.upgradeUnderLoad(level, slices.Concat([]string{leader}, replicas, c.listNames(service.RoleFollower), c.listNames(service.RoleGateway)))
 	})
 	t.Run("TLS and an archive", func(t *testing.T) {
 		config := planArchiveCluster(t, newArchiveDirectory(t))
 		config.IsSecure, config.FollowerCount, config.GatewayCount = true, 2, 2
 		config.BasePort = reserveBasePort(t, config.CountMembers())
 		c := startMixedCluster(t, config, releasedBinary, isAnyMember)
-		c.upgradeUnderLoad(slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
+		c.upgradeUnderLoad(level, slices.Concat(c.listNames(service.RoleGateway), c.listNames(service.RoleFollower), c.listNames(service.RoleVoter)))
 		c.requireRestoreKeepsFeatureLevel(config)
 	})
 	t.Run("released members cannot join a new cluster", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2})
 		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused()
 	})
-	t.Run("a cluster that forms with a released voter starts at level 1", func(t *testing.T) {
+	t.Run("a cluster that forms with a released voter starts at its level", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
 		c := startMixedCluster(t, config, releasedBinary, func(member localcluster.Member) bool { return member.Name == "voter-3" })
 		c.appendFiller(1)
 		c.requireEqualLogs()
-		c.requireFeatureLevel1()
+		c.requireFeatureLevelAtMost(level)
 	})
 }
 
 // upgradeUnderLoad upgrades the members in the order of names, while clients of both releases
 // append and read, and verify what they were told.
-func (c mixedCluster) upgradeUnderLoad(names []string) {
+func (c mixedCluster) upgradeUnderLoad(releasedLevel wire.FeatureLevel, names []string) {
 	c.startReleasedCommand("append", "--request-id", "before", "data").waitForExit(0, "offset 0")
 	c.startReleasedCommand("cursors", "set", "billing", "1").waitForExit(0, "")
 	releasedTail := c.startReleasedCommand("tail", "--cursor", "audit", "--format", "jsonl")
 	load := c.startLoad()
 	restartMember := func(binary, name string) {
-		c.requireFeatureLevel1()
+		c.requireFeatureLevelAtMost(releasedLevel)
 		releasedLoad := c.startReleasedLoad()
 		c.restartWithBinary(binary, name)
 		load.waitForProgress()

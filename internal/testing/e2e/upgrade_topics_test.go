@@ -13,11 +13,12 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 func TestUpgradeFromTheReleasedVersionWithTopics(t *testing.T) {
-	releasedBinary := buildReleasedBinary(t)
+	releasedBinary := buildReleasedBinary(t, wire.FeatureLevel1)
 	t.Run("level 1 stores neither topics nor writers", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 3, IsSecure: true, WrapCommand: forceRelays})
 		releasedNames := []string{"voter-3", "gateway-1"}
