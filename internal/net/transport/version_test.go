@@ -48,7 +48,7 @@ func TestBothSidesNegotiateTheHighestCommonVersion(t *testing.T) {
 		{server: releasedVersions, expectedVersion: wire.Version1},
 		{dialer: wire.VersionRange{Min: 2, Max: 9}, server: wire.VersionRange{Min: 1, Max: 5}, expectedVersion: 5},
 		{dialer: wire.VersionRange{Min: 1, Max: 2}, server: wire.VersionRange{Min: 3, Max: 4},
-			expectedError: "the peer supports wire versions 4 to 5 and this process supports wire versions 1 to 3; upgrade this process"},
+			expectedError: "the peer supports wire versions 3 to 4 and this process supports wire versions 1 to 2; upgrade this process"},
 		{dialer: futureVersions, expectedError: "upgrade the peer"},
 	} {
 		for name, newIdentities := range identityPairs {
