@@ -24,7 +24,7 @@ func TestNewClusterHasTheHighestFeatureLevelAndKeepsIt(t *testing.T) {
 	for _, name := range cluster.ListMembers().ListNames() {
 		cluster.requireMaxFeatureLevel(name)
 	}
-	requireNoError(t, checkContains(cluster.runCommand("status"), "The feature level is 2."))
+	requireNoError(t, checkContains(cluster.runCommand("status"), "The feature level is 3."))
 
 	// The batch that set the level is then only in the archive, so the new disk gets it from a checkpoint.
 	offset := cluster.archiveEvent("first")

@@ -56,7 +56,7 @@ func checkUpgradeFromRelease(t *testing.T, level wire.FeatureLevel) {
 	})
 	t.Run("released members cannot join a new cluster", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, FollowerCount: 1, GatewayCount: 2})
-		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused()
+		startMixedCluster(t, config, releasedBinary, func(localcluster.Member) bool { return false }).requireReleasedMembersAreRefused(level)
 	})
 	t.Run("a cluster that forms with a released voter starts at its level", func(t *testing.T) {
 		config := planCluster(t, localcluster.Config{VoterCount: 3, GatewayCount: 1})
@@ -171,7 +171,7 @@ func (c mixedCluster) requireRestoreKeepsFeatureLevel(config localcluster.Config
 	restored.requireCursor("billing", 1)
 }
 
-func (c mixedCluster) requireReleasedMembersAreRefused() {
+func (c mixedCluster) requireReleasedMembersAreRefused(releasedLevel wire.FeatureLevel) {
 	c.appendFiller(1)
 	leader, replicas := c.findLeader()
 	c.requireReleasedVoterRefusesItsData(replicas[0])
@@ -183,7 +183,11 @@ func (c mixedCluster) requireReleasedMembersAreRefused() {
 		}
 		linkBinary(c.t, c.releasedBinary, member)
 		requireNoError(c.t, restart(name))
-		c.waitForLog(name, fmt.Sprintf("too old for the cluster, which has feature level %d", wire.MaxFeatureLevel))
+		if releasedLevel == wire.FeatureLevel1 {
+			c.waitForLog(name, fmt.Sprintf("too old for the cluster, which has feature level %d", wire.MaxFeatureLevel))
+		} else {
+			c.waitForStatus(hasWarning("this member's release is too old; upgrade this member"), name)
+		}
 		c.waitForStatus(func(s service.Status) bool { return !s.IsReady && s.EndOffset == 0 }, name)
 		requireStatusCode(c.t, sendHTTP(c.t, http.MethodGet, member.HTTPURL+"/v1/events?from=0", "", ""), http.StatusServiceUnavailable)
 	}
