@@ -119,6 +119,10 @@ func (o *appendOptions) run(command *cobra.Command, arguments []string) error {
 		findRequest: func(requestID string) (client.Receipt, error) {
 			return cluster.FindRequest(command.Context(), requestID)
 		},
+		readRecords: func(from client.Offset) ([]client.Record, error) {
+			page, err := cluster.Read(command.Context(), client.ReadRequest{From: from, Consistency: client.ConsistencyLeader})
+			return page.Records, err
+		},
 		countDuplicate: current.addReceipt,
 	}
 	if err == nil {

@@ -44,7 +44,8 @@ func readLongLines(input io.Reader, maxLineBytes int, emit emitFunc) error {
 	reader := bufio.NewReaderSize(input, len(utf8BOM)+maxLineBytes+len("\r\n"))
 	for lineNumber, totalBytes, isLast := 1, 0, false; !isLast; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
-		isLast = errors.Is(err, io.EOF)
+		isPipeEnd := errors.Is(err, errPipeEnded)
+		isLast = isPipeEnd || errors.Is(err, io.EOF)
 		isTooLong := errors.Is(err, bufio.ErrBufferFull)
 		if err != nil && !isLast && !isTooLong {
 			return err
@@ -58,7 +59,7 @@ func readLongLines(input io.Reader, maxLineBytes int, emit emitFunc) error {
 			continue
 		}
 		if isLast {
-			if err := checkUnterminatedLine(line, lineNumber, totalBytes); err != nil {
+			if err := checkUnterminatedLine(line, lineNumber, totalBytes, isPipeEnd); err != nil {
 				return addLineNumber(lineNumber, err)
 			}
 		}
@@ -87,13 +88,15 @@ func checkLine(line []byte, isTooLong bool) error {
 	return nil
 }
 
-// checkUnterminatedLine rejects a last line without a newline if its writer seems to have died in it.
-func checkUnterminatedLine(line []byte, lineNumber, totalBytes int) error {
+// checkUnterminatedLine rejects a last line without a newline if its writer may have died in it.
+func checkUnterminatedLine(line []byte, lineNumber, totalBytes int, isPipeEnd bool) error {
 	switch {
 	case isIncompleteJSON(line):
 		return errors.New("the input ends inside a JSON value, " + unterminatedLineRemedy)
 	case (line[0] == '{' || line[0] == '[') && json.Valid(line):
 		return nil
+	case isPipeEnd:
+		return errPipeEnded
 	case lineNumber > 1 && totalBytes%writerBufferBytes == 0:
 		return fmt.Errorf("the input ends without a newline at a multiple of %d bytes, %s", writerBufferBytes, unterminatedLineRemedy)
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -100,13 +99,26 @@ func TestReadLinesRefusesALastLineThatItsWriterDidNotFinish(t *testing.T) {
 	}
 }
 
-func TestPipeDropsThePartialLineOfAWriterThatWasInterruptedOrStalled(t *testing.T) {
+func TestPipeStoresALineWithoutNewlineOnlyIfItIsCompleteJSON(t *testing.T) {
+	for input, test := range map[string]struct {
+		expected      []string
+		expectedError error
+	}{
+		"whole\npart":  {[]string{"whole"}, errPipeEnded},
+		"part":         {nil, errPipeEnded},
+		"whole\n{}":    {[]string{"whole", "{}"}, nil},
+		"whole\r\n \r": {[]string{"whole"}, nil},
+	} {
+		if events, err := collectEvents(readLines, &pipeReader{input: strings.NewReader(input)}); !errors.Is(err, test.expectedError) || !slices.Equal(events, test.expected) {
+			t.Errorf("%q gave %q and error %v, expected %q and %v", input, events, err, test.expected, test.expectedError)
+		}
+	}
+}
+
+func TestWholePipeIsDroppedAfterASignal(t *testing.T) {
 	interrupted := make(chan struct{})
 	close(interrupted)
-	for expected, reader := range map[error]*pipeReader{context.Canceled: {interrupted: interrupted, closeTimeout: time.Hour}, errWriterStalled: {closeTimeout: -1}} {
-		reader.input = strings.NewReader("whole\npart")
-		if events, err := collectEvents(readLines, reader); !errors.Is(err, expected) || !slices.Equal(events, []string{"whole"}) {
-			t.Errorf("got %q, %v; expected only the whole line, and %v", events, err, expected)
-		}
+	if events, err := collectEvents(readWhole, &pipeReader{input: strings.NewReader("part"), interrupted: interrupted, isWhole: true}); !errors.Is(err, context.Canceled) || len(events) > 0 {
+		t.Errorf("got %q and error %v, expected only %v", events, err, context.Canceled)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"regexp"
-	"sync"
-	"time"
 )
 
 const rawFormatRemedy = "or pass --input-format raw to store each line as it is"
@@ -28,7 +26,6 @@ func readCheckedLines(input io.Reader, emit emitFunc) error {
 	isFirstLine := true
 	// emitArray is set while the only line so far is a JSON array.
 	var emitArray func() error
-	var timer *time.Timer
 	err := readLines(input, func(lineNumber int, line []byte) error {
 		if emitPrevious := emitArray; emitPrevious != nil {
 			emitArray = nil
@@ -47,16 +44,10 @@ func readCheckedLines(input io.Reader, emit emitFunc) error {
 			return emit(lineNumber, line)
 		}
 		line = bytes.Clone(line)
-		emitOnce := sync.OnceValue(func() error { return emit(lineNumber, line) })
-		emitArray, timer = emitOnce, time.AfterFunc(secondLineTimeout, func() { _ = emitOnce() }) // The next call returns the error.
+		emitArray = func() error { return emit(lineNumber, line) }
 		return nil
 	})
-	switch {
-	case emitArray == nil:
-		return err
-	case !timer.Stop():
-		return errors.Join(emitArray(), err)
-	case err == nil:
+	if emitArray != nil && err == nil {
 		return errJSONArray
 	}
 	return err

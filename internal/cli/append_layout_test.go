@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -33,16 +35,12 @@ func TestJSONDocumentIsRefusedBeforeAnyLineIsStored(t *testing.T) {
 	})
 }
 
-func TestFirstArrayOfAStreamDoesNotWaitForTheSecond(t *testing.T) {
+func TestJSONArrayIsRefusedWhenItsPipeClosesLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
-		eventCount := 0
-		err := readCheckedLines(io.MultiReader(strings.NewReader("[1]\n"), reader), func(int, []byte) error {
-			eventCount++
-			return writer.Close()
-		})
-		if err != nil || eventCount != 1 {
-			t.Fatalf("got %d events and error %v, expected 1", eventCount, err)
+		time.AfterFunc(time.Hour, func() { writer.Close() })
+		if events, err := collectEvents(readCheckedLines, io.MultiReader(strings.NewReader("[1]\n"), reader)); !errors.Is(err, errJSONArray) || len(events) > 0 {
+			t.Fatalf("got %q and error %v, expected only %v", events, err, errJSONArray)
 		}
 	})
 }

@@ -29,6 +29,8 @@ type recordImporter struct {
 	events                []client.Event
 	lastOffset            client.Offset
 	lineNumber, byteCount int
+	// expectedCount is 0 unless a line has stated the append's number of events.
+	expectedCount int
 }
 
 // importRecords drops the last append before an error, because the failed line may be part of it.
@@ -57,7 +59,7 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 				return addLineNumber(lineNumber, err)
 			}
 		}
-		record.RequestID = fmt.Sprintf("kafka/%s@%d", suffix, record.Offset)
+		record.RequestID, record.AppendPosition = fmt.Sprintf("kafka/%s@%d", suffix, record.Offset), event.AppendPosition{}
 	}
 	if err := event.ValidateRequestID("request_id", record.RequestID); err != nil {
 		return addLineNumber(lineNumber, err)
@@ -69,22 +71,39 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 		}
 		i.requestID, i.lineNumber = record.RequestID, lineNumber
 	} else if record.Offset != i.lastOffset+1 {
-		return fmt.Errorf("line %d: request ID %q lacks its events between the offsets %d and %d; pass --request-id to store a selection of events under new IDs",
-			lineNumber, i.requestID, i.lastOffset, record.Offset)
+		return newPartialAppendError(lineNumber, i.requestID, fmt.Sprintf("between the offsets %d and %d", i.lastOffset, record.Offset))
+	}
+	if position := record.AppendPosition; position.Count > 0 {
+		if i.expectedCount = int(position.Count); int(position.Index) != len(i.events) {
+			return newPartialAppendError(lineNumber, i.requestID, fmt.Sprint("before offset ", record.Offset))
+		}
 	}
 	i.events, i.lastOffset = append(i.events, cloneEvent(record.Event)), record.Offset
 	if i.byteCount += record.Size(); i.byteCount > event.MaxAppendBytes || len(i.events) > event.MaxAppendEvents {
+		i.expectedCount = 0
 		return i.sendAppend() // It fails, and names the limit.
+	}
+	if len(i.events) == i.expectedCount {
+		return i.sendAppend()
 	}
 	return nil
 }
 
 func (i *recordImporter) sendAppend() error {
 	events := i.events
-	if i.events, i.byteCount = i.events[:0], 0; len(events) == 0 {
+	if len(events) < i.expectedCount {
+		return newPartialAppendError(i.lineNumber, i.requestID, fmt.Sprint("after offset ", i.lastOffset))
+	}
+	if i.events, i.byteCount, i.expectedCount = i.events[:0], 0, 0; len(events) == 0 {
 		return nil
 	}
 	return i.send(i.lineNumber, i.requestID, events...)
+}
+
+// newPartialAppendError refuses a part of an append, which would block the whole append for ever under its request ID.
+func newPartialAppendError(lineNumber int, requestID, missingRange string) error {
+	return fmt.Errorf("line %d: request ID %q lacks its events %s; export the whole append, or pass --request-id to store a selection of events under new IDs",
+		lineNumber, requestID, missingRange)
 }
 
 func cloneEvent(original client.Event) client.Event {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,20 +12,29 @@ import (
 
 func TestImportRebuildsAppends(t *testing.T) {
 	for name, test := range map[string]struct {
-		// lines has an offset and a request ID for each line, whose data is the offset.
+		// lines has an offset, a request ID and an optional INDEX/COUNT for each line, whose data is the offset.
 		lines, expected []string
 		expectedError   string
 	}{
-		"atomic append":      {[]string{"0 a", "1 a", "2 b"}, []string{"a 0 1", "b 2"}, ""},
-		"overlapping files":  {[]string{"0 a", "1 a", "0 a", "1 a"}, []string{"a 0 1", "a 0 1"}, ""},
-		"Kafka batch":        {[]string{"4 ~kafka/7", "5 ~kafka/7"}, []string{"kafka/7@4 4", "kafka/7@5 5"}, ""},
-		"filtered append":    {[]string{"0 a", "1 b", "3 b"}, []string{"a 0"}, `line 3: request ID "b" lacks its events`},
-		"invalid later line": {[]string{"0 a", "1 b", "x b"}, []string{"a 0"}, "line 3: "},
+		"atomic append":         {[]string{"0 a", "1 a", "2 b"}, []string{"a 0 1", "b 2"}, ""},
+		"overlapping files":     {[]string{"0 a", "1 a", "0 a", "1 a"}, []string{"a 0 1", "a 0 1"}, ""},
+		"Kafka batch":           {[]string{"4 ~kafka/7", "5 ~kafka/7"}, []string{"kafka/7@4 4", "kafka/7@5 5"}, ""},
+		"filtered append":       {[]string{"0 a", "1 b", "3 b"}, []string{"a 0"}, `line 3: request ID "b" lacks its events`},
+		"counted appends":       {[]string{"0 a 0/2", "1 a 1/2", "2 b", "0 a 0/2", "1 a 1/2", "x b"}, []string{"a 0 1", "b 2", "a 0 1"}, "line 6: "},
+		"cut at the end":        {[]string{"0 a", "1 b 0/3", "2 b 1/3"}, []string{"a 0"}, `line 2: request ID "b" lacks its events after offset 2`},
+		"cut at the start":      {[]string{"2 b 1/2", "3 c"}, nil, `line 1: request ID "b" lacks its events before offset 2`},
+		"filtered last event":   {[]string{"0 a 0/2", "2 b"}, nil, `line 1: request ID "a" lacks its events after offset 0`},
+		"part of a Kafka batch": {[]string{"5 ~kafka/7 1/3"}, []string{"kafka/7@5 5"}, ""},
+		"invalid later line":    {[]string{"0 a", "1 b", "x b"}, []string{"a 0"}, "line 3: "},
 	} {
 		var input strings.Builder
 		for _, line := range test.lines {
 			offset, requestID, _ := strings.Cut(line, " ")
-			fmt.Fprintf(&input, `{"offset":%s,"request_id":%q,"data_text":%[1]q}`+"\n", offset, requestID)
+			requestID, position, hasPosition := strings.Cut(requestID, " ")
+			if hasPosition {
+				position = `,"append_index":` + strings.Replace(position, "/", `,"append_count":`, 1)
+			}
+			fmt.Fprintf(&input, `{"offset":%s,"request_id":%q,"data_text":%[1]q%[3]s}`+"\n", offset, requestID, position)
 		}
 		var appends []string
 		importer := recordImporter{keepsRequestIDs: true, send: func(_ int, description string, events ...client.Event) error {
@@ -60,11 +70,20 @@ func TestImportSkipsTheKafkaBatchesOfARestoredPrefix(t *testing.T) {
 				}
 				return client.Receipt{Count: 2}, nil
 			},
+			readRecords: func(from client.Offset) ([]client.Record, error) {
+				return []client.Record{{Offset: from, RequestID: "~kafka/a"}}, nil
+			},
 			countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
 		},
 	}
 	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "send kafka/c@4"}
 	if err := importer.importRecords(strings.NewReader(input.String())); err != nil || !slices.Equal(steps, expected) {
 		t.Fatalf("got %q and error %v, expected %q", steps, err, expected)
+	}
+	for topic, data := range map[string]string{"other": "", "": "edited"} {
+		importer.topic = topic
+		if err := importer.importRecords(strings.NewReader(`{"offset":0,"request_id":"~kafka/a","data_text":"` + data + `"}`)); !errors.Is(err, client.ErrRequestIDConflict) {
+			t.Errorf("topic %q and data %q gave error %v, expected a conflict", topic, data, err)
+		}
 	}
 }

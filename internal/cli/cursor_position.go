@@ -29,12 +29,20 @@ func resolvePosition(command *cobra.Command, cluster *client.Client, position st
 	return findCursorPosition(command.Context(), cluster, since)
 }
 
-// findCursorPosition returns the first offset at or after since, or else the end of the log, unless since is in the future.
+// findCursorPosition returns the offset that separates the events before since from the others, or errTimeInFuture.
 func findCursorPosition(ctx context.Context, cluster *client.Client, since time.Time) (client.Offset, error) {
 	isInFuture := since.After(time.Now())
 	offset, isFound, err := cluster.FindOffset(ctx, since)
-	if err == nil && !isFound && isInFuture {
+	switch {
+	case err != nil || isFound:
+		return offset, err
+	case isInFuture:
+		return 0, errTimeInFuture
+	}
+	// Events with earlier timestamps may still commit at the end of the log.
+	page, err := cluster.Read(ctx, client.ReadRequest{Since: since, Until: since, Limit: 1, Wait: logTimeTimeout, Consistency: client.ConsistencyLeader})
+	if err == nil && !page.IsUntilReached {
 		err = errTimeInFuture
 	}
-	return offset, err
+	return page.NextOffset, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/quorlog/quorlog/internal/api/eventjson"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
+
+var errPeriodIncomplete = errors.New("the log's time has not reached --until, so more events of the period may follow; check the quorum and this host's clock")
 
 // readOptions are the flags that `read` and `tail` share.
 type readOptions struct {
@@ -42,8 +45,8 @@ func addReadFlags(command *cobra.Command, defaultStart string) *readOptions {
 	flags.Var(&options.connection.clusterID, "cluster-id", "cluster that --from belongs to; a restored cluster needs it beyond the end of its archive")
 	markAlternatives(command, "from", "since")
 	markAlternatives(command, "key", "key-base64")
-	// QUORLOG_KEY or QUORLOG_TOPIC, exported for append, would omit events and advance a cursor past them.
-	markReadVariables(flags, "key", "key-base64", "topic", "partition", "until")
+	// QUORLOG_KEY, QUORLOG_TOPIC or QUORLOG_HEADER, exported for append, would omit events and advance a cursor past them.
+	markReadVariables(flags, "key", "key-base64", "topic", "header", "partition", "until")
 	return options
 }
 
@@ -70,7 +73,8 @@ func (o *readOptions) run(command *cobra.Command, printEvents printFunc) (err er
 		return err
 	}
 	warnOfUnknownTopic(command, cluster, start.Filter)
-	printer := &recordPrinter{output: command.OutOrStdout(), format: o.format.value, remainingCount: o.limit}
+	printer := &recordPrinter{output: command.OutOrStdout(), interrupted: command.Context().Done(), format: o.format.value, remainingCount: o.limit}
+	printer.encoder.IncludesAppendPosition = true
 	if printer.encoder.Encoding = eventjson.Encoding(o.encoding.value); command.Flags().Changed("encoding") && !command.Flags().Changed("format") {
 		printer.format = formatJSONLines
 	}
@@ -102,22 +106,38 @@ func newReadCommand() *cobra.Command {
 	return command
 }
 
-// printLog stops at the end offset of the first page, so that it terminates while the log grows.
+// printLog stops at the end offset of the first page, so that it terminates while the log grows. A leader
+// read with a past Until continues until that period is complete, because earlier timestamps can still commit.
 func printLog(ctx context.Context, cluster *client.Client, request client.ReadRequest, printer *recordPrinter) error {
+	completesPeriod := request.Consistency == client.ConsistencyLeader && !request.Until.IsZero() && !request.Until.After(time.Now())
 	request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
 	first, err := cluster.Read(ctx, request)
 	if err != nil {
 		return err
 	}
-	endOffset := first.EndOffset
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	periodTimer := time.AfterFunc(math.MaxInt64, func() { cancel(errPeriodIncomplete) })
+	defer periodTimer.Stop()
 	printPage := func(page client.Page) (isDone bool, err error) {
-		page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= endOffset })
+		if periodTimer.Stop(); !completesPeriod {
+			page.Records = slices.DeleteFunc(page.Records, func(record client.Record) bool { return record.Offset >= first.EndOffset })
+		}
 		isDone, err = printer.printPage(page)
-		return isDone || page.IsUntilReached || page.NextOffset >= endOffset, err
+		isAtEnd := page.NextOffset >= first.EndOffset
+		if isAtEnd {
+			periodTimer.Reset(logTimeTimeout)
+		}
+		return isDone || page.IsUntilReached || isAtEnd && !completesPeriod, err
 	}
 	if isDone, err := printPage(first); err != nil || isDone {
 		return err
 	}
+	remainder := client.TailRequest{From: first.NextOffset, Until: request.Until, Filter: request.Filter}
+	if first.RepeatSince {
+		// Events before Since may commit at NextOffset, so it is no position to continue or resume at.
+		remainder.From, remainder.Since, printer.nextOffset = 0, request.Since, 0
+	}
 	// A tail streams the remainder without a round trip for each page. Unlike a tail, a read that a signal ends has failed.
-	return cmp.Or(followTail(ctx, cluster, client.TailRequest{From: first.NextOffset, Until: request.Until, Filter: request.Filter}, printPage), ctx.Err())
+	return cmp.Or(followTail(ctx, cluster, remainder, printPage), context.Cause(ctx))
 }

@@ -15,7 +15,9 @@ const (
 
 // recordPrinter writes up to remainingCount records, with one write for each page.
 type recordPrinter struct {
-	output         io.Writer
+	output io.Writer
+	// interrupted is closed by a signal.
+	interrupted    <-chan struct{}
 	format         string
 	remainingCount uint64
 	nextOffset     client.Offset
@@ -35,7 +37,7 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 		}
 		p.buffer = append(p.buffer, '\n')
 	}
-	if _, err := p.output.Write(p.buffer); err != nil {
+	if err := writeLines(p.interrupted, p.output, p.buffer); err != nil {
 		return err
 	}
 	p.remainingCount -= uint64(len(records))

@@ -28,11 +28,14 @@ func Run(arguments []string) int {
 
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	err := root.ExecuteContext(ctx)
+	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(os.Stderr, "quorlog:", escapeLines(err.Error()))
+	if command.Name() == "serve" {
+		stop() // A failed member must exit also while its log's destination blocks.
+	}
+	_ = writeLines(ctx.Done(), os.Stderr, fmt.Appendln(nil, "quorlog:", escapeLines(err.Error()))) // The exit code remains.
 	if errors.Is(err, errNoQuorum) {
 		return exitNoQuorum
 	}
@@ -46,7 +49,7 @@ func newRootCommand() *cobra.Command {
 
 Start a local cluster with "quorlog dev". Every flag has an environment variable:
 QUORLOG_DATA_DIR sets --data-dir, and so on. For --key, --key-base64, --topic,
---partition and --until of read and tail, it starts with QUORLOG_READ_.`,
+--header, --partition and --until of read and tail, it starts with QUORLOG_READ_.`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		Version:       formatVersion(),

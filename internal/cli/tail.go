@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -19,9 +20,13 @@ func newTailCommand() *cobra.Command {
 	}
 	options := addReadFlags(command, "the end of the log")
 	cursorName := command.Flags().String("cursor", "", "resume at the cursor `NAME` and advance it; a new one starts at --from, --since or else 0")
+	savesOnRead := command.Flags().Bool("save-on-read", false, "let --cursor write to a pipe, whose consumer must finish each event before it reads again")
 	command.RunE = func(*cobra.Command, []string) error {
 		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) (err error) {
 			if command.Flags().Changed("cursor") {
+				if err := checkCursorOutput(printer.output, *savesOnRead); err != nil {
+					return err
+				}
 				return printFromCursor(ctx, cluster, *cursorName, start, printer)
 			}
 			if start.Since.IsZero() && !command.Flags().Changed("from") {
@@ -60,7 +65,9 @@ func followTail(ctx context.Context, cluster *client.Client, request client.Tail
 			return ignoreAfterSignal(ctx, err)
 		}
 		ballast.ObserveBytes(countDataBytes(page))
-		if isDone, err := printPage(page); err != nil || isDone {
+		if isDone, err := printPage(page); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil || isDone {
 			return err
 		}
 	}

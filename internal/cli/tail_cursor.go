@@ -35,15 +35,33 @@ func printFromCursor(ctx context.Context, cluster *client.Client, name string, s
 	return saveProgress(ctx, cluster, cursor, output, tailResult)
 }
 
+// checkCursorOutput refuses an output for which the cursor could pass events that no consumer gets.
+func checkCursorOutput(output io.Writer, savesOnRead bool) error {
+	const remedy = "append to a file with >>, or save the cursor from the consumer through the HTTP API or the Go client"
+	if file, mode := inspectFile(output); mode.IsRegular() {
+		return checkLastLine(file)
+	}
+	switch queue := findOutputQueue(output); {
+	case queue == nil:
+	case queue.isNetworkSocket():
+		return errors.New("--cursor could skip events, because a network socket does not show what its consumer has read; " + remedy)
+	case !savesOnRead:
+		return errors.New("--cursor could skip events, because a pipe or socket does not show what its consumer has processed; " + remedy +
+			". If the consumer finishes each event before it reads again, unlike `quorlog append` or Node's readline, pass --save-on-read")
+	}
+	return nil
+}
+
 func openCursor(ctx context.Context, cluster *client.Client, name string, start client.ReadRequest) (client.Cursor, error) {
 	cursor, err := cluster.GetCursor(ctx, name)
 	if !errors.Is(err, client.ErrNotFound) {
 		return cursor, err
 	}
 	if !start.Since.IsZero() {
-		// Unless it is in the future, the start is stored at once, so that a restart skips nothing.
-		if start.From, err = findCursorPosition(ctx, cluster, start.Since); errors.Is(err, errTimeInFuture) {
-			start.From, err = cluster.WaitForOffset(ctx, start.Since)
+		// The start is stored as soon as it is final, so that a restart skips nothing.
+		start.From, err = findCursorPosition(ctx, cluster, start.Since)
+		for errors.Is(err, errTimeInFuture) && notify.Sleep(ctx, min(time.Until(start.Since), futureTimePollInterval)) {
+			start.From, err = findCursorPosition(ctx, cluster, start.Since)
 		}
 		if err != nil {
 			return cursor, err

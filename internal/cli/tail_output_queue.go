@@ -34,6 +34,12 @@ func inspectFile(stream any) (*os.File, os.FileMode) {
 	return nil, os.ModeIrregular
 }
 
+// isNetworkSocket reports whether the queue empties when the peer's kernel, and not the consumer, has the bytes.
+func (q *outputQueue) isNetworkSocket() bool {
+	domain, err := unix.GetsockoptInt(q.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return q.isSocket && (err != nil || domain != unix.AF_UNIX)
+}
+
 // waitForClose reports whether the consumer has closed its end within timeout.
 func (q *outputQueue) waitForClose(timeout time.Duration) bool {
 	descriptors := []unix.PollFd{{Fd: int32(q.descriptor)}}

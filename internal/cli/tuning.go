@@ -28,18 +28,18 @@ const (
 	comparedBytes = 256
 	// writerBufferBytes divides the length of what a writer with the C library's buffer has flushed when it is killed.
 	writerBufferBytes = 4096
-	// secondLineTimeout is how long a first line that is a JSON array waits for a second line or the end of the input.
-	secondLineTimeout = time.Second
 	// signalDelay is how long after the writer of a pipe this process may get the same signal.
 	signalDelay = 50 * time.Millisecond
-	// pipeCloseTimeout is how long a writer that has finished takes to close the pipe.
-	pipeCloseTimeout = 2 * time.Second
 	// interruptGracePeriod is how long in-flight appends may take to finish after a signal.
 	interruptGracePeriod = time.Second
 )
 
 // The output of `quorlog tail`.
 const (
+	// logTimeTimeout is how long the log's time may take to pass a time that is past on this host.
+	logTimeTimeout = 10 * time.Second
+	// futureTimePollInterval is how often a new cursor checks whether the log has passed a future --since.
+	futureTimePollInterval = time.Second
 	// cursorSaveInterval limits the cursor's writes, each of which is a commit.
 	cursorSaveInterval = time.Second
 	// outputGracePeriod is how long after a signal a write to the output may take to finish.

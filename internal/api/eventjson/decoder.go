@@ -80,10 +80,12 @@ func (a *eventArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // RecordDecoder decodes what an Encoder wrote. The zero value is ready to use.
 type RecordDecoder struct {
 	object struct {
-		Offset    event.Offset `json:"offset"`
-		RequestID string       `json:"request_id"`
-		Timestamp textField    `json:"timestamp"`
-		Writer    textField    `json:"writer"`
+		Offset      event.Offset `json:"offset"`
+		RequestID   string       `json:"request_id"`
+		Timestamp   textField    `json:"timestamp"`
+		Writer      textField    `json:"writer"`
+		AppendIndex uint32       `json:"append_index"`
+		AppendCount uint32       `json:"append_count"`
 		eventObject
 	}
 }
@@ -92,13 +94,14 @@ type RecordDecoder struct {
 // Its errors are *problem.Error.
 func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	object := &d.object
-	object.Offset, object.RequestID = 0, ""
+	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount = 0, "", 0, 0
 	object.reset()
 	if err := unmarshalLine(line, object, recordSyntax); err != nil {
 		return event.Record{}, err
 	}
 	converted, err := object.convertToEvent(0)
-	return event.Record{Event: converted, Offset: object.Offset, RequestID: object.RequestID}, err
+	position := event.AppendPosition{Index: object.AppendIndex, Count: object.AppendCount}
+	return event.Record{Event: converted, Offset: object.Offset, RequestID: object.RequestID, AppendPosition: position}, err
 }
 
 // unmarshalLine does not use encoding/json, which replaces invalid UTF-8 and lone surrogates with

@@ -42,9 +42,13 @@ func TestBatchReturnsAnyRangeOfItsEvents(t *testing.T) {
 			}
 			request.Writer = rapid.SampledFrom([]string{"", "depot-1", "depot-2"}).Draw(t, "writer")
 			appends = append(appends, request)
-			for _, current := range events {
+			for index, current := range events {
+				var position AppendPosition
+				if len(events) > 1 {
+					position = AppendPosition{Index: uint32(index), Count: uint32(len(events))}
+				}
 				if offset >= from && offset < end {
-					expected = append(expected, Record{Event: current, Offset: offset, RequestID: request.RequestID, Timestamp: previous.Timestamp, Writer: request.Writer})
+					expected = append(expected, Record{Event: current, Offset: offset, RequestID: request.RequestID, Timestamp: previous.Timestamp, Writer: request.Writer, AppendPosition: position})
 				}
 				offset++
 			}

@@ -35,6 +35,19 @@ type Record struct {
 	Timestamp Timestamp
 	// Writer is the Append.Writer of the attempt that stored the event.
 	Writer string
+	// AppendPosition locates the event in its append.
+	AppendPosition AppendPosition
+}
+
+// AppendPosition is the index of an event among the Count events of its append. It is zero for an append
+// of one event, and in a filtered page from a member of a wire version below 3.
+type AppendPosition struct{ Index, Count uint32 }
+
+func newAppendPosition(index Offset, count int) AppendPosition {
+	if count == 1 {
+		return AppendPosition{}
+	}
+	return AppendPosition{Index: uint32(index), Count: uint32(count)}
 }
 
 // An encoded event, whose topic and partition are in the topic runs of its payload:

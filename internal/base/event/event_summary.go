@@ -20,6 +20,7 @@ type eventSummary struct {
 	keyHead           keyHead
 	partitionHash     uint32
 	producerPartition ProducerPartition
+	appendPosition    AppendPosition
 	// requestID is in the batch, and the others are in its payloads.
 	encoded, key, topic, writer, requestID byteSpan
 }
@@ -95,7 +96,7 @@ func (b decodedBatch) summarizeEvents() []eventSummary {
 
 func (b *decodedBatch) summarizeView(view *RecordView) eventSummary {
 	summary := eventSummary{
-		keyHead: newKeyHead(view.Key), partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition,
+		keyHead: newKeyHead(view.Key), partitionHash: view.GetPartitionHash(), producerPartition: view.ProducerPartition, appendPosition: view.AppendPosition,
 		encoded: locateString(b.payloads, aliasString(view.encoded)), key: locateString(b.payloads, aliasString(view.Key)),
 		topic: locateString(b.payloads, view.Topic), writer: locateString(b.payloads, view.Writer), requestID: locateString(b.Batch, view.RequestID),
 	}
@@ -110,6 +111,7 @@ func (b *decodedBatch) summarizeView(view *RecordView) eventSummary {
 func (b *decodedBatch) restoreView(view *RecordView, summary *eventSummary, offset Offset) {
 	view.scanEvent(wire.NewDecoder(summary.encoded.getBytes(b.payloads)))
 	view.Offset, view.Timestamp, view.RequestID = offset, b.Timestamp(), summary.requestID.getString(b.Batch)
+	view.AppendPosition = summary.appendPosition
 	view.Topic, view.ProducerPartition, view.Writer = summary.topic.getString(b.payloads), summary.producerPartition, summary.writer.getString(b.payloads)
 }
 

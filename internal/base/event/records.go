@@ -106,6 +106,7 @@ func (b decodedBatch) yieldViews(view *RecordView, from, end Offset, yield func(
 			if offset != next {
 				continue
 			}
+			view.AppendPosition = newAppendPosition(offset-entry.Offset, entry.EventCount)
 			if view.Offset = offset; !yield(view, nil) {
 				return false
 			}

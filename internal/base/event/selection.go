@@ -12,14 +12,19 @@ type Selection struct {
 	Tip Tip
 	// Encoded is a concatenation of:
 	//
-	//	offset uvarint | timestamp i64 | request ID bytes | [extensionMarker u8 | topicPartition | writer bytes] | event
+	//	offset uvarint | timestamp i64 | request ID bytes | [positionMarker u8 | index uvarint | count uvarint] |
+	//	[extensionMarker u8 | topicPartition | writer bytes] | event
 	//
 	// The extension is present if the event has a topic or a writer. It needs wire version 2.
+	// The position is present if the event's append has several events. It needs wire version 3.
 	Encoded []byte
 }
 
-// extensionMarker is invalid as the flags that start an event.
-const extensionMarker = 1 << 7
+// The markers are invalid as the flags that start an event.
+const (
+	extensionMarker = 1 << 7
+	positionMarker  = extensionMarker + 1
+)
 
 // Add copies record.
 func (s *Selection) Add(record *RecordView) {
@@ -27,6 +32,11 @@ func (s *Selection) Add(record *RecordView) {
 	encoder.PutUvarint(uint64(record.Offset))
 	encoder.PutUint64(uint64(record.Timestamp))
 	encoder.PutString(record.RequestID)
+	if position := record.AppendPosition; position.Count > 0 {
+		encoder.PutUint8(positionMarker)
+		encoder.PutUvarint(uint64(position.Index))
+		encoder.PutUvarint(uint64(position.Count))
+	}
 	if target := record.getTopicPartition(); target.topic != "" || record.Writer != "" {
 		encoder.PutUint8(extensionMarker)
 		target.encode(&encoder)
@@ -62,6 +72,14 @@ func (s *Selection) IterateViews(from, end Offset) iter.Seq2[*RecordView, error]
 // scanSelected reads what Selection.Add wrote.
 func (v *RecordView) scanSelected(decoder *wire.Decoder) {
 	v.Offset, v.Timestamp, v.RequestID, v.Writer = Offset(decoder.ReadUvarint()), Timestamp(decoder.ReadUint64()), decoder.ReadAliasedString(), ""
+	v.AppendPosition = AppendPosition{}
+	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == positionMarker {
+		decoder.ReadUint8()
+		index, count := decoder.ReadUvarint(), decoder.ReadUvarint()
+		if v.AppendPosition = newAppendPosition(Offset(index), int(count)); index >= count || uint64(v.AppendPosition.Count) != count {
+			decoder.Failf("the event at offset %d has index %d in an append of %d events", v.Offset, index, count)
+		}
+	}
 	var target topicPartition
 	if remaining := decoder.GetRemaining(); len(remaining) > 0 && remaining[0] == extensionMarker {
 		decoder.ReadUint8()

@@ -12,8 +12,8 @@ import (
 // a later feature level, which has no events. The batches of a page must be consecutive, so prefix
 // ends before that batch, and remainder starts after it. It may overwrite page.Selection.
 func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remainder service.Page) {
-	if page.Selection != nil && version < wire.Version2 {
-		page.Selection = removeTopicsAndWriters(page)
+	if page.Selection != nil && version < wire.Version3 {
+		page.Selection = removeLaterFields(page, version)
 	}
 	isOmitted := func(batch event.Batch) bool {
 		return batch.FeatureLevel().GetMinVersion() > version && batch.EventCount() == 0
@@ -34,15 +34,17 @@ func SplitPageForVersion(page service.Page, version wire.Version) (prefix, remai
 	return prefix, remainder
 }
 
-// removeTopicsAndWriters converts page.Selection for a client of wire version 1. It overwrites the original,
+// removeLaterFields converts page.Selection for a client of an earlier wire version. It overwrites the original,
 // because a copy would not be charged. No event grows, so a write never passes what has been read.
-func removeTopicsAndWriters(page service.Page) *event.Selection {
+func removeLaterFields(page service.Page, version wire.Version) *event.Selection {
 	converted := &event.Selection{Tip: page.Selection.Tip, Encoded: page.Selection.Encoded[:0]}
 	for view, err := range page.IterateViews() {
 		if err != nil {
 			panic(err) // This member has just encoded the selection.
 		}
-		view.Topic, view.Writer = "", ""
+		if view.AppendPosition = (event.AppendPosition{}); version < wire.Version2 {
+			view.Topic, view.Writer = "", ""
+		}
 		converted.Add(view)
 	}
 	return converted

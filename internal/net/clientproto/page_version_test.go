@@ -59,7 +59,10 @@ func TestSelectionHasTopicsAndWritersOnlyFromVersion2(t *testing.T) {
 	released.Add(&event.RecordView{Record: record})
 	record.Topic, record.ProducerPartition, record.Writer = "scans", event.NewProducerPartition(1), "depot"
 	current.Add(&event.RecordView{Record: record})
-	for version, expected := range map[wire.Version]string{wire.Version1: string(released.Encoded), wire.Version2: string(current.Encoded)} {
+	withoutPosition := string(current.Encoded)
+	current, record.AppendPosition = event.Selection{}, event.AppendPosition{Index: 1, Count: 3}
+	current.Add(&event.RecordView{Record: record})
+	for version, expected := range map[wire.Version]string{wire.Version1: string(released.Encoded), wire.Version2: withoutPosition, wire.Version3: string(current.Encoded)} {
 		if page, _ := SplitPageForVersion(service.Page{Selection: &event.Selection{Encoded: slices.Clone(current.Encoded)}, NextOffset: 1}, version); string(page.Selection.Encoded) != expected {
 			t.Errorf("version %d gets %q, expected %q", version, page.Selection.Encoded, expected)
 		}

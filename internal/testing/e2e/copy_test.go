@@ -22,6 +22,15 @@ func TestAppendCopiesTheOutputOfReadToAnotherCluster(t *testing.T) {
 {"request_id":"largest","events":[{"data_text":"`+strings.Repeat(`\u0001`, event.MaxEventBytes)+`"}]}`, http.StatusOK, `{"offset":4,`)
 	requireHTTPText(t, http.MethodGet, url+"/v1/tail?from=1&encoding=json", "", http.StatusOK, `"topic":"scans","data_json":{"kg": 1.50},"key_text":"DE123456"`)
 
+	// A filter, a start and a limit each select a part of the append "pair".
+	for _, flags := range [][]string{{"--topic", "scans"}, {"--from", "2"}, {"--from", "1", "--limit", "1"}} {
+		process := target.startCommand("append", "--input-format", "jsonl")
+		export := source.runCommand(append([]string{"read", "--format", "jsonl"}, flags...)...)
+		process.writeInput(export[:strings.Index(export, "\n")+1])
+		process.stdin.Close()
+		process.waitForExit(1, `request ID "pair" lacks its events`)
+	}
+
 	// An encoding that changed a byte would conflict with the first.
 	for _, encoding := range []string{"json", "text", "base64"} {
 		process := target.startCommand("append", "--input-format", "jsonl")

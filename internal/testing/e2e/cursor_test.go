@@ -67,7 +67,7 @@ func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
 		reader, writer, err := os.Pipe()
 		requireNoError(t, err)
 		defer reader.Close()
-		tail := exec.CommandContext(newWaitContext(t), "quorlog", "tail", "--cursor", name, "--cluster-file", cluster.ManifestPath())
+		tail := exec.CommandContext(newWaitContext(t), "quorlog", "tail", "--cursor", name, "--save-on-read", "--cluster-file", cluster.ManifestPath())
 		tail.Stdout, tail.Stderr = writer, t.Output()
 		requireNoError(t, tail.Start())
 		writer.Close()

@@ -11,7 +11,7 @@ func TestOnlyReadVariablesSelectEvents(t *testing.T) {
 	runWithVariables := func(arguments string) string {
 		process := startProcess(t, append([]string{cluster.config.Executable}, strings.Fields(arguments)...),
 			"QUORLOG_CLUSTER_FILE="+cluster.ManifestPath(), "QUORLOG_TIMEOUT="+waitTimeout.String(), "QUORLOG_KEY=DE-1", "QUORLOG_KEY_BASE64=AA==",
-			"QUORLOG_TOPIC=scans", "QUORLOG_PARTITION=0/256", "QUORLOG_UNTIL=2001-01-01T00:00:00Z")
+			"QUORLOG_TOPIC=scans", "QUORLOG_HEADER=depot=7", "QUORLOG_PARTITION=0/256", "QUORLOG_UNTIL=2001-01-01T00:00:00Z")
 		process.waitForExit(0, "")
 		return process.readOutput()
 	}
