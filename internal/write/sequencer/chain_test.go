@@ -68,6 +68,26 @@ func TestSuccessorsOfRefusedAppendAreRefusedAtOnceUntilItIsResent(t *testing.T) 
 	}
 }
 
+func TestDuplicateWithAnOrderedSuccessorIsNotRefused(t *testing.T) {
+	for _, interrupt := range []func(*harness){
+		func(h *harness) { h.advanceTime(testTimeout) },
+		func(h *harness) {
+			h.StepDown(0)
+			h.drainOutputs()
+		},
+	} {
+		h := newHarness(t, GetDefaultLimits())
+		calls := h.prepareChain("a", "old", "c")
+		for _, prepared := range calls {
+			h.submitCall(prepared)
+			h.finishLookups()
+		}
+		h.requireLog("a", "c")
+		interrupt(h)
+		h.requireError(problem.OutcomeUnknown, calls...)
+	}
+}
+
 // The sender resends any unacknowledged append at any time, and copies are delayed across terms.
 func TestRandomSchedulesKeepChainOrder(t *testing.T) {
 	requestIDs := []string{"a", "old", "b", "c", "a", "d", "old", "b", "e"}

@@ -20,6 +20,8 @@ var (
 	errCommitStalled     = problem.Errorf(problem.NoQuorum, "no majority of the voters can store appends; retry later, and run `quorlog status` for the cause")
 	errLeadershipLost    = problem.Errorf(problem.OutcomeUnknown, "leadership changed before the append committed; retry with the same request ID")
 	errMayStillCommit    = problem.Errorf(problem.OutcomeUnknown, "an append with this request ID may still commit; retry with the same request ID")
+
+	errChainMayStillCommit = problem.Errorf(problem.OutcomeUnknown, "the earlier appends of the same producer or upload have not committed yet; retry with the same request ID")
 )
 
 type reply struct {
@@ -85,8 +87,19 @@ func (s *Sequencer) refuseAttempt(current *attempt, refusal error) {
 		s.acknowledgeAttempt(current)
 		return
 	}
+	if current.isSettledDuplicate() {
+		s.addError(current.Callback, errChainMayStillCommit)
+		s.removeAttempt(current)
+		return
+	}
 	s.removeAttempt(current)
 	s.refuseRequest(current.Request, current.state, refusal)
+}
+
+// isSettledDuplicate reports whether the chain has passed a committed duplicate. Its successors may
+// be stored, so it must not be refused: a sender stores nothing after a refused append.
+func (a *attempt) isSettledDuplicate() bool {
+	return a.state.status == statusCommitted && !a.ChainPosition.IsZero() && a.chain == nil
 }
 
 // refuseRequest replaces refusal by an unknown outcome while another copy with the same request

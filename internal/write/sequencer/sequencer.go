@@ -198,7 +198,7 @@ func (s *Sequencer) Commit(tip event.Tip) {
 	}
 }
 
-// StepDown ends the term. Attempts whose request ID is in an uncommitted batch end as
+// StepDown ends the term. Attempts whose request ID is in an uncommitted batch, and settled duplicates, end as
 // problem.OutcomeUnknown; the others, and all later ones, as problem.NotLeader.
 // The newest rejectedCount batches entered no log, so they count as never built.
 func (s *Sequencer) StepDown(rejectedCount int) {
@@ -209,7 +209,7 @@ func (s *Sequencer) StepDown(rejectedCount int) {
 	}
 	s.hasSteppedDown, s.nextExpiry = true, clock.Never
 	for _, current := range s.pending.selectAttempts(func(*attempt) bool { return true }) {
-		if current.state.status == statusOrdered {
+		if current.state.status == statusOrdered || current.isSettledDuplicate() {
 			s.addError(current.Callback, errLeadershipLost)
 		} else {
 			s.addError(current.Callback, ErrNotLeader)
