@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,10 +47,11 @@ type pendingBatch struct {
 	resends []*resend
 }
 
-func (c *connection) joinRun(pending *pendingBatch, selected partition) error {
+// joinRun leaves pending.run nil only after a final error.
+func (c *connection) joinRun(pending *pendingBatch) error {
 	batch, err := kafkarecord.ParseHeader(pending.encoded)
-	header := &batch.Header
-	if err != nil {
+	header, selected := &batch.Header, runKey{pending.topic, pending.partition}
+	if err := cmp.Or(err, validateTopicName(pending.topic)); err != nil {
 		return err
 	}
 	if header.ProducerID >= 0 && (header.ProducerEpoch < 0 || header.FirstSequence < 0) {

@@ -30,7 +30,7 @@ type connection struct {
 	// These fields belong to the receiver.
 	reader       *bufio.Reader
 	login        login
-	producerRuns map[partition]*producerRun
+	producerRuns map[runKey]*producerRun
 
 	// These fields belong to the responder.
 	historyWarning sync.Once
@@ -53,7 +53,7 @@ type pendingResponse struct {
 func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
 	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
-	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[partition]*producerRun{}
+	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[runKey]*producerRun{}
 	serving := ctx
 	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())

@@ -1,11 +1,16 @@
 package kafkaapi
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/IBM/sarama"
@@ -65,6 +70,58 @@ func TestMetadataOmitsSlowGatewaysUnlessTheyAreTheMajority(t *testing.T) {
 			t.Errorf("with %d slow gateways the brokers are %+v, expected %d", slowCount, response.Brokers, expectedCount)
 		}
 	}
+}
+
+func TestMetadataListsAnAddressOnceWithTheNodeIDOfItsLiveMember(t *testing.T) {
+	for _, role := range []service.Role{service.RoleGateway, service.RoleFollower} {
+		for _, hasQuorum := range []bool{false, true} {
+			gateway := listMembers(service.RoleGateway, 1)[0]
+			former := service.Member{Name: "former", Role: role, State: service.Dead, KafkaAddress: gateway.KafkaAddress}
+			for _, members := range [][]service.Member{{former, gateway}, {gateway, former}} {
+				config := newConfig(servicetest.NewLog())
+				config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: hasQuorum}, Members: members}
+				conn := dialNewServer(t, config)
+				conn.version = kafkaJSMetadataVersion
+				if response, leader := conn.fetchMetadata(); len(response.Brokers) != 1 || leader != getNodeID(gateway) {
+					t.Errorf("with a former %s and hasQuorum=%t, the brokers are %+v, expected only node %d", role, hasQuorum, response.Brokers, getNodeID(gateway))
+				}
+			}
+		}
+	}
+}
+
+func TestMetadataOmitsGatewaysThatRefuseConnectionsBeforeGossipListsThemAsDead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gatewayCount, survivorCount = 40, 4
+		members := listMembers(service.RoleGateway, gatewayCount)
+		for i := range members {
+			members[i].Address = strconv.Itoa(i)
+		}
+		var runningCount atomic.Int64
+		inspector := servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+		c := connection{server: &server{Config: Config{Name: members[0].Name, Role: service.RoleGateway, Backend: service.Backend{Inspector: inspector}}}}
+		c.topology.inspector = inspector
+		c.topology.followsOtherVoters = func(_ context.Context, address string) (bool, error) {
+			if index, _ := strconv.ParseInt(address, 10, 64); index >= runningCount.Load() {
+				return false, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			return false, nil
+		}
+		for _, expectedCount := range []int{gatewayCount, survivorCount, gatewayCount} {
+			runningCount.Store(int64(expectedCount))
+			time.Sleep(2 * brokerCheckLifetime)
+			named := map[string]bool{}
+			for index := range 1000 {
+				for _, listed := range c.selectClientBrokers(&request{clientID: strconv.Itoa(index)}) {
+					named[listed.name] = true
+				}
+				synctest.Wait()
+			}
+			if len(named) != expectedCount || slices.ContainsFunc(members[:expectedCount], func(running service.Member) bool { return !named[running.Name] }) {
+				t.Errorf("metadata names %v, expected the first %d gateways", slices.Sorted(maps.Keys(named)), expectedCount)
+			}
+		}
+	})
 }
 
 func TestProducerLeavesAGatewayThatIsPartitionedFromTheCluster(t *testing.T) {

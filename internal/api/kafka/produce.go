@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"math/rand/v2"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -11,6 +13,10 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/service"
 )
+
+// errEmptyProduce closes the connection, because the response would have no field for an error. kafkajs sends
+// such a request when it has two node IDs for one address, and takes any response for the success of its records.
+var errEmptyProduce = errors.New("the Produce has no partitions")
 
 // serveInitProducerID needs no coordination, because an ID has 63 random bits.
 func (c *connection) serveInitProducerID(_ context.Context, received *request, body *kmsg.InitProducerIDRequest) kmsg.Response {
@@ -30,16 +36,20 @@ func isTransactional(transactionalID *string) bool {
 
 func (c *connection) startProduce(ctx context.Context, received *request) (respondFunc, error) {
 	body, filter := received.produce, c.newPartitionFilter(received)
-	if received.produce = nil; len(c.producerRuns) > maxPartitionsPerConnection {
-		clear(c.producerRuns)
+	if received.produce = nil; len(body.batches) == 0 {
+		return nil, errEmptyProduce
+	}
+	if err := c.evictRuns(); err != nil {
+		return nil, err
 	}
 	acks, batches := body.acks, make([]*pendingBatch, len(body.batches))
 	var unlocated []*pendingBatch
 	for i, produced := range body.batches {
 		pending := &pendingBatch{producedBatch: produced}
-		selected, err := filter.admitPartition(ctx, produced.topic, produced.partition)
-		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); pending.err == nil {
-			pending.err = c.joinRun(pending, selected)
+		_, err := filter.admitPartition(ctx, produced.topic, produced.partition)
+		// A refused batch joins its run too, so that its successors are refused.
+		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
+			pending.err = cmp.Or(pending.err, c.joinRun(pending))
 		}
 		if pending.err == nil && pending.run.needsEntry(received.arrivalTime) {
 			unlocated = append(unlocated, pending)
@@ -62,6 +72,19 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	}, nil
 }
 
+// evictRuns keeps each run with a pending or failed batch, whose successors must not be acknowledged.
+func (c *connection) evictRuns() error {
+	if len(c.producerRuns) > maxPartitionsPerConnection {
+		maps.DeleteFunc(c.producerRuns, func(_ runKey, run *producerRun) bool {
+			return !run.isIdempotent() || run.answeredRecordCount.Load() == run.recordCount
+		})
+	}
+	if len(c.producerRuns) > maxUnansweredRuns {
+		return fmt.Errorf("%d partitions have pending or failed batches, and the limit is %d", len(c.producerRuns), maxUnansweredRuns)
+	}
+	return nil
+}
+
 func (s *server) checkProduce(body *produceRequest) error {
 	switch {
 	case isTransactional(body.transactionalID):
@@ -80,6 +103,9 @@ func (s *server) finishProduce(ctx context.Context, received *request, batches [
 	for i, pending := range batches {
 		result := kmsg.NewProduceResponseTopicPartition()
 		baseOffset, err := pending.getBaseOffset()
+		if pending.run != nil {
+			err = pending.run.recordAnswer(pending.recordCount, err)
+		}
 		if result.Partition, result.BaseOffset, result.LogStartOffset = pending.partition, baseOffset, 0; err == nil {
 			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
 		} else {

@@ -156,7 +156,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 			callbacks = append(callbacks, callback)
 		})
 		config.Registry = metrics.NewRegistry()
-		c := &connection{server: newServer(config), producerRuns: map[partition]*producerRun{}}
+		c := &connection{server: newServer(config), producerRuns: map[runKey]*producerRun{}}
 		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc

@@ -1,7 +1,9 @@
 package kafkaapi
 
 import (
+	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -26,7 +28,14 @@ var (
 	errPredecessorFailed   = fmt.Errorf("an earlier batch was not acknowledged; send that one again first: %w", kerr.NotEnoughReplicas)
 	errPredecessorRejected = fmt.Errorf("the preceding batch is not in the log: %w", kerr.OutOfOrderSequenceNumber)
 	errOrderUnconfirmed    = fmt.Errorf("this gateway has not seen the preceding batch; send this one again once that is acknowledged: %w", kerr.NotEnoughReplicas)
+	errSuccessWithheld     = fmt.Errorf("the batch is stored, but an earlier one was not acknowledged; send that one again first: %w", kerr.RequestTimedOut)
 )
+
+// runKey names a partition, which need not exist.
+type runKey struct {
+	topic string
+	index int32
+}
 
 // producerRun is a series of consecutive batches of one producer, for one partition and on one connection. The request IDs are
 //
@@ -53,12 +62,16 @@ type producerRun struct {
 	lastBatchTime             time.Time
 	// recordCount includes the records of failed batches.
 	recordCount int64
-	// isRetry means that the connection's previous run included this one's first batch.
+	// isRetry means that the connection's previous run included this one's first batch, and no failed batch before it.
 	isRetry bool
 	// hasSplitBatch means that a batch's predecessor need not be stored under its sequence. A retry inherits it.
 	hasSplitBatch bool
 
 	settledCount atomic.Uint64
+	// answeredRecordCount counts the records before the first batch that is pending or has failed.
+	answeredRecordCount atomic.Int64
+	// hasFailedAnswer belongs to the responder. See recordAnswer.
+	hasFailedAnswer bool
 	// successorError, once a batch has failed, refuses the batches that are not started yet.
 	successorError atomic.Pointer[error]
 	// chainError belongs to the responder. It is set once an append is refused, and answers the later
@@ -69,21 +82,21 @@ type producerRun struct {
 }
 
 // newProducerRun takes the connection's previous run for the partition, or nil.
-func newProducerRun(selected partition, header *kmsg.RecordBatch, previous *producerRun) *producerRun {
+func newProducerRun(selected runKey, header *kmsg.RecordBatch, previous *producerRun) *producerRun {
 	run := &producerRun{producerID: header.ProducerID, epoch: header.ProducerEpoch, position: chain.Position{ChainID: chain.NewID()}}
 	if !run.isIdempotent() {
 		run.idPrefix = requestIDPrefix + rand.Text() + "/"
 		return run
 	}
-	if selected.topic.Name != event.WholeLogTopic {
+	if selected.topic != event.WholeLogTopic {
 		// A topic's name can be as long as a request ID.
-		run.partitionKey = fmt.Sprintf("/%x-%d", xxh3.HashString(selected.topic.Name), selected.index)
+		run.partitionKey = fmt.Sprintf("/%x-%d", xxh3.HashString(selected.topic), selected.index)
 	}
 	run.idPrefix = fmt.Sprintf("%s%d/%d%s/", requestIDPrefix, run.producerID, run.epoch, run.partitionKey)
 	run.nextSequence = kafkastate.Sequence(header.FirstSequence)
 	if previous != nil && previous.producerID == run.producerID && previous.epoch == run.epoch {
-		distance := int64((previous.nextSequence.Wrap() - header.FirstSequence) & math.MaxInt32)
-		run.isRetry, run.hasSplitBatch = distance <= previous.recordCount, previous.hasSplitBatch
+		recordIndex := previous.recordCount - int64((previous.nextSequence.Wrap()-header.FirstSequence)&math.MaxInt32)
+		run.isRetry, run.hasSplitBatch = recordIndex >= 0 && recordIndex <= previous.answeredRecordCount.Load(), previous.hasSplitBatch
 		// The successor of the rejected batch is sent again, and would find the other records' request ID.
 		if reusedEnd := previous.reusedEnd.Load(); reusedEnd != nil && *reusedEnd == header.FirstSequence {
 			run.recordSequenceReuse(*reusedEnd)
@@ -163,6 +176,23 @@ func (r *producerRun) takePosition() chain.Position {
 // recordFailure keeps the first failure.
 func (r *producerRun) recordFailure(err error) {
 	r.successorError.CompareAndSwap(nil, new(r.selectSuccessorError(err)))
+}
+
+// recordAnswer takes the result of each batch in order, and returns its answer. No success follows a failure, because
+// librdkafka then reports all earlier batches that await their retry as delivered. It retries no batch with a conflict.
+func (r *producerRun) recordAnswer(recordCount int, result error) error {
+	_, isConflict := errors.AsType[*conflictError](result)
+	switch {
+	case !r.isIdempotent():
+	case r.hasFailedAnswer:
+		return cmp.Or(result, errSuccessWithheld)
+	case result == nil || isConflict:
+		r.answeredRecordCount.Add(int64(recordCount))
+	default:
+		r.hasFailedAnswer = true
+		r.recordFailure(result)
+	}
+	return result
 }
 
 // selectSuccessorError returns Kafka's sequence error after a final failure, which makes an

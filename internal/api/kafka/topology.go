@@ -31,7 +31,7 @@ type broker struct {
 type topology struct{ gateways, followers, coordinators, unreachableGateways, unreachableFollowers []broker }
 
 // getNodeID gives a gateway a permanent ID. If a second ID names the address that kafkajs was
-// started with, kafkajs sends an empty Produce and reports success.
+// started with, kafkajs sends a Produce without its records.
 func getNodeID(member service.Member) int32 {
 	if member.Role == service.RoleFollower {
 		return FollowerNodeID
@@ -40,9 +40,32 @@ func getNodeID(member service.Member) int32 {
 	return max(int32(xxh3.HashString(member.Name)>>34), FollowerNodeID+1)
 }
 
+// selectAddressOwners keeps one member for each Kafka address; see getNodeID. It prefers one that is alive, and then a gateway.
+func selectAddressOwners(members []service.Member) (owners []service.Member) {
+	indexByAddress := make(map[string]int, len(members))
+	for _, member := range members {
+		if index, exists := indexByAddress[member.KafkaAddress]; !exists {
+			indexByAddress[member.KafkaAddress], owners = len(owners), append(owners, member)
+		} else if getAddressPriority(member) > getAddressPriority(owners[index]) {
+			owners[index] = member
+		}
+	}
+	return owners
+}
+
+func getAddressPriority(member service.Member) (priority int) {
+	if member.State == service.Alive {
+		priority += 2
+	}
+	if member.Role == service.RoleGateway {
+		priority++
+	}
+	return priority
+}
+
 func newTopology(members []service.Member) (built topology) {
 	var slowGateways []broker
-	for _, member := range members {
+	for _, member := range selectAddressOwners(members) {
 		host, portText, _ := net.SplitHostPort(member.KafkaAddress)
 		port, err := strconv.ParseUint(portText, 10, 16)
 		added := broker{kmsg.MetadataResponseBroker{NodeID: getNodeID(member), Host: host, Port: int32(port)}, member.Name, member.Address, isAliveGateway(member)}

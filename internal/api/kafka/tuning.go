@@ -27,6 +27,8 @@ const (
 	maxProduceBytes = 128 << 20
 	// maxProduceEntries bounds the topics and partitions of a Produce together.
 	maxProduceEntries = 4096
+	// maxUnansweredRuns bounds the partitions of a connection that have a pending or failed batch. More close the connection.
+	maxUnansweredRuns = 4 * maxPartitionsPerConnection
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
 	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
