@@ -26,6 +26,9 @@ type Listing struct {
 // HasObjects reports whether the cluster has uploaded any batch.
 func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
 
+// ListVoterNames returns the voters that have registered.
+func (l Listing) ListVoterNames() []string { return l.voterNames }
+
 // ListClusters lists the keys of cluster clusterID, or all keys if it is zero.
 func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (map[event.ClusterID]Listing, error) {
 	listings, directory := map[event.ClusterID]Listing{}, ""
@@ -112,6 +115,30 @@ func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Hist
 		}
 	}
 	return found, nil
+}
+
+// MayContainTip reports whether the log that ends at tip is a prefix of one of histories, or damage hides that.
+func (r *Reader) MayContainTip(ctx context.Context, histories Histories, tip event.Tip) (bool, error) {
+	for _, catalog := range histories.Catalogs {
+		if isFound, err := r.containsTip(ctx, catalog, tip); isFound || errors.Is(err, ErrDamaged) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return len(histories.Catalogs) == 0, nil
+}
+
+// ContainsHistories reports whether each of histories is proven to be a prefix of catalog's log.
+func (r *Reader) ContainsHistories(ctx context.Context, catalog Catalog, histories Histories) (bool, error) {
+	for _, other := range histories.Catalogs {
+		if isFound, err := r.containsTip(ctx, catalog, other.GetLast().End); err != nil && !errors.Is(err, ErrDamaged) {
+			return false, err
+		} else if !isFound {
+			return false, nil
+		}
+	}
+	return histories.Damage == nil, nil
 }
 
 // containsTip reports whether the log that ends at tip is a prefix of catalog's.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -20,11 +21,12 @@ import (
 // Voters that were restored from an archive are new too, and start with a log. The hash covers
 // its end, so they form a cluster only if all were restored to the same batch.
 type bootstrap struct {
-	restoredFrom event.ClusterID
-	founders     Vector
-	proposals    [MaxVoters]event.ClusterID
-	isHeld       bool
-	isSynced     [MaxVoters]bool
+	restoredFrom, restoreSibling event.ClusterID
+
+	founders  Vector
+	proposals [MaxVoters]event.ClusterID
+	isHeld    bool
+	isSynced  [MaxVoters]bool
 	// hasOtherLog is true for a founder whose log ends differently from this voter's.
 	hasOtherLog [MaxVoters]bool
 	// A peer's nonce is replaced only by a message that repeats the challenge drawn when the
@@ -119,7 +121,8 @@ func (r *Replica) isForeignTo(clusterID event.ClusterID) bool {
 	if source.IsZero() || clusterID.IsZero() {
 		return false
 	}
-	return clusterID == source || !r.state.HasLostData && clusterID != source.DeriveSuccessor(clusterID, r.log.getLast())
+	return clusterID == source || clusterID == r.bootstrap.restoreSibling ||
+		!r.state.HasLostData && clusterID != r.bootstrap.deriveClusterID(clusterID, r.log.getLast())
 }
 
 func (r *Replica) handleBootstrap(message *Message) {
@@ -156,7 +159,11 @@ func (b *bootstrap) hashFounders(start event.Tip) event.ClusterID {
 	b.founders.encode(&encoder)
 	start.Encode(&encoder)
 	digest := sha256.Sum256(encoder.Buffer)
-	return b.restoredFrom.DeriveSuccessor([16]byte(digest[:]), start)
+	return b.deriveClusterID([16]byte(digest[:]), start)
+}
+
+func (b *bootstrap) deriveClusterID(hash [16]byte, start event.Tip) event.ClusterID {
+	return cmp.Or(b.restoreSibling, b.restoredFrom).DeriveSuccessor(hash, start)
 }
 
 // HoldBootstrap keeps a new cluster from forming while isHeld. This voter can still join an established one.

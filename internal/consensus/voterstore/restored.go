@@ -2,8 +2,10 @@ package voterstore
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -12,38 +14,67 @@ import (
 )
 
 const (
-	originFileName = "restored"
-	originVersion  = 1
+	// OriginFileName is the last file that a restore writes.
+	OriginFileName = "restored"
+	// UnfinishedFileName exists from before a restore's first write until after its last.
+	UnfinishedFileName = "restoring"
+	originVersion      = 1
+	// siblingOriginVersion is written only with a sibling, which a release that ignores it must not start on.
+	siblingOriginVersion = 2
 )
 
 // origin marks a data directory that a restore built. It is zero for any other.
 type origin struct {
 	source event.ClusterID
+	// sibling is raft.DiskImage.RestoreSibling.
+	sibling event.ClusterID
 	// The restored log is the batches after base, through tip.
 	base, tip event.Tip
 }
 
 // encode returns the payload of a checksummed file:
 //
-//	version u8 | source cluster ID | base tip | tip
+//	version u8 | source cluster ID | base tip | tip | sibling cluster ID, in version 2
 func (o origin) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{originVersion}}
 	o.source.Encode(&encoder)
 	o.base.Encode(&encoder)
 	o.tip.Encode(&encoder)
+	if !o.sibling.IsZero() {
+		encoder.Buffer[0] = siblingOriginVersion
+		o.sibling.Encode(&encoder)
+	}
 	return encoder.Buffer
 }
 
 func decodeOrigin(payload []byte) (origin, error) {
 	decoder := wire.NewDecoder(payload)
-	decoder.ReadVersion("restore record", originVersion)
-	return origin{source: event.DecodeClusterID(decoder), base: event.DecodeTip(decoder), tip: event.DecodeTip(decoder)}, decoder.Finish()
+	version := decoder.ReadUint8()
+	if version != originVersion {
+		decoder.CheckVersion("restore record", uint32(version), siblingOriginVersion)
+	}
+	decoded := origin{source: event.DecodeClusterID(decoder), base: event.DecodeTip(decoder), tip: event.DecodeTip(decoder)}
+	if version == siblingOriginVersion {
+		if decoded.sibling = event.DecodeClusterID(decoder); decoded.sibling.IsZero() {
+			decoder.Failf("the sibling cluster ID is zero")
+		}
+	}
+	return decoded, decoder.Finish()
+}
+
+// checkRestoreFinished fails for the output of a killed restore, which has only a prefix of the log.
+func checkRestoreFinished(fileSystem vfs.FS, dataDirectory string) error {
+	names, err := fileSystem.List(dataDirectory)
+	if slices.Contains(names, UnfinishedFileName) {
+		return fmt.Errorf("%s holds an unfinished restore; repeat that `quorlog restore` with the same --source, --archive and --data-dir", dataDirectory)
+	}
+	return err
 }
 
 // loadOrigin also supplies the log's base to a state that was never written. Once it has been,
 // the voter can do without the file.
 func loadOrigin(fileSystem vfs.FS, dataDirectory string, state *stateRecord) (origin, error) {
-	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, originFileName))
+	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, OriginFileName))
 	if errors.Is(err, fs.ErrNotExist) || err != nil && state.stateCounter > 0 {
 		return origin{}, nil
 	} else if err != nil {
@@ -78,10 +109,16 @@ func CreateRestoredLog(fileSystem vfs.FS, dataDirectory string, base event.Tip, 
 func (r *RestoredLog) Append(batches []event.Batch) error { return r.log.Append(batches) }
 
 // Finish marks the directory as restored from cluster source. It already has the request ID index
-// and the replicated state.
-func (r *RestoredLog) Finish(source event.ClusterID) error {
-	restored := origin{source: source, base: r.log.Base(), tip: r.log.Tip()}
-	return vfs.WriteChecksummedFile(r.fileSystem, filepath.Join(r.dataDirectory, originFileName), restored.encode())
+// and the replicated state. sibling is raft.DiskImage.RestoreSibling.
+func (r *RestoredLog) Finish(source, sibling event.ClusterID) error {
+	restored := origin{source: source, sibling: sibling, base: r.log.Base(), tip: r.log.Tip()}
+	if err := vfs.WriteChecksummedFile(r.fileSystem, filepath.Join(r.dataDirectory, OriginFileName), restored.encode()); err != nil {
+		return err
+	}
+	if err := vfs.RemoveIfExists(r.fileSystem, filepath.Join(r.dataDirectory, UnfinishedFileName)); err != nil {
+		return err
+	}
+	return r.fileSystem.SyncDirectory(r.dataDirectory)
 }
 
 // Close writes nothing.

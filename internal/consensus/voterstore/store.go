@@ -86,8 +86,13 @@ func lockDataDirectory(fileSystem vfs.FS, path string) (io.Closer, error) {
 	lock, err := fileSystem.Lock(path)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("%w; stop the member that uses it, or name another data directory", err)
+	} else if err != nil {
+		return nil, err
 	}
-	return lock, err
+	if err := checkRestoreFinished(fileSystem, path); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func (s *Store) loadImage() (raft.DiskImage, error) {
@@ -146,6 +151,7 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 	}
 	return raft.DiskImage{
 		State: s.state.current.hardState, Committed: recovery.Committed, Tail: recovery.Tail, Freshness: freshness, RestoredFrom: s.origin.source,
+		RestoreSibling: s.origin.sibling,
 	}, err
 }
 

@@ -83,9 +83,12 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	state := copies.getNewestRecord()
 	logDirectory := filepath.Join(dataDirectory, LogDirectoryName)
-	if _, err := loadOrigin(fileSystem, dataDirectory, &state); err != nil {
+	restored, err := loadOrigin(fileSystem, dataDirectory, &state)
+	if err != nil {
 		return Report{}, err
 	}
+	// A restored directory has no state files until a voter starts on it.
+	isNewlyRestored := restored != (origin{}) && state.stateCounter == 0
 	segments, err := segment.Verify(fileSystem, logDirectory, state.logBase, state.truncateFrom)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Report{}, err
@@ -96,17 +99,20 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if err != nil && state.stateCounter > 0 {
 		addDamage(logDirectory, "the log directory is missing")
 	}
+	if isNewlyRestored && segments.ClusterID.IsZero() && segments.Tip != restored.tip {
+		addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", segments.Tip.Index, restored.tip.Index))
+	}
 	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
 		return Report{}, err
 	}
-	if clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID); !clusterID.IsZero() {
+	if clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID); !clusterID.IsZero() || isNewlyRestored {
 		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
 	}
 	for i := range copies {
 		switch {
 		case copies[i].isDamaged:
 			addDamage(copies[i].path, "the state file fails verification")
-		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || !segments.ClusterID.IsZero() || segments.SegmentCount > 0 && state.logBase.Index == 0):
+		case copies[i].record.stateCounter == 0 && (state.stateCounter > 0 || !segments.ClusterID.IsZero() || segments.SegmentCount > 0 && state.logBase.Index == 0 && !isNewlyRestored):
 			addDamage(copies[i].path, "the state file is missing or blank")
 		}
 	}

@@ -78,9 +78,9 @@ func (o *output) writePending(segmentBytes int64) error {
 	return nil
 }
 
-// finish takes the catalog that ends with lastObject.
-func (o *output) finish(source event.ClusterID, catalog archive.Catalog) error {
-	if err := o.addBatch(buildFirstBatch(o.state.Tip(), catalog), archive.Reference{}); err != nil {
+// finish takes the result of selectSibling, and the catalog that ends with lastObject.
+func (o *output) finish(source, sibling event.ClusterID, catalog archive.Catalog) error {
+	if err := o.addBatch(buildFirstBatch(o.state.Tip(), sibling, catalog), archive.Reference{}); err != nil {
 		return err
 	}
 	// A short log allocates no whole segment. A record adds less than its batch's length.
@@ -88,7 +88,7 @@ func (o *output) finish(source event.ClusterID, catalog archive.Catalog) error {
 		return err
 	}
 	for _, current := range o.targets {
-		if err := current.finish(source, o.state); err != nil {
+		if err := current.finish(source, sibling, o.state); err != nil {
 			return err
 		}
 	}
@@ -97,12 +97,16 @@ func (o *output) finish(source event.ClusterID, catalog archive.Catalog) error {
 
 // buildFirstBatch commits the log through tip, and replaces the old cluster's record of its archive with
 // catalog, which may be empty. It depends only on the copies, so voters that restore separately get the same log.
-func buildFirstBatch(tip event.Tip, catalog archive.Catalog) event.Batch {
+// It covers the restore offset of sibling, so voters that would derive different cluster IDs report that their logs differ.
+func buildFirstBatch(tip event.Tip, sibling event.ClusterID, catalog archive.Catalog) event.Batch {
 	write := event.StateWrite{Key: archive.StateKey}
 	if catalog.GetLast().Number > 0 {
 		write.Value = archive.Record{Catalog: catalog}.Encode()
 	}
 	ticket := event.WriteTicket{Nonce: uint64(tip.Checksum), BaseIndex: tip.Index}
+	if offset, isRestored := sibling.GetRestoreOffset(); isRestored {
+		ticket.Nonce ^= uint64(offset) + 1
+	}
 	return event.BuildControlBatch(tip, tip.Term, tip.Index, tip.Timestamp, []event.ControlRecord{{Ticket: ticket, StateWrite: write}})
 }
 

@@ -68,6 +68,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	relatedIDs, err := copies.inspectOtherClusters(ctx, reader, config)
+	if err != nil {
+		return Result{}, err
+	}
 	built := newOutput()
 	defer built.close()
 	if err := built.openTargets(config); err != nil {
@@ -91,7 +95,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
 		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
 		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped,
-	}, built.finish(copies.clusterID, catalog)
+	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.tip, relatedIDs), catalog)
 }
 
 // copyBatches also keeps the batches that no copy proves committed. A commit is recorded only in a

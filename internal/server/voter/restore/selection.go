@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
-	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -25,6 +24,9 @@ type selection struct {
 	skipped []string
 	// opened includes those.
 	opened []*source
+	// listings has every cluster in the archive, and catalog is the selected history there, if any.
+	listings map[event.ClusterID]archive.Listing
+	catalog  archive.Catalog
 }
 
 func (s *selection) close() {
@@ -64,21 +66,18 @@ func (s *selection) addDirectories(config Config) error {
 			s.skipped = append(s.skipped, directory)
 		}
 	}
-	if len(s.skipped) > 0 && (config.ClusterID.IsZero() || len(s.sources) == 0) {
+	if len(s.skipped) > 0 && (config.ClusterID.IsZero() || len(s.sources) == 0 && config.Store == nil) {
 		return fmt.Errorf("choose one of the clusters in the --source directories:%s", strings.Join(choices, ""))
 	}
 	return nil
 }
 
 func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, config Config) error {
-	listedID := s.clusterID
-	if len(s.sources) == 0 {
-		listedID = event.ClusterID{} // An unknown --cluster-id is answered with the known ones.
-	}
-	listings, err := reader.ListClusters(ctx, listedID)
+	listings, err := reader.ListClusters(ctx, event.ClusterID{})
 	if err != nil {
 		return err
 	}
+	s.listings = maps.Clone(listings)
 	maps.DeleteFunc(listings, func(_ event.ClusterID, listing archive.Listing) bool { return !listing.HasObjects() })
 	if s.clusterID.IsZero() && len(listings) == 1 {
 		s.clusterID = slices.Collect(maps.Keys(listings))[0]
@@ -92,8 +91,9 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 		}
 	case len(s.sources) > 0 && !s.clusterID.IsZero():
 		// A restored cluster has only its source's objects until its first upload.
-		if histories.Catalogs = s.listRecordedCatalogs(); histories.Catalogs == nil {
-			return nil
+		histories.Catalogs = s.listRecordedCatalogs()
+		if err := s.checkStoreIdentity(config, histories.Catalogs); err != nil || histories.Catalogs == nil {
+			return err
 		}
 	case len(listings) == 0:
 		return fmt.Errorf("%s holds no archive; use the --archive of the voters", config.Store)
@@ -104,6 +104,7 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	if err != nil {
 		return err
 	}
+	s.catalog = catalog
 	archived := newArchiveSource(ctx, reader, catalog)
 	if histories.Damage != nil {
 		archived.syncedIndex, archived.endDamage = histories.EndIndex, histories.Damage
@@ -112,13 +113,31 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	return nil
 }
 
+// checkStoreIdentity verifies that a store without objects of the selected cluster is that cluster's archive. It then has
+// objects of the cluster that the last of recorded names or, before the first upload, the registrations of a majority.
+// Any other store, such as an empty mount point, does not show where the log ends. Only Config.EndOffset can state that.
+func (s *selection) checkStoreIdentity(config Config, recorded []archive.Catalog) error {
+	voterCount := 0
+	for _, current := range s.sources {
+		voterCount = max(voterCount, current.survivor.VoterCount)
+	}
+	isProven := 2*len(s.listings[s.clusterID].ListVoterNames()) > voterCount
+	if len(recorded) > 0 {
+		isProven = s.listings[recorded[0].GetLast().ClusterID].HasObjects()
+	}
+	if isProven || config.EndOffset != nil {
+		return nil
+	}
+	return fmt.Errorf("%s holds no archive of cluster %s, whose archive may have later events than the --source directories; mount it, or use the --archive of the voters. "+
+		"If that archive is destroyed or never existed, omit --archive and unset QUORLOG_ARCHIVE, or state the end of the log with --end-offset", config.Store, s.clusterID)
+}
+
 // listRecordedCatalogs returns the longest catalog in the directories' checkpoints, if any.
 func (s *selection) listRecordedCatalogs() (longest []archive.Catalog) {
 	var endIndex event.Index
 	for _, current := range s.sources {
-		record, _ := archive.DecodeRecord(logstate.ListCheckpointEntries(vfs.OS, current.name, s.clusterID, archive.StateKey)) // An unreadable record covers nothing.
-		if record.GetLast().End.Index > endIndex {
-			longest, endIndex = []archive.Catalog{record.Catalog}, record.GetLast().End.Index
+		if current.recorded.GetLast().End.Index > endIndex {
+			longest, endIndex = []archive.Catalog{current.recorded}, current.recorded.GetLast().End.Index
 		}
 	}
 	return longest

@@ -10,6 +10,8 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // source is one copy of the log, which may have gaps: a voter's directory or a history in the archive.
@@ -20,6 +22,8 @@ type source struct {
 	// survivor is nil for the archive.
 	survivor *voterstore.Survivor
 	last     event.Tip
+	// recorded is what the directory's checkpoint says that the archive holds.
+	recorded archive.Catalog
 	// The copy's log is committed through commitIndex, and was once stored through syncedIndex.
 	commitIndex, syncedIndex event.Index
 
@@ -37,6 +41,9 @@ type source struct {
 
 func newDirectorySource(directory string, survivor *voterstore.Survivor) *source {
 	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex}
+	record, _ := archive.DecodeRecord(logstate.ListCheckpointEntries(vfs.OS, directory, survivor.ClusterID, archive.StateKey)) // An unreadable record covers nothing.
+	// The record outlasts lost segments.
+	s.recorded, s.syncedIndex = record.Catalog, max(s.syncedIndex, record.GetLast().End.Index)
 	s.readNext, s.stop = iter.Pull2(survivor.ListBatches())
 	return s
 }

@@ -39,11 +39,7 @@ func openTarget(directory string) (_ *target, err error) {
 	if t.lock, err = vfs.OS.Lock(directory); err != nil {
 		return nil, fmt.Errorf("%w; stop the member that uses it, and restore into an empty --data-dir", err)
 	}
-	names, err := vfs.OS.List(directory)
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
-		err = fmt.Errorf("%s is not empty, and may hold events that no other copy has; move it away and pass it as --source, or name another --data-dir", directory)
-	}
-	if err == nil {
+	if err = prepareDirectory(directory); err == nil {
 		t.index, err = dedup.Open(dedup.Config{FS: vfs.OS, Directory: filepath.Join(directory, dedup.DirectoryName), Hash: dedup.SipHash, Key: dedup.Key{drawSecret(), drawSecret()}})
 	}
 	if err != nil {
@@ -51,6 +47,46 @@ func openTarget(directory string) (_ *target, err error) {
 		return nil, err
 	}
 	return t, nil
+}
+
+// outputNames are the entries that a restore creates in a data directory, apart from voterstore.UnfinishedFileName.
+var outputNames = []string{
+	voterstore.OriginFileName, voterstore.OriginFileName + vfs.TemporarySuffix, logstate.CheckpointFileName, logstate.CheckpointFileName + vfs.TemporarySuffix,
+	dedup.DirectoryName, voterstore.LogDirectoryName,
+}
+
+// prepareDirectory leaves only voterstore.UnfinishedFileName in a directory that is empty, or has the output of a killed restore.
+func prepareDirectory(directory string) error {
+	names, err := vfs.OS.List(directory)
+	if err != nil {
+		return err
+	}
+	isUnfinished := slices.Contains(names, voterstore.UnfinishedFileName)
+	for _, name := range names {
+		switch {
+		case name == "lost+found" || name == voterstore.UnfinishedFileName:
+		case !isUnfinished:
+			return fmt.Errorf("%s is not empty, and may hold events that no other copy has; move it away and pass it as --source, or name another --data-dir", directory)
+		case !slices.Contains(outputNames, name):
+			return fmt.Errorf("%s holds an unfinished restore, which did not create %s; move that away, or name another --data-dir", directory, name)
+		}
+	}
+	if err := removeOutput(directory); err != nil {
+		return err
+	}
+	if err := vfs.WriteFile(vfs.OS, filepath.Join(directory, voterstore.UnfinishedFileName), nil); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDirectory(directory)
+}
+
+func removeOutput(directory string) error {
+	for _, name := range outputNames {
+		if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	return vfs.OS.SyncDirectory(directory)
 }
 
 func (t *target) indexBatch(batch event.Batch) error {
@@ -80,7 +116,7 @@ func (t *target) appendBatches(base event.Tip, segmentBytes int64, batches []eve
 }
 
 // finish takes the state at the end of the log.
-func (t *target) finish(source event.ClusterID, state *logstate.Machine) error {
+func (t *target) finish(source, sibling event.ClusterID, state *logstate.Machine) error {
 	t.index.SealTable()
 	if err := t.maintainIndex(); err != nil {
 		return err
@@ -88,7 +124,7 @@ func (t *target) finish(source event.ClusterID, state *logstate.Machine) error {
 	if err := logstate.WriteCheckpoint(vfs.OS, t.directory, event.ClusterID{}, state); err != nil {
 		return err
 	}
-	err := t.log.Finish(source)
+	err := t.log.Finish(source, sibling)
 	t.isFinished = err == nil
 	return err
 }
@@ -98,10 +134,8 @@ func (t *target) close() {
 	if t.index.Close(); t.log != nil {
 		t.log.Close()
 	}
-	if !t.isFinished {
-		for _, name := range []string{dedup.DirectoryName, voterstore.LogDirectoryName, logstate.CheckpointFileName} {
-			_ = os.RemoveAll(filepath.Join(t.directory, name)) // The next restore reports what is left.
-		}
+	if !t.isFinished && removeOutput(t.directory) == nil {
+		_ = os.Remove(filepath.Join(t.directory, voterstore.UnfinishedFileName)) // The next restore removes what is left.
 	}
 	t.lock.Close()
 }

@@ -1,0 +1,156 @@
+package restore
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func registerVoters(t *testing.T, store objectstore.Store, clusterID event.ClusterID, names ...string) archive.Writer {
+	writer := archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: clusterID, VoterNames: names}
+	for _, name := range names {
+		segmenttest.RequireNoError(t, writer.RegisterVoter(t.Context(), name, name+":1"))
+	}
+	return writer
+}
+
+// uploadCluster stores one object of clusterID, whose only voter is name, after earlier.
+func uploadCluster(t *testing.T, store objectstore.Store, clusterID event.ClusterID, name string, earlier archive.Catalog, batches []event.Batch) archive.Catalog {
+	catalog, err := registerVoters(t, store, clusterID, name).AddObject(t.Context(), earlier, batches)
+	segmenttest.RequireNoError(t, err)
+	return catalog
+}
+
+func deriveSuccessorID(hash byte, source event.ClusterID, log []event.Batch) event.ClusterID {
+	return source.DeriveSuccessor([16]byte{hash}, segmenttest.GetTip(log))
+}
+
+func TestStoreWithoutTheSourcesClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	config := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}
+	requireFailure(t, config, "holds no archive", "omit --archive")
+	// A voter registers in its own mount point while the archive is not mounted there.
+	registerVoters(t, store, testClusterID, "a")
+	uploadCluster(t, store, event.ClusterID{2}, "x", archive.Catalog{}, extendLog(nil, 1, 3, 3, "unrelated"))
+	requireFailure(t, config, "holds no archive", "omit --archive")
+	requireRestoredLog(t, Config{Store: store, SourceDirectories: config.SourceDirectories, EndOffset: new(event.Offset(10))}, log)
+	registerVoters(t, store, testClusterID, "b", "c")
+	requireRestoredLog(t, config, log)
+}
+
+func TestSourceOfAReplacedClusterNeedsAChoice(t *testing.T) {
+	t.Parallel()
+	log := buildLog(10)
+	extended, successorID := extendLog(log, 2, 5, 99, "successor"), deriveSuccessorID(2, testClusterID, log)
+	for name, test := range map[string]struct {
+		clusterID event.ClusterID
+		voterName string
+		log       []event.Batch
+		// sharesObjects is true for a cluster that continues the catalog of its source.
+		sharesObjects, isChoice bool
+	}{
+		"restored with the archive":    {successorID, "x", extended, true, true},
+		"restored without the archive": {successorID, "x", extended, false, true},
+		"new log of the same voters":   {event.ClusterID{2}, "a", extendLog(nil, 1, 20, 99, "new"), false, true},
+		"unrelated":                    {event.ClusterID{2}, "x", extendLog(nil, 1, 20, 99, "new"), false, false},
+		"unrelated and restored":       {successorID, "x", extendLog(nil, 1, 20, 99, "new"), false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newStore(t)
+			earlier := uploadLog(t, store, log, 5)
+			if !test.sharesObjects {
+				earlier = archive.Catalog{}
+			}
+			uploadCluster(t, store, test.clusterID, test.voterName, earlier, test.log[earlier.GetLast().End.Index:])
+			config := Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}}
+			if !test.isChoice {
+				requireRestoredLog(t, config, log)
+				return
+			}
+			requireFailure(t, config, "--cluster-id "+test.clusterID.String(), "--cluster-id "+testClusterID.String())
+			config.ClusterID = test.clusterID
+			requireRestoredLog(t, config, test.log)
+			config.ClusterID = testClusterID
+			requireRestoredLog(t, config, log)
+		})
+	}
+}
+
+func TestRestoredAncestorNeedsNoChoice(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(15), newStore(t)
+	secondID := deriveSuccessorID(2, testClusterID, log[:5])
+	thirdID := deriveSuccessorID(3, secondID, log[:10])
+	catalog := uploadCluster(t, store, secondID, "a", uploadLog(t, store, log[:5], 5), log[5:10])
+	uploadCluster(t, store, thirdID, "a", catalog, log[10:])
+	directory := writeVoterInState(t, "a", log, raft.HardState{ClusterID: thirdID, Term: 1})
+	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{directory}}, log)
+}
+
+func TestRestoreOfAnOlderClusterKeepsTheRestoreOffsetOfALaterOne(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	siblingID := deriveSuccessorID(2, testClusterID, log[:4])
+	uploadCluster(t, store, siblingID, "a", uploadLog(t, store, log[:4], 4), extendLog(log[:4], 2, 5, 99, "sibling")[4:])
+	unrelated := extendLog(nil, 1, 3, 3, "unrelated")
+	uploadCluster(t, store, deriveSuccessorID(3, event.ClusterID{}, unrelated[:1]), "x", archive.Catalog{}, unrelated)
+	_, directory, err := runRestore(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log)}, ClusterID: testClusterID})
+	segmenttest.RequireNoError(t, err)
+	opened, image, err := voterstore.Open(getVoterConfig(t, directory, "a"))
+	segmenttest.RequireNoError(t, err)
+	defer opened.Close()
+	if image.RestoredFrom != testClusterID || image.RestoreSibling != siblingID {
+		t.Errorf("RestoredFrom is %s and RestoreSibling %s, expected %s and %s", image.RestoredFrom, image.RestoreSibling, testClusterID, siblingID)
+	}
+}
+
+func TestOutputOfAKilledRestoreIsOnlyReplaced(t *testing.T) {
+	t.Parallel()
+	log, directory, killed := extendLog(nil, 1, 12, 12, strings.Repeat("x", 1<<20)), t.TempDir(), t.TempDir()
+	config := Config{SourceDirectories: []string{writeVoter(t, "a", log)}, DataDirectories: []string{directory}}
+	config.ReportProgress = func(offset, _ event.Offset) {
+		if offset == 10 {
+			segmenttest.RequireNoError(t, os.CopyFS(killed, os.DirFS(directory)))
+		}
+	}
+	_, err := Run(t.Context(), config)
+	segmenttest.RequireNoError(t, err)
+
+	requireFailure(t, Config{SourceDirectories: []string{killed}}, "unfinished restore")
+	_, verifyError := voterstore.Verify(vfs.OS, killed)
+	_, _, openError := voterstore.Open(getVoterConfig(t, killed, "a"))
+	for _, err := range []error{verifyError, openError} {
+		if err == nil || !strings.Contains(err.Error(), "unfinished restore") {
+			t.Errorf("the output of the killed restore gave the error %v", err)
+		}
+	}
+	config.DataDirectories, config.ReportProgress = []string{killed}, func(_, _ event.Offset) {}
+	_, err = Run(t.Context(), config)
+	segmenttest.RequireNoError(t, err)
+	if report, err := voterstore.Verify(vfs.OS, killed); err != nil || report.EndOffset != 12 || len(report.Damage) > 0 {
+		t.Errorf("Verify returned %+v and %v after the second restore", report, err)
+	}
+}
+
+func TestVerifyChecksANewlyRestoredDirectory(t *testing.T) {
+	t.Parallel()
+	_, directory, err := runRestore(t, Config{SourceDirectories: []string{writeVoter(t, "a", buildLog(10))}})
+	segmenttest.RequireNoError(t, err)
+	if report, err := voterstore.Verify(vfs.OS, directory); err != nil || len(report.Damage) > 0 {
+		t.Errorf("Verify returned %+v and %v for the intact directory", report, err)
+	}
+	removeFirstSegments(t, directory, 1)
+	if report, err := voterstore.Verify(vfs.OS, directory); err != nil || len(report.Damage) == 0 {
+		t.Errorf("Verify returned %+v and %v for the directory without its log", report, err)
+	}
+}

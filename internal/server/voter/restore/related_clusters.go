@@ -1,0 +1,90 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// inspectOtherClusters returns the other restored clusters that may share the start of the selected log. Without
+// Config.ClusterID, it fails if the archive has events of a cluster that may have replaced the selected one.
+func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Reader, config Config) (relatedIDs []event.ClusterID, _ error) {
+	first, err := s.findFirstTip()
+	if err != nil {
+		return nil, err
+	}
+	last := branch(s.sources).getLast()
+	var choices []string
+	for clusterID, listing := range s.listings {
+		_, isRestored := clusterID.GetRestoreOffset()
+		if clusterID == s.clusterID || !isRestored && !s.sharesVoterName(listing) {
+			continue
+		}
+		histories, err := reader.FindHistories(ctx, listing)
+		isRelated, isContained := isRestored, false
+		if err == nil && isRestored && first.Index > 0 {
+			isRelated, err = reader.MayContainTip(ctx, histories, first)
+		}
+		if err == nil {
+			isContained, err = reader.ContainsHistories(ctx, s.catalog, histories)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isRelated {
+			relatedIDs = append(relatedIDs, clusterID)
+		}
+		// A later cluster of the same voters may have started an empty log.
+		otherLast := append(histories.Catalogs, archive.Catalog{})[0].GetLast().End
+		if !isContained && (isRelated || s.sharesVoterName(listing) && otherLast.Timestamp > last.Timestamp) {
+			choices = append(choices, describeChoice(otherLast, fmt.Sprint("--cluster-id ", clusterID)))
+		}
+	}
+	if len(choices) > 0 && config.ClusterID.IsZero() {
+		choices = append(choices, describeChoice(last, fmt.Sprintf("--cluster-id %s (the --source directories)", s.clusterID)))
+		slices.Sort(choices)
+		return nil, fmt.Errorf("%s has events of another cluster that may have replaced that of --source; choose one of the clusters:%s", config.Store, strings.Join(choices, ""))
+	}
+	for _, current := range s.opened {
+		if slices.Contains(s.skipped, current.name) {
+			relatedIDs = append(relatedIDs, current.survivor.ClusterID)
+		}
+	}
+	return relatedIDs, nil
+}
+
+// findFirstTip describes the first batch of the log, which a restored cluster shares with its source. It is zero if no copy has it.
+func (s *selection) findFirstTip() (event.Tip, error) {
+	// The archive is the last source, and has only committed batches.
+	for _, current := range slices.Backward(s.sources) {
+		if err := current.skipThrough(0); err != nil {
+			return event.Tip{}, err
+		}
+		if current.head != nil && current.head.Index() == 1 {
+			return current.head.Tip(), nil
+		}
+	}
+	return event.Tip{}, nil
+}
+
+func (s *selection) sharesVoterName(listing archive.Listing) bool {
+	return slices.ContainsFunc(s.sources, func(current *source) bool {
+		return current.survivor != nil && slices.Contains(listing.ListVoterNames(), current.survivor.Name)
+	})
+}
+
+// selectSibling returns the one of relatedIDs with the lowest restore offset, if a successor of source that starts at tip
+// would otherwise have a higher one. That cluster's readers have seen other events from that offset on.
+func selectSibling(source event.ClusterID, tip event.Tip, relatedIDs []event.ClusterID) (sibling event.ClusterID) {
+	lowestOffset, _ := source.DeriveSuccessor(source, tip).GetRestoreOffset()
+	for _, clusterID := range relatedIDs {
+		if offset, isRestored := clusterID.GetRestoreOffset(); isRestored && offset < lowestOffset {
+			sibling, lowestOffset = clusterID, offset
+		}
+	}
+	return sibling
+}
