@@ -66,6 +66,8 @@ func (m *memoryStore) OpenRange(ctx context.Context, key string, offset, length 
 	return io.NopCloser(io.NewSectionReader(bytes.NewReader(stored.([]byte)), offset, length)), nil
 }
 
+func (*memoryStore) DropCache(string) error { return nil }
+
 func (m *memoryStore) ListKeys(_ context.Context, directory string, visit func(string)) error {
 	for key := range m.objects.Range {
 		if strings.HasPrefix(key.(string), directory) {
@@ -286,6 +288,16 @@ func TestWindowSelectsWholeSegments(t *testing.T) {
 		window.Damage = test.damage
 		if actual := window.SelectPrefix(test.limit); actual != test.expected {
 			t.Errorf("%s: selected %d, expected %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestMissingPrefixHasOnlySegmentsWithoutAnIntactBatch(t *testing.T) {
+	for damage, expected := range map[segment.Range]event.Index{{First: 1, Last: 35}: 30, {First: 1, Last: 9}: 0, {First: 2, Last: 35}: 0} {
+		window := newTestWindow(0)
+		window.Damage = []segment.Range{damage}
+		if actual := window.FindMissingPrefix(); actual != expected {
+			t.Errorf("with the damage %v, the missing prefix ends at %d, expected %d", damage, actual, expected)
 		}
 	}
 }

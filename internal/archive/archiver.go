@@ -34,6 +34,8 @@ type Voter interface {
 	// SelectPrefix returns the last batch that the disk can do without, which is at most
 	// archivedIndex. It ends a segment.
 	SelectPrefix(archivedIndex event.Index) event.Index
+	// FindMissingPrefix returns the end of the first segments of which no batch is intact, or 0.
+	FindMissingPrefix() event.Index
 	RemovePrefix(through event.Index) error
 }
 

@@ -15,11 +15,11 @@ type confirmation struct {
 	time time.Time
 }
 
-// ConfirmPrefix returns the index through which the archive has this voter's stored batches now. With
+// ConfirmPrefix returns the index through which the archive has every byte of this voter's stored batches now. With
 // an error it is below limit, which is committed. Every removal that retention does not make needs
 // it: that another voter has removed a batch proves only that the archive had it then.
 func (a *Archiver) ConfirmPrefix(ctx context.Context, limit event.Index) (event.Index, error) {
-	confirmedIndex, err := a.ConfirmRange(ctx, a.voter.GetBase().Index, limit, a.readLogRange)
+	confirmedIndex, err := a.ConfirmRange(ctx, max(a.voter.GetBase().Index, a.voter.FindMissingPrefix()), limit, a.readLogRange)
 	if err != nil {
 		err = fmt.Errorf("this voter needs to remove its oldest events, and cannot confirm that they are archived: %w", err)
 	}
@@ -48,14 +48,23 @@ func (a *Archiver) ConfirmRange(ctx context.Context, after, limit event.Index, r
 		}
 	}
 	for after < limit {
-		found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(after+1))
-		if err == nil {
-			err = a.checkOrRepairObject(ctx, found, a.reader.probeObject, read)
-		}
+		endIndex, err := a.confirmObject(ctx, catalog, after, read)
 		if err != nil {
 			return after, err
 		}
-		after = found.last.End.Index
+		after = endIndex
 	}
 	return limit, nil
+}
+
+// confirmObject is the proof that precedes every removal. It verifies, or else writes again, the batches
+// after index after in the next object, and returns that object's last index. No other voter's check can
+// replace it, because this voter may be the last that has these batches.
+func (a *Archiver) confirmObject(ctx context.Context, catalog Catalog, after event.Index, read LogReader) (event.Index, error) {
+	found, err := a.reader.findObject(ctx, catalog, feedplan.AtIndex(after+1))
+	if err != nil {
+		return 0, err
+	}
+	verify := func(ctx context.Context, object Reference) error { return a.verifyObject(ctx, object, after) }
+	return found.last.End.Index, a.checkOrRepairObject(ctx, found, verify, after, read)
 }

@@ -22,7 +22,7 @@ const (
 	blockBytes    = 64 << 10
 )
 
-// ErrDamaged is wrapped when the store answers, and an object is missing or fails verification.
+// ErrDamaged is wrapped when the store answers, and an object is missing, is unreadable or fails verification.
 var ErrDamaged = errors.New("damaged or missing archive object")
 
 func newDamageError(key string, cause error) error {

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
@@ -48,8 +51,12 @@ func (r *rangeReader) readUnlessDown(key string, offset, length int64) ([]byte, 
 		}
 		defer r.isProbing.Store(false)
 	}
-	contents, err := r.readWithTimeout(key, offset, length)
-	if err = classifyReadError(r.store, key, err); err == nil || errors.Is(err, ErrDamaged) {
+	var contents []byte
+	err := r.runRead(key, func() (err error) {
+		contents, err = r.readWithTimeout(key, offset, length)
+		return err
+	})
+	if err == nil || errors.Is(err, ErrDamaged) {
 		r.outage.Store(nil)
 	} else {
 		r.outage.Store(&err)
@@ -57,36 +64,90 @@ func (r *rangeReader) readUnlessDown(key string, offset, length int64) ([]byte, 
 	return contents, err
 }
 
-// readWithTimeout reads on another goroutine, because no context interrupts a read of a file.
 func (r *rangeReader) readWithTimeout(key string, offset, length int64) ([]byte, error) {
+	contents := make([]byte, length)
+	return contents, r.runWithTimeout(func(ctx context.Context) error { return r.fillBuffer(ctx, key, offset, contents) })
+}
+
+func (r *rangeReader) fillBuffer(ctx context.Context, key string, offset int64, buffer []byte) error {
+	body, err := r.store.OpenRange(ctx, key, offset, int64(len(buffer)))
+	if err == nil {
+		_, err = io.ReadFull(body, buffer)
+		body.Close()
+	}
+	return err
+}
+
+// runWithTimeout calls request on another goroutine, because no context interrupts a read of a file.
+func (r *rangeReader) runWithTimeout(request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), r.timeout, fmt.Errorf("no reply within %s", r.timeout))
 	defer cancel()
 	if r.slots.Acquire(ctx, 1) != nil {
-		return nil, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	contents, result := make([]byte, length), make(chan error, 1)
-	go func() {
+	return runUntilDone(ctx, func() error {
 		defer r.slots.Release(1)
-		body, err := r.store.OpenRange(ctx, key, offset, length)
-		if err == nil {
-			_, err = io.ReadFull(body, contents)
-			body.Close()
-		}
-		result <- err
-	}()
+		return request(ctx)
+	})
+}
+
+// runUntilDone returns when ctx ends, even if run is still blocked by a hung mount.
+func runUntilDone(ctx context.Context, run func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- run() }()
 	select {
 	case err := <-result:
-		return contents, err
+		return err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
+}
+
+// runRead calls read, which reads the object key, and classifies its error. A store reports damage that
+// it detects with the errors of an outage. They count as damage if they repeat while another object is readable.
+func (r *rangeReader) runRead(key string, read func() error) error {
+	err := read()
+	for attempt := 1; objectstore.IsUnreadable(err) && r.canReadOtherObject(key); attempt++ {
+		if attempt == unreadableAttemptCount {
+			return newDamageError(key, err)
+		}
+		err = read()
+	}
+	return classifyReadError(r.store, key, err)
+}
+
+// canReadOtherObject tries the registrations of the cluster of key, and then the objects beside key.
+// A listing alone proves nothing, because a store may keep its keys apart from the contents.
+func (r *rangeReader) canReadOtherObject(key string) bool {
+	cluster, _, _ := strings.Cut(key, "/")
+	clusterID, _ := event.ParseClusterID(cluster) // A derived object has no cluster, and so no registrations.
+	return r.runWithTimeout(func(ctx context.Context) error {
+		for _, directory := range []string{getRegistrationKey(clusterID, ""), path.Dir(key)} {
+			var otherKeys []string
+			listCtx, stopListing := context.WithCancel(ctx)
+			_ = r.store.ListKeys(listCtx, directory, func(otherKey string) { // Any listed key will do.
+				if len(otherKeys) == maxOtherObjectCount {
+					stopListing()
+				} else if otherKey != key {
+					otherKeys = append(otherKeys, otherKey)
+				}
+			})
+			stopListing()
+			for _, otherKey := range otherKeys {
+				if r.store.DropCache(otherKey) == nil && r.fillBuffer(ctx, otherKey, 0, make([]byte, 1)) == nil {
+					return nil
+				}
+			}
+		}
+		return objectstore.ErrMissing
+	}) == nil
 }
 
 // classifyReadError separates damage to one object from an outage of the store.
 func classifyReadError(store objectstore.Store, key string, err error) error {
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, ErrDamaged):
+		return err
 	case errors.Is(err, objectstore.ErrMissing):
 		return newDamageError(key, err)
 	case err == io.ErrUnexpectedEOF || err == io.EOF: //nolint:errorlint // A wrapped EOF is a closed connection, and not a short object.

@@ -36,7 +36,7 @@ func (a *Archiver) repairNewestObjects(ctx context.Context, record Record) error
 		damaged, object = append(damaged, found), found.previous
 	}
 	for _, found := range slices.Backward(damaged) {
-		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject, a.readLogRange); err != nil {
+		if err := a.checkOrRepairObject(ctx, found, a.reader.probeObject, a.voter.GetBase().Index, a.readLogRange); err != nil {
 			return err
 		}
 	}
@@ -97,30 +97,31 @@ func (a *Archiver) checkCatalogIdentity(ctx context.Context, catalog Catalog) er
 	return a.newWriter(a.voter.GetClusterID()).checkStoreIdentity(ctx, Catalog{})
 }
 
-// LogReader returns all committed batches after index after, through index through.
+// LogReader returns a non-empty prefix of the batches after index after, through index through.
 type LogReader func(ctx context.Context, after, through event.Index) ([]event.Batch, error)
 
 func (a *Archiver) readLogRange(ctx context.Context, after, through event.Index) ([]event.Batch, error) {
 	return a.readLog(ctx, nil, after, through, math.MaxInt)
 }
 
-// checkOrRepairObject writes found.last again from the log if it is damaged. As in any upload, the
-// store must have the preceding object, so a voter with the wrong store writes nothing.
-func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck, read LogReader) error {
+// checkOrRepairObject writes found.last again if it is damaged. read has the batches after index after. As in
+// any upload, the store must have the preceding object, so a voter with the wrong store writes nothing.
+func (a *Archiver) checkOrRepairObject(ctx context.Context, found span, check objectCheck, after event.Index, read LogReader) error {
 	damage := check(ctx, found.last)
 	if !errors.Is(damage, ErrDamaged) {
 		return damage
 	}
-	if err := a.rewriteObject(ctx, found, read); errors.Is(err, ErrDamaged) {
+	if err := a.rewriteObject(ctx, found, after, read); errors.Is(err, ErrDamaged) {
 		return damage
 	} else if err != nil {
 		return fmt.Errorf("%w, and writing it again failed: %w", damage, err)
 	}
 	a.config.Logger.Warn("wrote an archive object again", "cause", damage)
-	return a.reader.probeObject(ctx, found.last)
+	return nil
 }
 
-func (a *Archiver) rewriteObject(ctx context.Context, found span, read LogReader) error {
+// rewriteObject returns nil only after it has read every byte of found.last back.
+func (a *Archiver) rewriteObject(ctx context.Context, found span, after event.Index, read LogReader) error {
 	var earlier Catalog
 	if found.previous.Number > 0 {
 		index, err := a.reader.fetchIndex(ctx, found.previous)
@@ -135,9 +136,38 @@ func (a *Archiver) rewriteObject(ctx context.Context, found span, read LogReader
 	if err := writer.checkStoreIdentity(ctx, earlier); err != nil {
 		return err
 	}
-	batches, err := read(ctx, found.previous.End.Index, found.last.End.Index)
-	if err == nil {
-		_, err = writer.AddObject(ctx, earlier, batches)
+	batches, err := a.collectBatches(ctx, found, after, read)
+	if err != nil {
+		return err
 	}
+	if index, _ := buildObject(earlier, batches); index.extendCatalog(found.last.ClusterID).GetLast() != found.last {
+		return fmt.Errorf("this voter's batches %d to %d differ from the object's", found.previous.End.Index+1, found.last.End.Index)
+	}
+	_, err = writer.AddObject(ctx, earlier, batches)
 	return err
+}
+
+// collectBatches returns the batches of the damaged object found.last. Segments do not end where objects
+// do, so read may lack its first or last batches. Those come from the object, if they are intact there.
+func (a *Archiver) collectBatches(ctx context.Context, found span, after event.Index, read LogReader) (batches []event.Batch, _ error) {
+	for isLocal := found.previous.End.Index >= after; found.getTipAfter(batches).Index < found.last.End.Index; isLocal = !isLocal {
+		if !isLocal {
+			batches = a.reader.appendIntactBatches(ctx, found, batches)
+			continue
+		}
+		local, err := read(ctx, found.getTipAfter(batches).Index, found.last.End.Index)
+		if err != nil {
+			return nil, err
+		}
+		batches = append(batches, local...)
+	}
+	return batches, nil
+}
+
+// getTipAfter returns the tip of the log after batches, which start s.
+func (s span) getTipAfter(batches []event.Batch) event.Tip {
+	if len(batches) == 0 {
+		return s.previous.End
+	}
+	return feedplan.GetLastTip(batches)
 }

@@ -8,22 +8,25 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
-	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 func (a *Archiver) runRetention(ctx context.Context) error {
 	var probeTime time.Time
+	doublingCount := 0
 	// The first probe registers this voter, and so has no random delay.
 	for a.voter.GetClusterID().IsZero() && ctx.Err() == nil {
 		notify.Sleep(ctx, pollInterval)
 	}
-	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, rand.N(maxRetentionDelay)) {
+	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, rand.N(maxRetentionDelay<<doublingCount)) {
 		record := a.getRecord()
 		a.repeatDamagedRead(ctx)
 		err := a.removeArchivedPrefix(ctx, record)
 		if errors.Is(err, vfs.ErrWriteFailed) {
 			return err
+		}
+		if doublingCount = min(doublingCount+1, maxRetentionDoublingCount); !errors.Is(err, ErrDamaged) {
+			doublingCount = 0
 		}
 		if errors.Is(err, ErrDamaged) {
 			// The damage may be lost newest objects, which also stop uploads.
@@ -40,28 +43,22 @@ func (a *Archiver) runRetention(ctx context.Context) error {
 	return nil
 }
 
-// removeArchivedPrefix removes only what this voter has just found in its own store. The record
-// alone does not suffice: it may be days old, and this voter's --archive may differ from the
-// uploader's. The uploader reads every byte again, so one copy outlives any undetected damage.
-func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) error {
+// removeArchivedPrefix removes only what this voter has just verified in its own store. The record
+// alone does not suffice: it may be days old, and this voter's --archive may differ from the uploader's.
+func (a *Archiver) removeArchivedPrefix(ctx context.Context, record Record) (err error) {
 	limit := a.voter.SelectPrefix(record.GetLast().End.Index)
-	for checkedIndex := a.voter.GetBase().Index; checkedIndex < limit; {
-		found, err := a.reader.findObject(ctx, record.Catalog, feedplan.AtIndex(checkedIndex+1))
-		check := a.reader.probeObject
-		// An object that straddles the base was verified before its first part was removed.
-		if record.Uploader == a.config.Name && found.previous.End.Index == checkedIndex {
-			check = a.verifyObject
+	// Segments without an intact batch need no proof, and may span the whole archive.
+	checkedIndex := min(a.voter.FindMissingPrefix(), limit)
+	for a.voter.GetBase().Index < limit {
+		if checkedIndex = max(checkedIndex, a.voter.GetBase().Index); checkedIndex < limit {
+			checkedIndex, err = a.confirmObject(ctx, record.Catalog, checkedIndex, a.readLogRange)
 		}
 		if err == nil {
-			err = a.checkOrRepairObject(ctx, found, check, a.readLogRange)
+			err = a.voter.RemovePrefix(min(checkedIndex, limit))
 		}
-		if err != nil {
-			return err
-		}
-		checkedIndex = found.last.End.Index
-		if err := a.voter.RemovePrefix(min(checkedIndex, limit)); err != nil {
-			return err
+		if err != nil || checkedIndex >= limit {
+			break
 		}
 	}
-	return nil
+	return err
 }

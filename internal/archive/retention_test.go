@@ -18,11 +18,13 @@ type memoryVoter struct {
 	log            []event.Batch
 	base           event.Tip
 	removableIndex event.Index
+	missingIndex   event.Index
 	record         Record
 }
 
 func (*memoryVoter) GetClusterID() event.ClusterID          { return testClusterID }
 func (*memoryVoter) GetLeadership() service.Leadership      { return service.Leadership{} }
+func (v *memoryVoter) FindMissingPrefix() event.Index       { return v.missingIndex }
 func (v *memoryVoter) GetBase() event.Tip                   { return v.base }
 func (v *memoryVoter) SelectPrefix(event.Index) event.Index { return v.removableIndex }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,40 +14,96 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
-// scanObject reads and verifies a whole object from the store.
+// scanObject reads and verifies a whole object from the store, and not from this host's cache.
 func (r *Reader) scanObject(ctx context.Context, object Reference, pacing pacing, visit func([]event.Batch)) error {
+	return r.scanObjectAfter(ctx, object, 0, pacing, visit)
+}
+
+// scanObjectAfter is scanObject without the blocks that end at or before batch after, which is below the object's end.
+func (r *Reader) scanObjectAfter(ctx context.Context, object Reference, after event.Index, pacing pacing, visit func([]event.Batch)) error {
+	key := object.GetKey()
+	if err := r.runRead(key, func() error { return r.runWithTimeout(func(context.Context) error { return r.store.DropCache(key) }) }); err != nil {
+		return err
+	}
 	index, err := r.fetchIndex(ctx, object)
 	if err != nil {
 		return err
 	}
-	download := startTransfer(ctx, index.computeRequiredRate(), pacing)
+	blocks := index.blocks[slices.IndexFunc(index.blocks, func(current block) bool { return current.end.Index > after }):]
+	// A repeated attempt makes the same request, because a store may verify only the requests that cover a whole chunk.
+	visitedCount := 0
+	return r.runRead(key, func() error {
+		download := startTransfer(ctx, index.computeRequiredRate(), pacing)
+		defer download.finish()
+		body, err := r.store.OpenRange(download.ctx, key, object.IndexBytes+blocks[0].position, index.getLastBlock().getEndPosition()-blocks[0].position)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		source := download.wrapReader(body)
+		for i, current := range blocks {
+			contents := make([]byte, current.length)
+			if _, err := io.ReadFull(source, contents); err != nil {
+				return err
+			}
+			batches, err := current.parseBatches(contents)
+			if err != nil {
+				return newDamageError(key, err)
+			}
+			if i == visitedCount {
+				visit(batches)
+				visitedCount++
+			}
+		}
+		return nil
+	})
+}
+
+// appendIntactBatches extends batches, which start the damaged object found.last, with as many of its
+// next batches as are intact. It needs no index.
+func (r *Reader) appendIntactBatches(ctx context.Context, found span, batches []event.Batch) []event.Batch {
+	download := startTransfer(ctx, 0, pacing{})
 	defer download.finish()
-	body, err := r.store.OpenRange(download.ctx, object.GetKey(), object.IndexBytes, index.getLastBlock().getEndPosition())
+	body, err := r.store.OpenRange(download.ctx, found.last.GetKey(), found.last.IndexBytes+int64(feedplan.CountBytes(batches)), maxObjectBytes+event.MaxBatchBytes)
 	if err != nil {
-		return classifyReadError(r.store, object.GetKey(), err)
+		return batches
 	}
 	defer body.Close()
 	source := download.wrapReader(body)
-	for _, current := range index.blocks {
-		contents := make([]byte, current.length)
-		if _, err := io.ReadFull(source, contents); err != nil {
-			return classifyReadError(r.store, object.GetKey(), err)
+	for tip := found.getTipAfter(batches); tip.Index < found.last.End.Index; tip = found.getTipAfter(batches) {
+		batch, err := readBatch(source)
+		if err != nil || !batch.Follows(tip) {
+			break
 		}
-		batches, err := current.parseBatches(contents)
-		if err != nil {
-			return newDamageError(object.GetKey(), err)
-		}
-		visit(batches)
+		batches = append(batches, batch)
 	}
-	return nil
+	return batches
+}
+
+func readBatch(source io.Reader) (event.Batch, error) {
+	header := make([]byte, event.BatchHeaderBytes)
+	if _, err := io.ReadFull(source, header); err != nil {
+		return nil, err
+	}
+	length, err := event.ParseBatchLength(header)
+	if err != nil {
+		return nil, err
+	}
+	contents := append(header, make([]byte, length-len(header))...)
+	if _, err := io.ReadFull(source, contents[len(header):]); err != nil {
+		return nil, err
+	}
+	return event.ParseBatch(contents)
 }
 
 // objectCheck returns ErrDamaged for an object that fails it, and other errors for an outage.
 type objectCheck = func(context.Context, Reference) error
 
-// verifyObject checks every byte, at a rate that leaves the link to the log.
-func (a *Archiver) verifyObject(ctx context.Context, object Reference) error {
-	return a.reader.scanObject(ctx, object, pacing{a.config.Scheduler, background.ClassArchiveCheck}, func([]event.Batch) {})
+// verifyObject checks the index and every byte of the batches after index after, at a rate that leaves the link to the log.
+func (a *Archiver) verifyObject(ctx context.Context, object Reference, after event.Index) error {
+	return runUntilDone(ctx, func() error {
+		return a.reader.scanObjectAfter(ctx, object, after, pacing{a.config.Scheduler, background.ClassArchiveCheck}, func([]event.Batch) {})
+	})
 }
 
 // probeObject checks only that the store has the object's index and its last byte.

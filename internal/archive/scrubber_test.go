@@ -38,7 +38,7 @@ func TestScrubberFindsObjectsThatNobodyReads(t *testing.T) {
 			if _, warnings := archiver.GetStatus(); len(warnings) > 0 {
 				t.Errorf("%+v: the warnings are %q after the repair", test, warnings)
 			}
-			segmenttest.RequireNoError(t, archiver.verifyObject(t.Context(), objects[4]))
+			segmenttest.RequireNoError(t, archiver.verifyObject(t.Context(), objects[4], 0))
 		})
 	}
 }

@@ -58,6 +58,10 @@ const (
 const (
 	// maxRangeReads bounds the memory of concurrent reads, and the threads that a hung mount blocks.
 	maxRangeReads = 64
+	// An object is damaged after unreadableAttemptCount failed reads, if after each of them one of
+	// maxOtherObjectCount registrations, or of as many neighboring objects, was readable.
+	unreadableAttemptCount = 2
+	maxOtherObjectCount    = 3
 
 	// Each cache takes at most about 8 MiB.
 	cachedIndexCount    = 128
@@ -77,6 +81,8 @@ var scanBackoff = backoff.Policy{Min: time.Second, Max: 64 * time.Second}
 const (
 	// maxRetentionDelay bounds a random delay, which keeps the voters from unlinking files at the same moment.
 	maxRetentionDelay = time.Second
+	// maxRetentionDoublingCount bounds how often lasting damage doubles that delay. Each attempt reads up to a segment.
+	maxRetentionDoublingCount = 3
 	// probeInterval is how often a voter with nothing to remove checks the archive, to warn early.
 	probeInterval = 5 * time.Second
 )

@@ -23,12 +23,28 @@ func (w Window) SelectPrefix(limit event.Index) (through event.Index) {
 	sealedCount := int(min(w.MaxBytes, usableBytes/2) / w.SegmentBytes)
 	// A voter that lost its state files takes the whole removed prefix for damage. It is removed
 	// again, because a repair would copy the archive to the disk.
-	var damagedIndex event.Index
-	if len(w.Damage) > 0 && len(w.SegmentBases) > 0 && w.Damage[0].First == w.SegmentBases[0].Index+1 {
-		damagedIndex = w.Damage[0].Last
-	}
+	damagedIndex := w.findDamagedPrefix()
 	for i, base := range w.SegmentBases {
 		if i > 0 && base.Index <= limit && (i < len(w.SegmentBases)-sealedCount || base.Index <= damagedIndex) {
+			through = base.Index
+		}
+	}
+	return through
+}
+
+func (w Window) findDamagedPrefix() event.Index {
+	if len(w.Damage) > 0 && len(w.SegmentBases) > 0 && w.Damage[0].First == w.SegmentBases[0].Index+1 {
+		return w.Damage[0].Last
+	}
+	return 0
+}
+
+// FindMissingPrefix returns the end of the first segments of which no batch is intact, or 0. A damaged
+// header counts as damage to the first batch, which is then intact, so that batch alone does not suffice.
+func (w Window) FindMissingPrefix() (through event.Index) {
+	damagedIndex := w.findDamagedPrefix()
+	for _, base := range w.SegmentBases {
+		if base.Index > w.SegmentBases[0].Index+1 && base.Index <= damagedIndex {
 			through = base.Index
 		}
 	}

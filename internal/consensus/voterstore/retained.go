@@ -19,7 +19,7 @@ const (
 )
 
 // RetainedSegments is hard links to the segments that a checkpoint has replaced. They hold the
-// committed batches after index After, through index Through.
+// batches after index After, through index Through, of which the last may never have committed.
 type RetainedSegments struct {
 	// Directory has the layout of a data directory without state files, so OpenSurvivor reads it.
 	Directory      string
@@ -60,7 +60,34 @@ func ListRetainedSegments(dataDirectory string) (listed []RetainedSegments) {
 	return listed
 }
 
-// ReadBatches returns all batches after index after, through index through.
+// RemoveSegments deletes the segments, oldest first, and then Directory. Directly before each, it calls
+// confirm with the range of its batches, and stops at an error. A later call continues there.
+func (r RetainedSegments) RemoveSegments(confirm func(after, through event.Index) error) error {
+	for {
+		files, err := segment.ListLogFiles(vfs.OS, filepath.Join(r.Directory, LogDirectoryName))
+		if err != nil {
+			return err
+		}
+		after, through := r.After, r.Through
+		if len(files) > 0 {
+			after = max(after, files[0].Previous.Index)
+		}
+		if len(files) > 1 {
+			through = min(through, files[1].Previous.Index)
+		}
+		if err := confirm(after, through); err != nil {
+			return err
+		}
+		if through == r.Through {
+			return os.RemoveAll(r.Directory)
+		}
+		if err := os.Remove(files[0].Path); err != nil {
+			return err
+		}
+	}
+}
+
+// ReadBatches returns a non-empty prefix of the batches after index after, through index through.
 func (r RetainedSegments) ReadBatches(_ context.Context, after, through event.Index) (batches []event.Batch, _ error) {
 	log, err := segment.NewSalvager(vfs.OS, filepath.Join(r.Directory, LogDirectoryName), event.Tip{Index: after}, min(through, r.Through)+1)
 	if err != nil {
@@ -70,10 +97,13 @@ func (r RetainedSegments) ReadBatches(_ context.Context, after, through event.In
 		if err != nil {
 			return nil, err
 		}
+		if batch.Index() != after+event.Index(len(batches))+1 {
+			break
+		}
 		batches = append(batches, batch)
 	}
-	if event.Index(len(batches)) != through-after {
-		return nil, fmt.Errorf("%s has %d of the batches %d to %d", r.Directory, len(batches), after+1, through)
+	if len(batches) == 0 {
+		return nil, fmt.Errorf("%s lacks batch %d", r.Directory, after+1)
 	}
 	return batches, nil
 }

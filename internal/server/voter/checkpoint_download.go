@@ -44,7 +44,7 @@ func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.Checkpo
 		}
 		d.discardIndex()
 		storedIndex := d.getSummary().StoredIndex
-		if err := d.retainSegments(min(checkpoint.Base.Index, storedIndex)); err != nil {
+		if err := d.retainSegments(checkpoint.Base.Index); err != nil {
 			return nil, err
 		}
 		if staged, err = d.store.BeginCheckpointCopy(checkpoint, storedIndex); err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // freeFullDisk acts while a full disk blocks the log's writes. It removes the indexed segments that
-// a peer has removed, once it has found them in the archive. Retention would first have to store the archive's
+// a peer has removed, once it has verified them in the archive. Retention would first have to store the archive's
 // record of them, which can be a whole outage later in the log.
 func (s *storage) freeFullDisk(ctx context.Context) error {
 	c := s.consensus
@@ -28,14 +28,31 @@ func (s *storage) freeFullDisk(ctx context.Context) error {
 				limit = removable
 			}
 		}
-		if limit = c.tieredLog.confirmArchivedPrefix(ctx, limit); limit <= c.tieredLog.Base().Index {
+		if err := s.removeConfirmedSegments(ctx, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeConfirmedSegments removes the segments through limit, each directly after its verification.
+func (s *storage) removeConfirmedSegments(ctx context.Context, limit event.Index) error {
+	c := s.consensus
+	for _, end := range c.tieredLog.ListSegmentBases() {
+		if end.Index <= c.tieredLog.Base().Index {
 			continue
 		}
-		if err := s.store.RemovePrefix(limit); errors.Is(err, vfs.ErrWriteFailed) {
+		if end.Index > limit || c.tieredLog.confirmArchivedPrefix(ctx, end.Index) < end.Index {
+			break
+		}
+		if err := s.store.RemovePrefix(end.Index); errors.Is(err, vfs.ErrWriteFailed) {
 			return err
 		}
 		c.state.RequestCheckpoint()
 		c.pipeline.FlushIndex()
+		if c.tieredLog.Base().Index < end.Index {
+			break // The durable index does not cover the segment yet.
+		}
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ func (t *tieredLog) GetFreeBytes() int64 {
 	return freeBytes
 }
 
+func (t *tieredLog) FindMissingPrefix() event.Index { return t.describeWindow().FindMissingPrefix() }
+
 func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
 
 // confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.

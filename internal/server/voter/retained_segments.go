@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -13,23 +12,24 @@ import (
 
 // retainSegments keeps the stored batches through limit on the disk, although a checkpoint replaces them.
 // A checkpoint is copied during an outage of the archive too, which may have lost them.
+// That includes the last batches, which may be committed although this voter has not learned of it.
 func (t *tieredLog) retainSegments(limit event.Index) error {
-	if base := t.Base().Index; limit > base {
-		return voterstore.RetainSegments(t.host.Config.DataDirectory, base, limit)
+	if base, through := t.Base().Index, min(limit, t.Tip().Index); through > base {
+		return voterstore.RetainSegments(t.host.Config.DataDirectory, base, through)
 	}
 	return nil
 }
 
-// releaseSegments deletes retained segments once the archive has their batches, until ctx ends.
+// releaseSegments deletes retained segments once it has verified their batches in the archive, until ctx ends.
 func (t *tieredLog) releaseSegments(ctx context.Context) {
 	for delay := planInterval; notify.Sleep(ctx, delay); {
 		delay = planInterval
 		var failures error
 		for _, retained := range voterstore.ListRetainedSegments(t.host.Config.DataDirectory) {
-			_, err := t.archiver.ConfirmRange(ctx, retained.After, retained.Through, retained.ReadBatches)
-			if err == nil {
-				err = os.RemoveAll(retained.Directory)
-			}
+			err := retained.RemoveSegments(func(after, through event.Index) error {
+				_, err := t.archiver.ConfirmRange(ctx, after, through, retained.ReadBatches)
+				return err
+			})
 			if err != nil {
 				failures, delay = errors.Join(failures, fmt.Errorf("this voter keeps the events in %s until it finds them in the archive: %w", retained.Directory, err)), releaseRetryDelay
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -44,22 +45,30 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 		return nil, ErrMissing
 	case response.Code == "InvalidObjectState":
 		return nil, fmt.Errorf("%w: its storage class is offline", ErrMissing)
+	case response.StatusCode >= http.StatusInternalServerError && response.Code != "SlowDown", errors.As(err, new(*url.Error)) && ctx.Err() == nil:
+		return nil, fmt.Errorf("get %s: %w", key, unreadableError{err})
 	case err != nil:
 		return nil, fmt.Errorf("get %s: %w", key, explainError(err))
 	case offset > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)):
 		body.Close()
 		return nil, fmt.Errorf("get %s: the reply does not start at byte %d; the endpoint and any proxy must support the Range header", key, offset)
 	}
-	return responseBody{body}, nil
+	return responseBody{ReadCloser: body, ctx: ctx}, nil
 }
 
+// DropCache does nothing, because the client has no cache.
+func (bucketStore) DropCache(string) error { return nil }
+
 // responseBody wraps the error of a closed connection, which would otherwise pass for a truncated object.
-type responseBody struct{ io.ReadCloser }
+type responseBody struct {
+	io.ReadCloser
+	ctx context.Context
+}
 
 func (r responseBody) Read(buffer []byte) (int, error) {
 	length, err := r.ReadCloser.Read(buffer)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("the connection closed during the reply: %w", err)
+	if err != nil && !errors.Is(err, io.EOF) && r.ctx.Err() == nil {
+		err = fmt.Errorf("the connection closed during the reply: %w", unreadableError{err})
 	}
 	return length, err
 }

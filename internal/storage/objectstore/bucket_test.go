@@ -73,6 +73,27 @@ func TestBucketDistinguishesMissingObjectsFromOutages(t *testing.T) {
 	}
 }
 
+func TestBucketReportsServerErrorsAndCutRepliesAsUnreadable(t *testing.T) {
+	for name, test := range map[string]struct {
+		handler      http.HandlerFunc
+		isUnreadable bool
+	}{
+		"internal error": {newErrorHandler(http.StatusInternalServerError, "InternalError"), true},
+		"no reply":       {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, true},
+		"cut reply": {func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Range", "bytes 1-3/5")
+			writer.Header().Set("Content-Length", "3")
+			writer.WriteHeader(http.StatusPartialContent)
+		}, true},
+		"throttled": {handler: newErrorHandler(http.StatusServiceUnavailable, "SlowDown")},
+		"forbidden": {handler: newErrorHandler(http.StatusForbidden, "AccessDenied")},
+	} {
+		if _, err := readTestRange(t, startMockBucket(t, test.handler)); err == nil || IsUnreadable(err) != test.isUnreadable {
+			t.Errorf("%s: the read returned %v, expected isUnreadable %t", name, err, test.isUnreadable)
+		}
+	}
+}
+
 func TestThrottledReadIsRetried(t *testing.T) {
 	var requestCount atomic.Int32
 	store := startMockBucket(t, func(writer http.ResponseWriter, request *http.Request) {

@@ -66,13 +66,28 @@ func writeContents(file vfs.File, contents io.Reader, size int64) error {
 	return vfs.SyncAndDropCache(file)
 }
 
-func (d directoryStore) OpenRange(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+func (d directoryStore) openObject(key string) (vfs.File, error) {
 	file, err := vfs.OS.Open(filepath.Join(d.root, key))
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = d.checkRoot(); err == nil {
 			err = ErrMissing
 		}
 	}
+	return file, err
+}
+
+// DropCache drops the whole file, because Linux keeps a large page that a range splits.
+func (d directoryStore) DropCache(key string) error {
+	file, err := d.openObject(key)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.DropCache(0, 0)
+}
+
+func (d directoryStore) OpenRange(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	file, err := d.openObject(key)
 	if err != nil {
 		return nil, err
 	}

@@ -7,10 +7,22 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // ErrMissing is wrapped when the store answers and lacks an object, or the requested part of it.
 var ErrMissing = errors.New("the object is missing or truncated")
+
+// unreadableError marks a bucket's reply for IsUnreadable.
+type unreadableError struct{ error }
+
+func (e unreadableError) Unwrap() error { return e.error }
+
+// IsUnreadable reports whether err is how a store reports damage that it has detected itself: an I/O
+// error, a server error or a closed connection. A store that is down can return the same errors.
+func IsUnreadable(err error) bool {
+	return errors.As(err, new(unreadableError)) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+}
 
 // Store is safe for concurrent use. Keys are relative paths with forward slashes.
 type Store interface {
@@ -19,6 +31,8 @@ type Store interface {
 	// OpenRange reads up to length bytes, at least 1, from offset. The reader returns an
 	// unwrapped io.EOF only at the end of the range or object, and never an unwrapped io.ErrUnexpectedEOF.
 	OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
+	// DropCache makes later reads of an object come from the store, and not from this host's memory.
+	DropCache(key string) error
 	// ListKeys calls visit for every key below directory, which is "" for all keys.
 	ListKeys(ctx context.Context, directory string, visit func(key string)) error
 	// String names the location, without credentials.

@@ -30,6 +30,8 @@ type fileReader struct {
 	isCache bool
 	// spareBuffer, if it is long enough, replaces the new buffer of one readRange.
 	spareBuffer []byte
+	// unreadableEnd is the end of the last block that was read as zeros because of an error, or 0.
+	unreadableEnd int64
 }
 
 func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, error) {
@@ -88,6 +90,7 @@ func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
 	for block := range slices.Chunk(buffer, vfs.BlockBytes) {
 		if _, err := r.file.ReadAt(block, position); err != nil && !errors.Is(err, io.EOF) {
 			clear(block)
+			r.unreadableEnd = max(r.unreadableEnd, position+vfs.BlockBytes)
 		}
 		position += vfs.BlockBytes
 	}
@@ -111,6 +114,21 @@ func (r *fileReader) hasNonZeroBytes(position int64) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// countUsedBytes returns the distance from position to the end of the last nonzero or unreadable byte.
+func (r *fileReader) countUsedBytes(position int64) (int64, error) {
+	end := position
+	for start := position; start < r.size; start += scanChunkBytes {
+		chunk, err := r.readRange(start, scanChunkBytes)
+		if err != nil {
+			return 0, err
+		}
+		if length := len(bytes.TrimRight(chunk, "\x00")); length > 0 {
+			end = start + int64(length)
+		}
+	}
+	return max(end, r.unreadableEnd) - position, nil
 }
 
 func (r *fileReader) readHeader() (header, error) {

@@ -15,6 +15,27 @@ import (
 // IsLogSegment reports whether name is that of a Log's segment file.
 func IsLogSegment(name string) bool { return strings.HasSuffix(name, logSuffix) }
 
+// LogFile is one segment file of a Log.
+type LogFile struct {
+	Path string
+	// Previous is the tip of the log before the segment.
+	Previous event.Tip
+}
+
+// ListLogFiles returns the segment files in path, oldest first.
+func ListLogFiles(fileSystem vfs.FS, path string) (files []LogFile, _ error) {
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return nil, err
+	}
+	logDirectory := directory{fileSystem: fileSystem, path: path, suffix: logSuffix}
+	segments, err := logDirectory.parseNames(names)
+	for _, segment := range segments {
+		files = append(files, LogFile{Path: logDirectory.getSegmentPath(segment), Previous: segment.previous})
+	}
+	return files, err
+}
+
 // Salvager reads whatever is intact in the log of a stopped voter, and writes nothing.
 type Salvager struct {
 	// ClusterID is zero if no segment header has one.
@@ -25,6 +46,9 @@ type Salvager struct {
 	CommitIndex event.Index
 	// SyncedIndex is an index through which the log once was durable. A missing batch above it may be a torn write.
 	SyncedIndex event.Index
+	// DamagedTailBytes follow the record of Last, and are unreadable or fail verification. They are
+	// a torn write or batches that may have been acknowledged, and nothing in the file shows which.
+	DamagedTailBytes int64
 
 	directory directory
 	segments  []descriptor
@@ -48,7 +72,7 @@ func NewSalvager(fileSystem vfs.FS, path string, base event.Tip, truncateFrom ev
 	s.segments = s.segments[:countSegmentsBefore(s.segments, s.endIndex)]
 	s.segments = s.segments[countSegmentsThrough(s.segments, base):]
 	for i := len(s.segments) - 1; i >= 0; i-- {
-		if err := s.inspectSegment(s.segments[i]); err != nil {
+		if err := s.inspectSegment(s.segments[i], i == len(s.segments)-1 && truncateFrom == 0); err != nil {
 			return nil, fmt.Errorf("read %s: %w", s.directory.getSegmentPath(s.segments[i]), err)
 		}
 		if s.CommitIndex > base.Index {
@@ -58,7 +82,7 @@ func NewSalvager(fileSystem vfs.FS, path string, base event.Tip, truncateFrom ev
 	return s, nil
 }
 
-func (s *Salvager) inspectSegment(segment descriptor) error {
+func (s *Salvager) inspectSegment(segment descriptor, hasTail bool) error {
 	reader, err := s.directory.openReader(segment, readMode{isSealed: true, isCold: true})
 	if err != nil {
 		return err
@@ -70,7 +94,17 @@ func (s *Salvager) inspectSegment(segment descriptor) error {
 	}
 	s.ClusterID, s.CommitIndex = cmp.Or(s.ClusterID, result.header.clusterID), max(s.CommitIndex, result.commitIndex)
 	s.SyncedIndex = max(s.SyncedIndex, result.syncedIndex, segment.getFirstIndex())
+	if err == nil && hasTail {
+		s.DamagedTailBytes, err = reader.countUsedBytes(result.index.end.position)
+	}
 	return err
+}
+
+// ReplaceDamagedBatch deducts batch, which another copy has, from DamagedTailBytes if it follows Last.
+func (s *Salvager) ReplaceDamagedBatch(batch event.Batch) {
+	if batch.Index() > s.Last.Index {
+		s.DamagedTailBytes = max(s.DamagedTailBytes-getRecordBytes(batch), 0)
+	}
 }
 
 // ListBatches yields the intact batches in ascending order, with gaps where the log is damaged.

@@ -178,15 +178,25 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 	if holders.reportsCommit(batch.Index()) || holders.isQuorum(batch.Term()) {
 		m.provenIndex = batch.Index()
 	}
+	for _, current := range m.sources {
+		if current.survivor != nil {
+			current.survivor.ReplaceDamagedBatch(batch)
+		}
+	}
 }
 
-// findGap returns an error if a source shows that the log continued after the merged log's end.
+// findGap returns an error if a source shows that the log continued, or may have, after the merged log's end.
 func (m *merger) findGap() error {
 	var details []string
+	verb := "may have continued"
 	for _, current := range m.sources {
-		if max(current.commitIndex, current.syncedIndex) <= m.tip.Index {
+		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.tip.Index {
+			if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
+				details = append(details, current.name+" ends with damaged or unreadable bytes: acknowledged events, or a write that a crash interrupted")
+			}
 			continue
 		}
+		verb = "continued"
 		detail := current.name + " has no later batch intact"
 		if damage := cmp.Or(current.damage, current.endDamage); damage != nil {
 			detail = damage.Error()
@@ -198,9 +208,9 @@ func (m *merger) findGap() error {
 	if details == nil {
 		return nil
 	}
-	return fmt.Errorf("the log continued after offset %d, but no copy has its next batch:\n  %s\n"+
-		"Put the missing data back, or add a copy with --source or --archive. To lose the rest of the log instead, pass --end-offset %[1]d",
-		m.tip.EndOffset, strings.Join(details, "\n  "))
+	return fmt.Errorf("the log %s after offset %d, but no copy has its next batch:\n  %s\n"+
+		"Put the missing data back, or add a copy with --source or --archive. To lose the rest of the log instead, pass --end-offset %[2]d",
+		verb, m.tip.EndOffset, strings.Join(details, "\n  "))
 }
 
 func describeChoice(last event.Tip, flag string) string {
