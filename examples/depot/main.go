@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,9 +16,14 @@ import (
 	"log"
 	"os"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"github.com/quorlog/quorlog/client"
 )
+
+// retryTimeout outlasts any outage.
+const retryTimeout = 365 * 24 * time.Hour
 
 type scan struct {
 	ID     string `json:"id"`
@@ -29,7 +35,7 @@ func main() {
 	servers := flag.String("servers", "127.0.0.1:7400", "native `addresses` of any members, separated by commas")
 	credentials := flag.String("credentials", "", "`directory` with the files ca.pem and token, for a secure cluster")
 	flag.Parse()
-	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials)}
+	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials), Timeout: retryTimeout}
 	if err := uploadBacklog(context.Background(), config, os.Stdin); err != nil {
 		log.Fatalf("%v; run again with the same backlog to resume", err)
 	}
@@ -42,6 +48,7 @@ func uploadBacklog(ctx context.Context, config client.Config, backlog io.Reader)
 	}
 	defer cluster.Close()
 
+	waitForServer(ctx, cluster)
 	producer := cluster.NewProducer(client.ProducerConfig{})
 	newCount, duplicateCount := 0, 0
 	countReceipt := func(receipt client.Receipt, err error) {
@@ -57,7 +64,16 @@ func uploadBacklog(ctx context.Context, config client.Config, backlog io.Reader)
 	return err
 }
 
+// waitForServer is needed because a client that has never reached a server fails at once.
+func waitForServer(ctx context.Context, cluster *client.Client) {
+	for _, err := cluster.GetClusterID(ctx); errors.Is(err, client.ErrUnreachable); _, err = cluster.GetClusterID(ctx) {
+		log.Printf("%v; retrying", err)
+		time.Sleep(time.Second)
+	}
+}
+
 func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader, callback func(client.Receipt, error)) error {
+	var previousData json.RawMessage
 	for decoder, scanNumber := json.NewDecoder(skipByteOrderMark(backlog)), 1; ; scanNumber++ {
 		var data json.RawMessage
 		var parsed scan
@@ -70,6 +86,15 @@ func sendScans(ctx context.Context, producer *client.Producer, backlog io.Reader
 		if err != nil {
 			return fmt.Errorf("scan %d: %w", scanNumber, err)
 		}
+		// encoding/json has replaced invalid text with U+FFFD, which would change the ID or the key.
+		if !utf8.Valid(data) || strings.ContainsRune(parsed.ID+parsed.Parcel, utf8.RuneError) {
+			return fmt.Errorf("scan %d is not valid UTF-8; convert the backlog", scanNumber)
+		}
+		// A Producer refuses the request ID of the preceding append.
+		if bytes.Equal(data, previousData) {
+			continue
+		}
+		previousData = data
 		event := client.Event{Topic: "parcel-scans", Data: data, Key: []byte(parsed.Parcel), Headers: []client.Header{{Name: "status", Value: []byte(parsed.Status)}}}
 		if err := producer.Append(ctx, parsed.ID, callback, event); err != nil {
 			return err

@@ -3,7 +3,8 @@
 import { open } from "node:fs/promises";
 import { Cluster, createError } from "./quorlog-http.mjs";
 
-const LINES_PER_REQUEST = 1000;
+// A request of this size takes less than the timeout on a link of 100 kbit/s.
+const BYTES_PER_REQUEST = 256 * 1024;
 
 function parseScan(line, lineNumber) {
   try {
@@ -19,7 +20,7 @@ function parseScan(line, lineNumber) {
 async function* convertScans(backlogPath) {
   // readLines would replace invalid UTF-8 silently.
   const decoder = new TextDecoder("utf-8", { fatal: true });
-  let appends = [], lineNumber = 0, previousId, requestId;
+  let appends = [], byteCount = 0, lineNumber = 0, previousId, requestId;
   for await (const bytes of (await open(backlogPath)).readLines({ encoding: "latin1" })) {
     const line = decoder.decode(Buffer.from(bytes, "latin1")).trim();
     lineNumber++;
@@ -29,9 +30,10 @@ async function* convertScans(backlogPath) {
     // A retry must repeat the same bytes, so the data is the line itself.
     const event = { topic: "parcel-scans", key_text: scan.parcel, headers: [{ name: "status", value_text: scan.status }], data_text: line };
     appends.push({ request_id: requestId, after: previousId, events: [event] });
-    if (appends.length === LINES_PER_REQUEST) {
+    byteCount += Buffer.byteLength(JSON.stringify(appends.at(-1)));
+    if (byteCount >= BYTES_PER_REQUEST) {
       yield appends;
-      appends = [];
+      [appends, byteCount] = [[], 0];
     }
   }
   if (appends.length > 0) yield appends;
@@ -45,6 +47,7 @@ async function sendAppends(cluster, appends) {
   for (const [index, result] of results.entries()) {
     if (result.code) throw createError(result.status, `scan ${appends[index]?.request_id}: ${result.detail}`);
   }
+  if (results.length !== appends.length) throw createError(503, `${results.length} results for ${appends.length} scans`);
   return results;
 }
 

@@ -48,17 +48,20 @@ function decryptText(keys, requestId, encrypted) {
 
 async function appendAddress(cluster, eventsPath, keys, requestId, address) {
   if (!keys) throw new Error("the customer is erased; create a new CUSTOMER_ID");
-  const data = JSON.stringify({ type: "address_changed", encrypted_address: encryptText(keys, requestId, address) });
+  // Decryption needs this exact text, and the event's own request ID can differ: HTTP trims it, and a copy may replace it.
+  const data = JSON.stringify({ type: "address_changed", request_id: requestId, encrypted_address: encryptText(keys, requestId, address) });
   const { text } = await cluster.callWithRetries(() => cluster.sendRequest(eventsPath, data, { "Idempotency-Key": requestId }));
   console.log(`stored at offset ${JSON.parse(text).offset}`);
 }
 
 async function printAddresses(cluster, eventsPath, keys) {
-  for (let nextOffset = 0, endOffset = Infinity; nextOffset < endOffset; ) {
-    const { text } = await cluster.callWithRetries(() => cluster.sendRequest(`${eventsPath}&from=${nextOffset}&encoding=json&consistency=leader`));
+  for (let nextOffset = 0, endOffset = Infinity, clusterQuery = ""; nextOffset < endOffset; ) {
+    const { headers, text } = await cluster.callWithRetries(() => cluster.sendRequest(`${eventsPath}&from=${nextOffset}&encoding=json&consistency=leader${clusterQuery}`));
+    // A restored cluster refuses a later offset without its ID.
+    clusterQuery = `&cluster_id=${headers.get("Quorlog-Cluster-Id")}`;
     const page = JSON.parse(text);
     for (const event of page.events) {
-      const address = keys ? decryptText(keys, event.request_id, event.data_json.encrypted_address) : "(erased)";
+      const address = keys ? decryptText(keys, event.data_json.request_id ?? event.request_id, event.data_json.encrypted_address) : "(erased)";
       console.log(`${event.offset} ${event.data_json.type} ${address}`);
     }
     [nextOffset, endOffset] = [page.next_offset, Math.min(endOffset, page.end_offset)];

@@ -3,10 +3,11 @@
 // QUORLOG_URLS lists the members' HTTP URLs, separated by commas. A secure cluster also needs
 // QUORLOG_TOKEN, and NODE_EXTRA_CA_CERTS with the path of ca.pem.
 
-import { setTimeout } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 
 const RETRYABLE_STATUS_CODES = [429, 502, 503, 504, 507];
 const REQUEST_TIMEOUT_MS = 30_000;
+const MAX_REQUEST_TIMEOUT_MS = 600_000;
 const RETRY_DELAY_MS = 1000;
 
 // The same request may succeed later, or through another member.
@@ -21,18 +22,26 @@ export class Cluster {
   constructor(defaultUrls) {
     this.urls = (process.env.QUORLOG_URLS ?? defaultUrls).split(",");
     this.headers = process.env.QUORLOG_TOKEN ? { Authorization: `Bearer ${process.env.QUORLOG_TOKEN}` } : {};
+    this.timeoutMs = REQUEST_TIMEOUT_MS;
   }
 
   // Makes one attempt, which is a POST if body is set.
   async sendRequest(path, body, headers) {
     let response, text;
+    // Unlike AbortSignal.timeout, this timer keeps the process alive if fetch never settles.
+    const controller = new AbortController(), signal = controller.signal;
+    const timer = setTimeout(() => controller.abort(new Error(`no answer in ${this.timeoutMs} ms`)), this.timeoutMs);
     try {
-      const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
       response = await fetch(this.urls[0] + path, { method: body ? "POST" : "GET", headers: { ...this.headers, ...headers }, body, signal });
       text = await response.text();
     } catch (error) {
+      // A slow link may need more time for the same request.
+      if (signal.aborted) this.timeoutMs = Math.min(2 * this.timeoutMs, MAX_REQUEST_TIMEOUT_MS);
       throw new RetryableError((error.cause ?? error).message);
+    } finally {
+      clearTimeout(timer);
     }
+    this.timeoutMs = REQUEST_TIMEOUT_MS;
     if (!response.ok) throw createError(response.status, text.trim());
     return { headers: response.headers, text };
   }
@@ -46,7 +55,7 @@ export class Cluster {
         if (!(error instanceof RetryableError)) throw error;
         console.error(`${this.urls[0]}: ${error.message}; retrying`);
         this.urls.push(this.urls.shift());
-        await setTimeout(RETRY_DELAY_MS);
+        await sleep(RETRY_DELAY_MS);
       }
     }
   }

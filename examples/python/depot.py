@@ -3,13 +3,13 @@
 Usage: python3 examples/python/depot.py examples/depot/backlog.jsonl
 """
 
-import itertools
 import json
 import sys
 
 from quorlog_http import Cluster, PermanentError, create_error
 
-LINES_PER_REQUEST = 1000
+# A request of this size takes less than the timeout on a link of 100 kbit/s.
+BYTES_PER_REQUEST = 256 * 1024
 
 
 def convert_scans(backlog):
@@ -34,6 +34,19 @@ def convert_scans(backlog):
         yield {"request_id": request_id, "after": previous_id, "events": [event]}
 
 
+def group_appends(appends):
+    """Yield a list of appends for each request."""
+    group, byte_count = [], 0
+    for append in appends:
+        group.append(append)
+        byte_count += len(json.dumps(append))
+        if byte_count >= BYTES_PER_REQUEST:
+            yield group
+            group, byte_count = [], 0
+    if group:
+        yield group
+
+
 def send_appends(cluster, appends):
     """Return a receipt for each append."""
     body = "".join(json.dumps(append) + "\n" for append in appends).encode()
@@ -43,6 +56,8 @@ def send_appends(cluster, appends):
     for append, result in zip(appends, results):
         if "code" in result:
             raise create_error(result["status"], f"scan {append['request_id']}: {result['detail']}")
+    if len(results) != len(appends):
+        raise create_error(503, f"{len(results)} results for {len(appends)} scans")
     return results
 
 
@@ -50,8 +65,7 @@ def upload_backlog(backlog_path):
     cluster = Cluster("http://127.0.0.1:7415,http://127.0.0.1:7417")
     stored_count = duplicate_count = 0
     with open(backlog_path, encoding="utf-8-sig") as backlog:
-        remaining_appends = convert_scans(backlog)
-        while appends := list(itertools.islice(remaining_appends, LINES_PER_REQUEST)):
+        for appends in group_appends(convert_scans(backlog)):
             receipts = cluster.call_with_retries(send_appends, cluster, appends)
             stored_count += len(receipts)
             duplicate_count += sum(receipt["duplicate"] for receipt in receipts)

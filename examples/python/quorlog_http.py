@@ -14,6 +14,7 @@ import urllib.request
 
 RETRYABLE_STATUS_CODES = {429, 502, 503, 504, 507}
 REQUEST_TIMEOUT_SECONDS = 30
+MAX_REQUEST_TIMEOUT_SECONDS = 600
 RETRY_DELAY_SECONDS = 1
 
 
@@ -35,17 +36,23 @@ class Cluster:
         self.urls = collections.deque(os.environ.get("QUORLOG_URLS", default_urls).split(","))
         token = os.environ.get("QUORLOG_TOKEN")
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self.timeout_seconds = REQUEST_TIMEOUT_SECONDS
 
     def send_request(self, path, body=None):
         """Make one attempt, which is a POST if body is set. Return the response's headers and body."""
         request = urllib.request.Request(self.urls[0] + path, body, self.headers)
         try:
             try:
-                with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
-                    return response.headers, response.read()
+                with urllib.request.urlopen(request, timeout=self.timeout_seconds) as response:
+                    response_body = response.read()
+                self.timeout_seconds = REQUEST_TIMEOUT_SECONDS
+                return response.headers, response_body
             except urllib.error.HTTPError as error:
                 raise create_error(error.code, error.read().decode(errors="replace").strip()) from error
         except (OSError, http.client.HTTPException) as error:
+            # A slow link may need more time for the same request.
+            if isinstance(getattr(error, "reason", error), TimeoutError):
+                self.timeout_seconds = min(2 * self.timeout_seconds, MAX_REQUEST_TIMEOUT_SECONDS)
             raise RetryableError(str(error)) from error
 
     def call_with_retries(self, function, *arguments):

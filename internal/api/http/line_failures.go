@@ -40,20 +40,68 @@ func (f failedIDs) contains(requestID string) bool {
 
 func (f failedIDs) getByteCount() int { return len(f) * failedIDBytes }
 
-// findStatedIDs returns the request IDs in a line that was not decoded. It does not parse the line
-// from its start, because a syntax error or a gap may precede the request_id.
+// findStatedIDs returns the request IDs in a line that was not decoded. It does not parse the line, because a
+// syntax error or a gap may precede the request_id. A nested field counts only if the nesting is ambiguous.
 func findStatedIDs(line []byte) (requestIDs []string) {
-	for fieldCount := 0; fieldCount < maxStatedIDs && len(line) > 0; {
-		_, line, _ = bytes.Cut(line, []byte(`"request_id"`))
-		value, isField := bytes.CutPrefix(bytes.TrimLeft(line, " \t\r"), []byte(":"))
-		if !isField {
-			continue
-		}
-		fieldCount++
-		token, err := jsontext.NewDecoder(bytes.NewReader(value[:min(len(value), maxIDFieldBytes)])).ReadToken()
-		if err == nil && token.Kind() == '"' && event.ValidateRequestID("request_id", token.String()) == nil {
-			requestIDs = append(requestIDs, token.String())
+	const fieldName = `"request_id"`
+	var outerIDs []string
+	nesting := nestingScanner{}
+	for len(line) > 0 {
+		var prefix []byte
+		prefix, line, _ = bytes.Cut(line, []byte(fieldName))
+		nesting.scanBytes(prefix)
+		isOuter := nesting.depth == 1 && !nesting.isInString
+		nesting.scanBytes([]byte(fieldName))
+		if requestID, isValid := decodeIDValue(line); isValid {
+			if requestIDs = addStatedID(requestIDs, requestID); isOuter {
+				outerIDs = addStatedID(outerIDs, requestID)
+			}
 		}
 	}
+	if nesting.depth == 0 && !nesting.isInString && !nesting.hasClosedTooMany {
+		return outerIDs
+	}
 	return requestIDs
+}
+
+// addStatedID keeps the first IDs and the last one, because a line's own precedes or follows its events.
+func addStatedID(requestIDs []string, requestID string) []string {
+	return append(requestIDs[:min(len(requestIDs), maxStatedIDs-1)], requestID)
+}
+
+// decodeIDValue takes the text after a field's name.
+func decodeIDValue(text []byte) (requestID string, isValid bool) {
+	value, isField := bytes.CutPrefix(bytes.TrimLeft(text, " \t\r"), []byte(":"))
+	if !isField {
+		return "", false
+	}
+	token, err := jsontext.NewDecoder(bytes.NewBuffer(value[:min(len(value), maxIDFieldBytes)])).ReadToken()
+	if err != nil || token.Kind() != '"' {
+		return "", false
+	}
+	return token.String(), event.ValidateRequestID("request_id", token.String()) == nil
+}
+
+// nestingScanner follows the brackets and strings of text that need not be valid JSON.
+type nestingScanner struct {
+	depth                                   int
+	isInString, isEscaped, hasClosedTooMany bool
+}
+
+func (s *nestingScanner) scanBytes(text []byte) {
+	for _, character := range text {
+		switch {
+		case s.isEscaped:
+			s.isEscaped = false
+		case character == '"':
+			s.isInString = !s.isInString
+		case s.isInString:
+			s.isEscaped = character == '\\'
+		case character == '{' || character == '[':
+			s.depth++
+		case character == '}' || character == ']':
+			s.depth--
+			s.hasClosedTooMany = s.hasClosedTooMany || s.depth < 0
+		}
+	}
 }

@@ -3,10 +3,6 @@
 error message advises. Run this case from the project's root, with go on PATH.
 Expected: every scan is stored once, as with the Python and Node uploaders and `quorlog append` (docs/examples.md: "a scan that is
 already stored is a duplicate"). With CONTROL=1 no line is repeated."""
-import os
-import subprocess
-import tempfile
-
 from harness import IS_CONTROL, Cluster, expect, get_last_line, run_case, run_command
 from lib_user import create_scans, read_lines
 
@@ -15,15 +11,10 @@ def check_all_scans_are_stored():
     cluster, scans = Cluster().start_until_ready(), create_scans(10)
     backlog = "".join(scan + "\n" for scan in (scans if IS_CONTROL else scans[:3] + scans[2:]))
     for _ in range(3):
-        result = run_command(os.environ["DEPOT_EXECUTABLE"], "-servers", cluster.servers, input=backlog)
+        result = run_command("bin/depot", "-servers", cluster.servers, input=backlog)
     stored = read_lines(cluster)
     expect(stored == scans, f"{len(stored)} of {len(scans)} scans are stored after 3 runs: {get_last_line(result.stderr)}")
     return f"all {len(scans)} scans are stored"
 
 
-with tempfile.TemporaryDirectory() as build_directory:
-    if "DEPOT_EXECUTABLE" not in os.environ:
-        os.environ["DEPOT_EXECUTABLE"] = f"{build_directory}/depot"
-        if subprocess.run(["go", "build", "-o", os.environ["DEPOT_EXECUTABLE"], "./examples/depot"]).returncode:
-            raise SystemExit(2)
-    run_case(check_all_scans_are_stored)
+run_case(check_all_scans_are_stored, go_programs=["./examples/depot"])
