@@ -5,6 +5,7 @@
 package logclock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// maxStep bounds the time that is counted between two calls. Without it, a jump of this voter's
 	// monotonic clock would advance the readings of all voters.
 	maxStep = 4 * ReadingInterval
+	// maxReadingAge is the age from which a reading no longer shows that its voter runs.
+	maxReadingAge = 2 * maxStep
 	// maxLogLead is how far the log's time may be ahead of a clock that is correct.
 	maxLogLead = time.Minute
 	// maxStackVoters is the voter count up to which selection does not allocate.
@@ -30,7 +33,7 @@ const (
 // once in each ReadingInterval. It is not safe for concurrent use.
 type Clock struct {
 	self int
-	// readings is indexed by voter. A reading is retained while its voter is unreachable.
+	// readings is indexed by voter. A reading is retained while its voter is unreachable, unless it is wrong.
 	readings []reading
 	// elapsed is the monotonic time up to lastCall, with each step limited to maxStep.
 	elapsed  time.Duration
@@ -61,7 +64,25 @@ func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Time
 		c.staleUntil = c.elapsed + maxStep
 	}
 	c.lastCall = max(c.lastCall, now)
+	c.discardWrongReadings()
 	c.readings[voter] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
+}
+
+// discardWrongReadings forgets the old readings that disagree with the majority, as long as a majority
+// of readings remains. Nothing corrects them, so voters that stop one by one with wrong clocks would become a majority.
+func (c *Clock) discardWrongReadings() {
+	readingCount := 0
+	for _, current := range c.readings {
+		if current.exists {
+			readingCount++
+		}
+	}
+	for voter, current := range c.readings {
+		if readingCount > c.getMajority() && current.exists && c.elapsed-current.arrivalTime > maxReadingAge &&
+			subtract(c.estimateWallTime(current), c.estimateMajorityTime(math.MinInt64)).Abs() > Tolerance {
+			c.readings[voter], readingCount = reading{}, readingCount-1
+		}
+	}
 }
 
 // SelectTimestamp returns the timestamp of a batch that follows one with logTime. It is wallTime,

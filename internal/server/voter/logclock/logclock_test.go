@@ -99,6 +99,20 @@ func TestReadingsAdvanceWithTheMonotonicClock(t *testing.T) {
 	}
 }
 
+func TestVotersThatStopWithWrongClocksDoNotBecomeAMajority(t *testing.T) {
+	// Correct readings of stopped voters must still outvote a clock that is behind.
+	for stoppedError, laterError := range map[time.Duration]time.Duration{year: year, 0: -time.Minute} {
+		c, elapsed := newClock(0, 0, 0, stoppedError, stoppedError), time.Duration(0)
+		for ; elapsed < 2*maxReadingAge; elapsed += ReadingInterval {
+			for voter := range 3 {
+				c.ObserveReading(clock.Instant(elapsed), voter, getWallTime(elapsed))
+			}
+		}
+		c.ObserveReading(clock.Instant(elapsed), 2, getWallTime(elapsed+laterError))
+		expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(elapsed), 0), elapsed)
+	}
+}
+
 func TestJumpOfBothOwnClocksDoesNotAdvanceTheLog(t *testing.T) {
 	expectTimestampError(t, newClock(0, 0, 0).SelectTimestamp(clock.Instant(year), getWallTime(year), 0), maxStep)
 }
