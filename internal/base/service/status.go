@@ -66,7 +66,7 @@ type Status struct {
 	AllowsUnpinnedReads bool `json:"allows_unpinned_reads,omitempty"`
 	// Origin is nil while the member follows no leader. It is sent only in a clientproto.Discovery.
 	Origin *Origin `json:"-"`
-	// StatedVoters is sent there too. It is empty below feature level 2, at which voters announce no addresses.
+	// StatedVoters is sent there too. It is empty until a seed or a leader has stated the addresses, which those of v0.1.0 never do.
 	StatedVoters VoterSet `json:"-"`
 	// Voters is the voter set, on voters only.
 	Voters []Endpoint `json:"voters,omitempty"`

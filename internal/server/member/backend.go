@@ -10,7 +10,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
-	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/cursor"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/state/topic"
@@ -54,9 +53,7 @@ func (a roleAdapter) GetStatus() service.Status {
 	status := a.host.addVersionStatus(a.host.addSecurityStatus(a.getStatus()))
 	// `quorlog status` asks only voters, so the leader warns for the other members.
 	status.Warnings = append(status.Warnings, a.host.Membership.ListWarnings(status.State == service.StateLeader)...)
-	if a.host.Identity.FeatureLevel() >= wire.FeatureLevel2 {
-		status.StatedVoters = a.host.Uplink.GetStatedVoters()
-	}
+	status.StatedVoters = a.host.Uplink.GetStatedVoters()
 	if status.Role != service.RoleFollower {
 		status.Appends = a.countAppends()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -40,15 +41,21 @@ func collectDocuments[T any](h *Host, endpoints []service.Endpoint, kind transpo
 	return replies
 }
 
+// peerHandshake is what a connection's handshake told of its peer.
+type peerHandshake struct {
+	transport.Hello
+	version wire.Version
+}
+
 // fetchDocument also returns the handshake of the member at address.
-func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (transport.Hello, error) {
+func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (peerHandshake, error) {
 	conn, err := h.Dialer.Dial(ctx, address, transport.ChannelClient)
 	if err != nil {
-		return transport.Hello{}, err
+		return peerHandshake{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	return conn.Peer(), requestDocument(conn, kind, document)
+	return peerHandshake{Hello: conn.Peer(), version: conn.Version()}, requestDocument(conn, kind, document)
 }
 
 func requestDocument(conn *transport.Conn, kind transport.Kind, document any) error {

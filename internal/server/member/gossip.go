@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // gossipSwitch starts and stops this member's part in gossip. It is safe for concurrent use.
@@ -46,8 +47,17 @@ func (s *gossipSwitch) runWhileJoined(ctx context.Context, run func(context.Cont
 	}
 }
 
-func (h *Host) runGossip(ctx context.Context) {
-	if h.selectCluster(ctx) {
+// serveGossip is the handler of transport.ChannelMembership. A member that has not selected its cluster
+// could not tell which of the listed members it may name to its clients.
+func (h *Host) serveGossip(conn *transport.Conn) {
+	if h.hasSelectedCluster.Load() {
+		h.Membership.ServeConn(conn)
+	}
+}
+
+func (h *Host) runGossip(ctx context.Context, role Role) {
+	if h.selectCluster(ctx, role.ReadCachePosition) {
+		h.hasSelectedCluster.Store(true)
 		defer StartComponent(h.searchLostLeader)()
 		h.gossip.runWhileJoined(ctx, h.Membership.Run)
 	}

@@ -40,6 +40,8 @@ type Host struct {
 	// seedWarning, unless nil, is why the member has not joined a cluster.
 	seedWarning   atomic.Pointer[string]
 	surveyWarning sync.Once
+	// hasSelectedCluster is true once selectCluster has succeeded.
+	hasSelectedCluster atomic.Bool
 	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
 	acceptedSeeds sync.Map
 	initialOrigin *service.Origin
@@ -92,6 +94,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.Uplink = uplink.NewClient(uplinkConfig)
 	h.Uplink.SetOrigin(config.Voters, event.Tip{})
+	h.hasSelectedCluster.Store(len(h.listSeedAddresses()) == 0)
 	h.State = logstate.NewClient(h.Uplink)
 	voterAddresses := map[string]string{}
 	h.Membership.Subscribe(func(changed service.Member) {

@@ -8,90 +8,61 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
-// seedReport is the answer of one address in --join.
-type seedReport struct {
-	address string
-	// clusterID is zero and origin is nil while the seed does not know them.
-	clusterID event.ClusterID
-	origin    *service.Origin
-}
-
-// contradicts reports whether the seeds are in two clusters, or in two running copies of one.
-func (r seedReport) contradicts(other seedReport) bool {
-	return !r.clusterID.IsZero() && !other.clusterID.IsZero() && r.clusterID != other.clusterID ||
-		r.origin != nil && other.origin != nil && r.origin.Leader != other.origin.Leader
-}
-
-// seedChoice is the cluster that the seeds indicate.
-type seedChoice struct {
-	// chosen is zero if no seed stands out. Its origin is nil if that cluster has no known leader.
-	chosen seedReport
-	// foreign lists the addresses whose reports contradict chosen.
-	foreign []string
-	// isTied is true if equally many seeds follow different leaders, and isFinal if a majority of all seeds follows one.
-	isTied, isFinal bool
-	// isOutnumbered is true if as many seeds know no leader as follow the chosen one. They may be about to elect another.
-	isOutnumbered bool
-}
-
-// chooseCluster prefers the cluster ID of a majority of all seedCount seeds, and then the leader that most follow.
-func chooseCluster(reports []seedReport, seedCount int) (choice seedChoice) {
-	countReports := func(isCounted func(seedReport) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(reports), func(report seedReport) bool { return !isCounted(report) }))
-	}
-	var majority seedReport
-	for _, report := range reports {
-		if !report.clusterID.IsZero() && 2*countReports(func(other seedReport) bool { return other.clusterID == report.clusterID }) > seedCount {
-			majority.clusterID = report.clusterID
-		}
-	}
-	choice.chosen = majority
-	highestCount := 0
-	for _, report := range reports {
-		if report.origin == nil || report.contradicts(majority) {
-			continue
-		}
-		count := countReports(func(other seedReport) bool { return other.origin != nil && !other.contradicts(report) })
-		if count > highestCount {
-			highestCount, choice.chosen, choice.isTied = count, report, false
-		} else if count == highestCount && report.contradicts(choice.chosen) {
-			choice.isTied = true
-		}
-	}
-	for _, report := range reports {
-		if report.contradicts(choice.chosen) {
-			choice.foreign = append(choice.foreign, report.address)
-		}
-	}
-	choice.isFinal = 2*highestCount > seedCount
-	choice.isOutnumbered = highestCount > 0 && countReports(func(report seedReport) bool { return report.origin == nil }) >= highestCount
-	return choice
-}
-
 // selectCluster decides which cluster a follower or gateway joins, before it gossips. Gossip with
-// the seeds of two clusters would merge their member lists, and the first leader to answer would win.
+// the seeds of two clusters would merge their member lists. readCachePosition is as in Role.
 // It returns false if ctx ends first.
-func (h *Host) selectCluster(ctx context.Context) bool {
+func (h *Host) selectCluster(ctx context.Context, readCachePosition func() CachePosition) bool {
 	addresses := h.listSeedAddresses()
-	electionEnd := time.Now().Add(seedElectionTimeout)
+	getCachePosition := sync.OnceValue(func() (position CachePosition) {
+		if readCachePosition != nil {
+			position = readCachePosition()
+		}
+		return position
+	})
+	var firstAnswerTime time.Time
 	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
 		reports := h.surveySeeds(ctx, addresses)
-		switch choice := chooseCluster(reports, len(addresses)); {
+		choice := chooseCluster(reports, len(addresses))
+		if firstAnswerTime.IsZero() && len(reports) > 0 {
+			firstAnswerTime = time.Now()
+		}
+		// Only a majority of all seeds moves a follower out of the history that it has cached.
+		var cached CachePosition
+		if len(reports) > 0 && 2*choice.supportCount <= len(addresses) && (choice.majorityID.IsZero() || choice.majorityID == getCachePosition().ClusterID) {
+			cached = getCachePosition()
+		}
+		if !cached.ClusterID.IsZero() {
+			reports = slices.DeleteFunc(reports, func(report seedReport) bool { return report.clusterID != cached.ClusterID })
+			choice = chooseCluster(reports, len(addresses))
+		}
+		isMinority := choice.isOutnumbered || 2*choice.supportCount < len(addresses)
+		switch {
+		case len(reports) == 0 && !cached.ClusterID.IsZero():
+			h.seedWarning.Store(new(fmt.Sprintf("the cache in --data-dir is from cluster %s, and no address in --join that answers is in it; "+
+				"this follower joins another cluster only if most of those addresses are in that one, or if --data-dir is empty", cached.ClusterID)))
 		case choice.isTied:
-			h.seedWarning.Store(new(fmt.Sprintf("the members at %s and at %s follow different leaders, so this member joins neither; if that lasts, remove the other cluster's addresses from --join",
+			h.seedWarning.Store(new(fmt.Sprintf("the members at %s and at %s follow different leaders or voters, so this member joins neither; if that lasts, remove the other cluster's addresses from --join",
 				choice.chosen.address, strings.Join(choice.foreign, ", "))))
-		case len(reports) > 0 && (!choice.isOutnumbered || time.Now().After(electionEnd)):
-			h.adoptChoice(choice, reports)
+		case choice.chosen.namesVoter() && (!isMinority || time.Since(firstAnswerTime) > seedElectionTimeout):
+			h.adoptChoice(choice, reports, cached.Tip)
 			return true
+		case !choice.chosen.namesVoter() && slices.ContainsFunc(reports, func(report seedReport) bool { return report.isVersion1 }):
+			h.Uplink.UseGossipAddresses()
+			h.adoptChoice(choice, reports, cached.Tip)
+			return true
+		default:
+			h.seedWarning.Store(nil)
 		}
 		if !notify.Sleep(ctx, delay) {
 			return false
@@ -117,31 +88,42 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 		delay = searchBackoff.GetDelay(delay)
 		choice := chooseCluster(h.surveySeeds(ctx, addresses), len(addresses))
 		if _, isAccepted := h.acceptedSeeds.Load(choice.chosen.address); choice.confirmsLeader(isAccepted) {
-			h.Uplink.SuggestVoters([]service.Endpoint{choice.chosen.origin.Leader})
+			if choice.isFinal {
+				h.setOrigin(choice.chosen, choice.chosen.origin.Commit) // This replaces a choice that has never led to a leader.
+			}
+			h.Uplink.SuggestVoters(choice.chosen.listVoters())
 		}
 	}
 }
 
-// confirmsLeader reports whether a running member may try the chosen leader. A seed in a copy of the
-// cluster may be the only one that answers, so a minority counts only if isAccepted: if it has agreed before.
-func (c seedChoice) confirmsLeader(isAccepted bool) bool {
-	return c.chosen.origin != nil && (c.isFinal || isAccepted && !c.isTied && !c.isOutnumbered)
-}
-
-func (h *Host) adoptChoice(choice seedChoice, reports []seedReport) {
+// adoptChoice makes the voters prove that they hold cachedTip, unless that is zero.
+func (h *Host) adoptChoice(choice seedChoice, reports []seedReport, cachedTip event.Tip) {
 	h.seedWarning.Store(nil)
 	// Without a leader or a rival, the ID stays open: the voters may yet be restored.
-	if origin := choice.chosen.origin; origin != nil || len(choice.foreign) > 0 {
-		if h.Identity.AdoptClusterID(choice.chosen.clusterID) == nil && origin != nil {
-			h.Uplink.SetOrigin([]service.Endpoint{origin.Leader}, origin.Commit)
-		}
+	origin := choice.chosen.origin
+	if origin != nil || len(choice.foreign) > 0 {
+		_ = h.Identity.AdoptClusterID(choice.chosen.clusterID) // No voter has been dialed, so no other ID is adopted.
 	}
-	h.initialOrigin = choice.chosen.origin
+	if origin != nil {
+		cachedTip = cmp.Or(cachedTip, origin.Commit)
+	}
+	h.setOrigin(choice.chosen, cachedTip)
+	h.initialOrigin = origin
 	for _, report := range reports {
 		if !report.contradicts(choice.chosen) {
 			h.acceptedSeeds.Store(report.address, true)
 		}
 	}
+}
+
+// setOrigin states no voters if chosen names only the leader, because two such sets would contradict each other.
+func (h *Host) setOrigin(chosen seedReport, commit event.Tip) {
+	if len(chosen.voters) > 0 {
+		h.Uplink.SetOrigin(chosen.listVoters(), commit)
+		return
+	}
+	h.Uplink.SetOrigin(nil, commit)
+	h.Uplink.SuggestVoters(chosen.listVoters())
 }
 
 // checkSeed keeps gossip from a seed in another cluster, also if that answers only after selectCluster.
@@ -153,8 +135,9 @@ func (h *Host) checkSeed(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if own := (seedReport{clusterID: h.Identity.ClusterID(), origin: cmp.Or(h.Uplink.GetOrigin(), h.initialOrigin)}); report.contradicts(own) {
-		return errors.New("it follows another leader than this member; if that lasts, it is in a copy of the cluster, so remove it from --join")
+	own := seedReport{clusterID: h.Identity.ClusterID(), origin: cmp.Or(h.Uplink.GetOrigin(), h.initialOrigin), voters: h.Uplink.GetStatedVoters()}
+	if report.contradicts(own) {
+		return errors.New("it follows another leader or other voters than this member; if that lasts, it is in a copy of the cluster, so remove it from --join")
 	}
 	h.acceptedSeeds.Store(address, true)
 	return nil
@@ -166,7 +149,7 @@ func (h *Host) querySeed(ctx context.Context, address string) (seedReport, error
 	if peer.ClusterID.IsZero() {
 		discovery.Origin = nil // The seed may have found its cluster after the handshake.
 	}
-	return seedReport{address: address, clusterID: peer.ClusterID, origin: discovery.Origin}, err
+	return seedReport{address: address, clusterID: peer.ClusterID, origin: discovery.Origin, voters: discovery.Voters, isVersion1: peer.version == wire.Version1}, err
 }
 
 // surveySeeds returns the reports of the seeds that answer in time.

@@ -48,6 +48,51 @@ func TestChooseCluster(t *testing.T) {
 	}
 }
 
+func TestSeedsWithoutALeaderCountForTheirVoters(t *testing.T) {
+	// A report is the cluster's letter, the host of its voters, and an L if the seed follows a leader.
+	makeReport := func(text string) seedReport {
+		report := seedReport{address: text, clusterID: event.ClusterID{text[0]}}
+		for _, name := range []string{"1", "2", "3"} {
+			report.voters = append(report.voters, service.Endpoint{Name: name, Address: text[1:2] + ":" + name})
+		}
+		if text[2] == 'L' {
+			report.origin = &service.Origin{Leader: report.voters[0]}
+		}
+		return report
+	}
+	for name, test := range map[string]struct {
+		reports         []string
+		seedCount       int
+		chosen          string
+		isTied, isFinal bool
+	}{
+		"outage beside a copy":             {reports: []string{"acL", "ap-", "ap-"}, seedCount: 6, chosen: "ap-"},
+		"outage beside another cluster":    {reports: []string{"bcL", "ap-", "ap-"}, seedCount: 6, chosen: "ap-"},
+		"one seed of each":                 {reports: []string{"ap-", "acL"}, seedCount: 6, chosen: "acL", isTied: true},
+		"no leader in either":              {reports: []string{"ap-", "ac-"}, seedCount: 2, chosen: "ap-", isTied: true},
+		"seeds that are cut off":           {reports: []string{"ap-", "ap-", "apL"}, seedCount: 3, chosen: "apL", isFinal: true},
+		"voter on a foreign directory":     {reports: []string{"bp-", "apL"}, seedCount: 5, chosen: "apL"},
+		"foreign directory without leader": {reports: []string{"bp-", "ap-"}, seedCount: 5, chosen: "bp-"},
+	} {
+		var reports []seedReport
+		for _, text := range test.reports {
+			reports = append(reports, makeReport(text))
+		}
+		choice := chooseCluster(reports, test.seedCount)
+		if choice.chosen.address != test.chosen || choice.isTied != test.isTied || choice.isFinal != test.isFinal {
+			t.Errorf("%s: the choice is %+v, expected %+v", name, choice, test)
+		}
+	}
+}
+
+func TestSeedReportListsTheLatestAddressOfEachVoter(t *testing.T) {
+	moved, leader := service.Endpoint{Name: "a", Address: "new:1"}, service.Endpoint{Name: "b", Address: "new:2"}
+	report := seedReport{voters: service.VoterSet{{Name: "a", Address: "old:1"}, {Name: "b", Address: "old:2"}, moved}, origin: &service.Origin{Leader: leader}}
+	if voters, expected := report.listVoters(), []service.Endpoint{leader, moved}; !slices.Equal(voters, expected) {
+		t.Errorf("listVoters returned %v, expected %v", voters, expected)
+	}
+}
+
 func TestOnlyAMajorityOrAnAcceptedSeedConfirmsALeader(t *testing.T) {
 	following := seedReport{clusterID: event.ClusterID{1}, origin: &service.Origin{Leader: service.Endpoint{Name: "voter-1", Address: "new"}}}
 	leaderless := seedReport{clusterID: event.ClusterID{1}}

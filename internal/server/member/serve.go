@@ -11,6 +11,7 @@ import (
 	httpapi "github.com/quorlog/quorlog/internal/api/http"
 	nativeapi "github.com/quorlog/quorlog/internal/api/native"
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -31,8 +32,16 @@ type Role struct {
 	Transferrer service.LeadershipTransferrer
 	// ListElectionEvents is nil except on voters.
 	ListElectionEvents func() []service.ElectionEvent
+	// ReadCachePosition is nil except on followers. It is called at most once, before a voter is dialed.
+	ReadCachePosition func() CachePosition
 	// Handlers serve the role's channels. The Host adds those of clients and gossip.
 	Handlers transport.Handlers
+}
+
+// CachePosition is the history that a follower's cache holds. It is zero if the cache is empty.
+type CachePosition struct {
+	ClusterID event.ClusterID
+	Tip       event.Tip
 }
 
 // Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener
@@ -49,7 +58,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		h.Metrics.RegisterDisk(h.Config.DataDirectory)
 	}
 	nativeServer := nativeapi.NewServer(backend, h.Config.Logger)
-	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.Membership.ServeConn}
+	handlers := transport.Handlers{transport.ChannelClient: nativeServer.ServeConn, transport.ChannelMembership: h.serveGossip}
 	maps.Copy(handlers, role.Handlers)
 	handlers = h.countConnections(handlers)
 
@@ -58,7 +67,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer h.startNamePrefetcher()()
 	defer StartComponent(h.Uplink.Run)()
-	defer StartComponent(h.runGossip)()
+	defer StartComponent(func(ctx context.Context) { h.runGossip(ctx, role) })()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 

@@ -10,7 +10,7 @@ import (
 const (
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
 	seedGracePeriod = 500 * time.Millisecond
-	// seedElectionTimeout is how long a member waits for seeds without a leader that outnumber those with one.
+	// seedElectionTimeout is how long a member waits for seeds that are silent or name no voter, if they outnumber those that do.
 	seedElectionTimeout = 3 * time.Second
 	// gatewayLookupInterval paces the lookups when hundreds of members start together.
 	gatewayLookupInterval = 200 * time.Millisecond

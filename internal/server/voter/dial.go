@@ -42,7 +42,11 @@ func (m *mesh) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dial
 	go func() {
 		defer dialed.conn.Abort()
 		initialAddress := m.getIncarnationAddress(id)
+		var reportedVoters []service.Endpoint
 		for start := time.Now(); notify.Sleep(ctx, 4*minDialInterval); {
+			if lane == laneControl {
+				reportedVoters = m.reportConnectedVoters(dialed.conn, reportedVoters)
+			}
 			address := m.getIncarnationAddress(id)
 			hasMoved := initialAddress != "" && address != initialAddress
 			if address != "" && address != dialed.address && (hasMoved || time.Since(start) > fallbackLifetime) {
@@ -79,18 +83,10 @@ func (m *mesh) getConfirmedAddressLocked(id raft.VoterID) string {
 	return ""
 }
 
-// listAddresses puts the address of the voter's incarnation first. It is outdated only while
-// that voter moves, and --voters is outdated after a takeover.
 func (m *mesh) listAddresses(id raft.VoterID) []string {
-	var addresses []string
-	name := m.consensus.names[id]
-	incarnation := []service.Endpoint{{Name: name, Address: m.getIncarnationAddress(id)}}
-	for _, voter := range slices.Concat(incarnation, m.host.Config.Voters, m.host.ListEndpoints(service.RoleVoter)) {
-		if voter.Name == name && voter.Address != "" && !slices.Contains(addresses, voter.Address) {
-			addresses = append(addresses, voter.Address)
-		}
-	}
-	return addresses
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.listAddressesLocked(id)
 }
 
 func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lane) (dialedConn, bool) {

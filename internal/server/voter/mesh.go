@@ -48,6 +48,8 @@ type mesh struct {
 	// be a copy, whose voters must not contact the original's.
 	inherited raft.Vector
 	peers     [raft.MaxVoters][laneCount]peerLane
+	// inboundPeers has the open connections that other voters have dialed.
+	inboundPeers map[*transport.Conn]*inboundPeer
 
 	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn
@@ -63,14 +65,14 @@ type peerLane struct {
 	// inbound is the connection on which that voter last sent as the leader. Replies use it, so
 	// that they carry TCP's acknowledgements and follow the leader's redials.
 	inbound *transport.Conn
-	// statedAddress is from the latest connection. Gossip learns of a new machine only seconds later.
+	// statedAddress is from the latest connection.
 	statedAddress string
 	// mismatch is why that voter cannot be part of this cluster, or nil.
 	mismatch error
 }
 
 func newMesh(host *member.Host, c *consensus, stored raft.Vector) *mesh {
-	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ",")}
+	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ","), inboundPeers: map[*transport.Conn]*inboundPeer{}}
 	if stored[c.self].Address != host.Config.AdvertiseAddress {
 		m.inherited = stored
 	}
@@ -150,6 +152,7 @@ func (m *mesh) serveConn(conn *transport.Conn) {
 	if err != nil || id == raft.NoVoter {
 		return
 	}
+	defer m.addInboundPeer(conn, address)()
 	for lane := range laneCount {
 		m.peers[id][lane].redial.Notify()
 	}
@@ -182,6 +185,12 @@ func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		}
 		if frame.Kind == frameProbe {
 			if err := m.consensus.receiveProbe(id, frame.Payload); err != nil {
+				return err
+			}
+			continue
+		}
+		if frame.Kind == frameConnectedVoters {
+			if err := m.receiveConnectedVoters(conn, frame.Payload); err != nil {
 				return err
 			}
 			continue

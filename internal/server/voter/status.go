@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +29,6 @@ func (r *statusReporter) getStatus() service.Status {
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
 	status.SetLeadership(leadership)
 	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
-	status.Voters = slices.Clone(r.host.ListEndpoints(service.RoleVoter))
 	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(c.state.List(logstate.CursorPrefix)))
 	status.Warnings = append(status.Warnings, c.state.ListCursorWarnings()...)
 	r.addReplicaStatus(&status)
@@ -92,8 +90,11 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	c.addCommitBlockersLocked(status)
 	c.addSlowVotersLocked(status)
 	for id, name := range c.names {
-		listed := &status.Voters[slices.IndexFunc(status.Voters, func(voter service.Endpoint) bool { return voter.Name == name })]
-		listed.Address = cmp.Or(c.mesh.peers[id][laneControl].statedAddress, listed.Address)
+		address := r.host.Config.AdvertiseAddress
+		if raft.VoterID(id) != c.self {
+			address = cmp.Or(c.mesh.peers[id][laneControl].statedAddress, c.mesh.listAddressesLocked(raft.VoterID(id))[0])
+		}
+		status.Voters = append(status.Voters, service.Endpoint{Name: name, Address: address})
 		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
 		}

@@ -58,6 +58,26 @@ func OpenCache(fileSystem vfs.FS, path string, clusterID event.ClusterID, maxByt
 	return cache, nil
 }
 
+// ReadCacheClusterID returns the cluster ID in the newest intact header of a cache, or zero if there is none.
+func ReadCacheClusterID(fileSystem vfs.FS, path string) (event.ClusterID, error) {
+	cacheDirectory := directory{fileSystem: fileSystem, path: path, suffix: cacheSuffix}
+	segments, err := cacheDirectory.prepareDirectory()
+	if err != nil {
+		return event.ClusterID{}, err
+	}
+	for _, segment := range slices.Backward(segments) {
+		reader, err := cacheDirectory.openReader(segment, readMode{})
+		if err != nil {
+			return event.ClusterID{}, err
+		}
+		fileHeader, err := reader.readHeader()
+		if reader.close(); err != nil || fileHeader.isIntact {
+			return fileHeader.clusterID, err
+		}
+	}
+	return event.ClusterID{}, nil
+}
+
 // RemoveCache durably removes the segments of a cache that is not open for writing. The last one
 // is removed last, so the remainder of an interrupted call is still recognized by its tip.
 func RemoveCache(fileSystem vfs.FS, path string) error {

@@ -5,21 +5,13 @@ Expected: gossip leads no production voter to the copy. The four other voters ke
 Control: no IP address is reused."""
 import time
 
-from harness import IS_CONTROL, Cluster, expect, list_states, list_warnings, run_case, stop_members
-from lib_known import copy_directory, reuse_gateway_address
+from harness import expect, list_states, list_warnings, run_case, stop_members
+from lib_known import start_beside_snapshot_copy
 
 
 def check_production_continues():
-    cluster, copy = Cluster(), Cluster("copy")
-    old_gateway = cluster.add_member("gateway", "old-gateway")
-    leader = cluster.start_until_ready().find_leader()
-    acknowledged = leader.append_events("common", 5)
-    time.sleep(2)
-    for original, copied in zip(cluster.voters, copy.voters):
-        copy_directory(original.data_directory, copied.data_directory)  # The log is idle, so this equals an atomic snapshot.
-    copy.start_until_ready().voters[0].append_events("load-test", 20)
-    if not IS_CONTROL:
-        reuse_gateway_address(old_gateway, copy)
+    cluster, _, acknowledged = start_beside_snapshot_copy()
+    leader = cluster.find_leader()
     stop_members([next(voter for voter in cluster.voters if voter is not leader)])
     time.sleep(20)
     receipt = leader.try_append(15, "payment")

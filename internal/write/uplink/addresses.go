@@ -15,8 +15,8 @@ import (
 // Gossip gives a name to the first process that claims it, which may be a duplicate or a member of
 // a copy of the cluster. No message tells an idle cluster's copy from its successor, so a member dials
 // the addresses that the voters themselves state, and those of SuggestVoters if it reaches no leader.
-// Gossip's addresses apply only while none is stated. Once a voter's own replica has had a leader,
-// that replica states the addresses, and no announcement does.
+// Gossip's addresses apply only among voters of v0.1.0, which state none. Once a voter's own replica has
+// had a leader, that replica states the addresses, and no announcement does.
 
 var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
 
@@ -30,6 +30,8 @@ type statedAddresses struct {
 	lineage service.VoterSet
 	// isFromReplica is true after adoptReplicaAddresses.
 	isFromReplica bool
+	// usesGossip is true once a seed or a leader of v0.1.0 has been met. It has no effect while byName has an address.
+	usesGossip bool
 	// suggested holds the addresses from SuggestVoters.
 	suggested map[string]string
 }
@@ -73,6 +75,14 @@ func (c *Client) SetOrigin(voters []service.Endpoint, commit event.Tip) {
 		c.seedCommit = commit
 		c.RefreshVoters()
 	}
+}
+
+// UseGossipAddresses is for a member whose seeds run v0.1.0, and so name no voter. It applies until addresses are stated.
+func (c *Client) UseGossipAddresses() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stated.usesGossip = true
+	c.RefreshVoters()
 }
 
 // adoptReplicaAddresses takes encoded, a result of encodeVoterAddresses, from this voter's own replica.
@@ -156,6 +166,9 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 	if c.stated.term = term; hasChanged {
 		c.stated.replaceAddresses(received.voterAddresses)
 	}
+	if received.voterAddresses == "" && !c.stated.usesGossip {
+		c.stated.usesGossip, hasChanged = true, true
+	}
 	for _, peer := range c.peers {
 		hasChanged, peer.usesSuggestion = hasChanged || peer.usesSuggestion, false
 	}
@@ -164,12 +177,12 @@ func (c *Client) recordAddressesLocked(voter string, received announcement) {
 	}
 }
 
-// selectAddressLocked returns "" for a voter that only gossip knows, once addresses are stated.
+// selectAddressLocked returns "" for a voter that only gossip knows, except among voters of v0.1.0.
 func (c *Client) selectAddressLocked(peer *voterPeer) string {
 	stated, suggested := c.stated.byName[peer.name], c.stated.suggested[peer.name]
 	switch {
-	case len(c.stated.byName) == 0:
-		return cmp.Or(peer.gossipAddress, peer.address)
+	case len(c.stated.byName) == 0 && c.stated.usesGossip:
+		return cmp.Or(peer.gossipAddress, suggested, peer.address)
 	case peer.usesSuggestion:
 		return cmp.Or(suggested, stated, peer.address)
 	}

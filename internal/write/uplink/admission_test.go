@@ -100,6 +100,26 @@ func TestMemberWithoutLeaderIgnoresCopyThatGossipLists(t *testing.T) {
 	}
 }
 
+func TestNewMemberDialsNoAddressThatOnlyGossipLists(t *testing.T) {
+	cluster, duplicate := newTestCluster(t), newTestCluster(t)
+	cluster.statedVoters.Store(new(cluster.listVoters()))
+	gateway := NewClient(duplicate.newClient("gateway").config)
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	waitUntil(t, "the gateway has read gossip", func() bool {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		return len(gateway.peers) == 3
+	})
+	if dialed := gateway.ListVoters(); len(dialed) > 0 {
+		t.Fatalf("the gateway dials %v, expected no voter", dialed)
+	}
+	gateway.SuggestVoters(cluster.listVoters()[1:2])
+	requireOffset(t, startAppend(gateway, "first"), 0)
+	if dialed := gateway.ListVoters(); !slices.Equal(dialed, cluster.listVoters()) {
+		t.Errorf("the gateway dials %v, expected %v", dialed, cluster.listVoters())
+	}
+}
+
 func TestVoterReturnsToAddressesOfItsOwnReplica(t *testing.T) {
 	t.Parallel()
 	cluster, original := newTestCluster(t), newTestCluster(t)

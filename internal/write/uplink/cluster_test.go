@@ -124,10 +124,12 @@ func (c *testCluster) stopVoters() {
 }
 
 func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Client {
-	return NewClient(ClientConfig{
+	client := NewClient(ClientConfig{
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
 		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
 	})
+	client.UseGossipAddresses() // The test voters state no addresses unless statedVoters is set.
+	return client
 }
 
 func (c *testCluster) startClient(ctx context.Context, name string, gateways ...service.Endpoint) *Client {
