@@ -11,7 +11,7 @@ a0b50d36e and five tags from 2.1.0 to 2.8.0, franz-go 1.22.3, sarama 1.62.0 and 
 | A sequence error is harmless for any batch after a failed one | `Sender.canRetry`, sarama's `handleSuccess` | **Wrong.** It is final in sarama, and without idempotence. A later invalid batch could cause it after a transient failure. `TestInvalidBatchDoesNotMakeAnEarlierFailureFinal` |
 | An unknown group is `Empty`, and deleting it succeeds | `GroupMetadataManager.describeGroups`, `DeleteGroupsResponse` | **Wrong.** They are now `Dead` and `GROUP_ID_NOT_FOUND`. `TestKafkaDescribesAndDeletesACursorAsAGroup` |
 | A search time fits the log's nanoseconds | kmsg's `ListOffsetsRequest`: 64-bit milliseconds | **Wrong.** A time after 2262 overflowed and could return offset 0. `TestListOffsets` |
-| A retry keeps its batch boundaries | kafkajs's `sendMessages.js` | **Wrong for kafkajs; documented, and not fixed.** It rolls its sequence back after any error, so an overlapping `send` takes the failed batch's sequences. See below. |
+| A retry keeps its batch boundaries | kafkajs's `sendMessages.js` | **Wrong for kafkajs.** It rolls its sequence back after any error, so an overlapping `send` takes the failed batch's sequences. See below. |
 | Sequences wrap modulo 2^31 | `DefaultRecordBatch` and franz-go's `incrementSequence`, `ProducerAppendInfo.inSequence` | True for Java and franz-go. sarama overflows to a negative number and kafkajs restarts at 0. Both get an error, as from Kafka. |
 | Consumers report `POLICY_VIOLATION` | `FetchCollector.handleInitializeErrors`, `rdkafka_fetcher.c`, sarama's `handleResponses` | They do, and keep their position. Java throws `IllegalStateException` with only the number. Documented. |
 | Java names a coordinator by 2^31-1 minus its ID | `GroupCoordinatorNode` | No longer; any ID that is not negative works. |
@@ -19,6 +19,7 @@ a0b50d36e and five tags from 2.1.0 to 2.8.0, franz-go 1.22.3, sarama 1.62.0 and 
 The kafkajs case has no cheap fix. A request ID holds either a batch's last sequence, which names the predecessor, or its first, which
 would detect the overlap. Both need a producer table in the sequencer. That table would not make overlapping sends safe either:
 the failed batch returns under new sequences, and if the two have equal lengths, no broker can tell it from a new one.
+Gateways now [look for the overlap](wrong-10-overlapping-kafka-batches.md) at the start of a run.
 
 ## Confirmed
 

@@ -18,7 +18,7 @@ import (
 // not do: librdkafka and sarama add each record's index to it, and would report the offsets of other events.
 const unknownBaseOffset = -event.MaxKafkaAppendEvents
 
-var errSequenceReused = fmt.Errorf("other records are stored under the batch's sequence: %w", kerr.OutOfOrderSequenceNumber)
+var errSequenceReused = fmt.Errorf("other records are stored under the batch's sequence; continue with a new epoch or a new producer: %w", kerr.OutOfOrderSequenceNumber)
 
 // conflictError lists the records of a batch whose request IDs are stored with other content.
 type conflictError struct {
@@ -72,7 +72,7 @@ func (s *server) awaitBatch(ctx context.Context, pending *pendingBatch) error {
 	// successorError may come from a later batch, which the receiver rejected before this one failed.
 	pending.run.chainError = pending.run.selectSuccessorError(cmp.Or(err, refusal))
 	if errors.Is(err, errSequenceReused) {
-		pending.run.recordSequenceReuse(pending.endSequence)
+		pending.run.recordSequenceReuse(pending.endSequence.Wrap())
 	}
 	return err
 }
@@ -114,6 +114,10 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 		if err := s.compareResends(ctx, []*resend{retried}); err != nil || retried.isEqual {
 			pending.receipts[0] = retried.stored
 			return err
+		}
+		// The successor would find the other records' request ID, and may arrive at any gateway.
+		if err := s.Store.RecordReuse(ctx, pending.run.getProducerKey(), pending.run.epoch, pending.endSequence); err != nil {
+			return newEntryError(err)
 		}
 		return errSequenceReused
 	case errors.Is(refusal, problem.PredecessorMissing) && pending.isFirstOfRun && first.After != "":

@@ -34,7 +34,7 @@ type pendingBatch struct {
 	// isSplit means that some records have their own request IDs. Otherwise there is one append.
 	isSplit bool
 	// endSequence is the first sequence of the next batch.
-	endSequence int32
+	endSequence kafkastate.Sequence
 	// isFirstOfRun means that this connection has not seen the predecessor.
 	isFirstOfRun bool
 
@@ -69,15 +69,32 @@ func (c *connection) joinRun(pending *pendingBatch) error {
 	return pending.memoryError
 }
 
-// locateBatch may run concurrently for batches of different runs.
-func (s *server) locateBatch(ctx context.Context, pending *pendingBatch) error {
-	run := pending.run
-	first, isFenced, err := s.Store.LocateBatch(ctx, kafkastate.ProducerKey{ID: run.producerID, Partition: run.partitionKey}, run.epoch, pending.batch.Header.FirstSequence)
-	if err != nil {
-		return fmt.Errorf("cannot update the producer's entry (%w): %w", err, kerr.NotLeaderForPartition)
+// getDeclaredRecordCount returns the batch's length if later overlap checks need it, and otherwise 0.
+func (c *connection) getDeclaredRecordCount(pending *pendingBatch) int {
+	if c.hasSoftwareName || pending.run.hasSplitBatch || pending.recordCount > event.MaxKafkaAppendEvents {
+		return 0
 	}
-	run.nextSequence, run.storedFloor, pending.isFenced = first, first.GetFloor(), isFenced
+	return pending.recordCount
+}
+
+// locateBatch may run concurrently for batches of different runs.
+func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch) error {
+	run := pending.run
+	// A run keeps its unwrapped sequence, because the producer may have advanced by any distance while this batch waited.
+	header := kafkastate.BatchHeader{Epoch: run.epoch, First: run.nextSequence, IsUnwrapped: run.recordCount > 0, RecordCount: c.getDeclaredRecordCount(pending)}
+	located, err := c.Store.LocateBatch(ctx, run.getProducerKey(), header)
+	if err != nil {
+		return newEntryError(err)
+	}
+	run.nextSequence, run.storedFloor, run.maxRecordCount, pending.isFenced = located.First, located.First.GetFloor(), located.MaxRecordCount, located.IsFenced
+	if located.FollowsReuse {
+		return errPredecessorRejected
+	}
 	return nil
+}
+
+func newEntryError(cause error) error {
+	return fmt.Errorf("cannot update the producer's entry (%w): %w", cause, kerr.NotLeaderForPartition)
 }
 
 func (c *connection) startBatch(ctx context.Context, received *request, pending *pendingBatch) {
@@ -86,7 +103,7 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 		pending.err = c.prepareAppends(ctx, received, pending)
 	}
 	run.nextSequence, run.recordCount = run.nextSequence+kafkastate.Sequence(pending.recordCount), run.recordCount+int64(pending.recordCount)
-	if pending.endSequence = run.nextSequence.Wrap(); pending.err != nil {
+	if pending.endSequence = run.nextSequence; pending.err != nil {
 		pending.appends = nil
 		run.recordFailure(pending.err)
 		return
@@ -164,7 +181,10 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		}
 		appendBytes += len(current.Payload) + appendOverheadBytes
 	}
-	if err := run.checkOrder(); err != nil {
+	if err = run.checkOrder(); !c.hasSoftwareName {
+		err = c.repartitions.filterRefusal(pending, err)
+	}
+	if err != nil {
 		return err
 	}
 	// The appends replace the encoded batch, and are larger if that was compressed.
@@ -173,7 +193,7 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	}
 	if !pending.isFenced {
 		run.lastBatchTime = received.arrivalTime
-		return nil
+		return c.checkOverlap(ctx, received, pending)
 	}
 	// An old epoch may still learn the offset of a stored batch, but stores nothing new.
 	if _, err = c.findRequest(ctx, pending.appends[len(pending.appends)-1].RequestID); errors.Is(err, problem.NotFound) {

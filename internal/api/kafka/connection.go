@@ -31,6 +31,11 @@ type connection struct {
 	reader       *bufio.Reader
 	login        login
 	producerRuns map[runKey]*producerRun
+	repartitions repartitionDetector
+	// hasSoftwareName means that the client has sent a version of ApiVersions with that field.
+	hasSoftwareName bool
+	// lastArrivalTime is that of the previous request, or of the connection.
+	lastArrivalTime time.Time
 
 	// These fields belong to the responder.
 	historyWarning sync.Once
@@ -54,6 +59,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	defer socket.Close()
 	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
 	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[runKey]*producerRun{}
+	c.lastArrivalTime = time.Now()
 	serving := ctx
 	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())

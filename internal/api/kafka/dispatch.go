@@ -21,7 +21,11 @@ type api struct {
 	start                  startFunc
 }
 
-const maxAPIVersionsVersion = 4
+const (
+	maxAPIVersionsVersion = 4
+	// minSoftwareNameVersion is the first ApiVersions in which a client names its software.
+	minSoftwareNameVersion = 3
+)
 
 // apis has all but ApiVersions. Produce lists versions that only get an error,
 // because librdkafka otherwise turns compression off. Later versions of Produce and the
@@ -57,6 +61,7 @@ var apis = map[kmsg.Key]api{
 // dispatchRequest fails for an API or version that is not advertised. A Kafka broker also closes the connection then.
 func (c *connection) dispatchRequest(ctx context.Context, received *request) (respondFunc, error) {
 	if received.key == kmsg.ApiVersions {
+		c.hasSoftwareName = c.hasSoftwareName || received.version >= minSoftwareNameVersion
 		return func(context.Context) (kmsg.Response, error) { return c.listAPIVersions(received), nil }, nil
 	}
 	selected, exists := apis[received.key]

@@ -57,7 +57,8 @@ func newConfig(log *servicetest.Log) Config {
 	for _, name := range []string{"scans", "payments"} {
 		_, _, _ = backend.CreateTopic(context.Background(), service.Topic{Name: name, PartitionCount: 3}) // The registry is in memory.
 	}
-	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: kafkastate.Store{State: servicetest.NewState(100)}, Logger: slog.New(slog.DiscardHandler)}
+	store := kafkastate.Store{State: servicetest.NewState(100), GetFeatureLevel: servicetest.GetMaxFeatureLevel}
+	return Config{Name: "gateway-1", Role: service.RoleGateway, Backend: backend, Store: store, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func openListener(t testing.TB) net.Listener {

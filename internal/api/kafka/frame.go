@@ -42,6 +42,8 @@ type request struct {
 	// authorizationError is why the grant lacks the scope of the request, or nil.
 	authorizationError error
 	firstErrorCode     int16
+	// hasAwaitedCommit lets the batches of a Produce share one wait in checkOverlap.
+	hasAwaitedCommit bool
 }
 
 func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {
@@ -97,6 +99,11 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 		received.body = frame.readBytes(frame.remainingBytes)
 	}
 	received.arrivalTime = time.Now()
+	// After a pause of the process, data in the socket can precede the expired deadline. The sequences of such old batches cannot be unwrapped.
+	if interval := received.arrivalTime.Sub(c.lastArrivalTime); interval > idleTimeout {
+		return nil, fmt.Errorf("the request was read %s after the previous one, and the idle timeout is %s", interval, idleTimeout)
+	}
+	c.lastArrivalTime = received.arrivalTime
 	return received, frame.err
 }
 

@@ -51,7 +51,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
 		}
-		if pending.err == nil && pending.run.needsEntry(received.arrivalTime) {
+		if pending.err == nil && pending.run.needsEntry(received.arrivalTime, c.getDeclaredRecordCount(pending)) {
 			unlocated = append(unlocated, pending)
 		}
 	}

@@ -58,7 +58,7 @@ func TestSequenceWrapsAroundOnAnyGateway(t *testing.T) {
 	config := newConfig(log)
 	dialNewServer(t, config).sendBatch(testBatch{}, "same").expectOffset(0)
 	for sequence := int32(1 << 29); sequence > 0; sequence += 1 << 29 {
-		_, _, err := config.Store.LocateBatch(t.Context(), kafkastate.ProducerKey{}, 0, sequence)
+		_, err := config.Store.LocateBatch(t.Context(), kafkastate.ProducerKey{}, kafkastate.BatchHeader{First: kafkastate.Sequence(sequence)})
 		requireNoError(t, err)
 	}
 	predecessor, err := event.NewReservedAppend(fmt.Sprint("~kafka/v1/0/0/", math.MaxInt32-1), "", event.Event{Data: []byte("earlier")})

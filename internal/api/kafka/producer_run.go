@@ -60,6 +60,10 @@ type producerRun struct {
 	position                  chain.Position
 	nextSequence, storedFloor kafkastate.Sequence
 	lastBatchTime             time.Time
+	// maxRecordCount bounds the length of the stored batches that checkOverlap looks for.
+	maxRecordCount int
+	// checkedRange is that of the last batch that passed checkOverlap late. A retry inherits it.
+	checkedRange sequenceRange
 	// recordCount includes the records of failed batches.
 	recordCount int64
 	// isRetry means that the connection's previous run included this one's first batch, and no failed batch before it.
@@ -97,6 +101,7 @@ func newProducerRun(selected runKey, header *kmsg.RecordBatch, previous *produce
 	if previous != nil && previous.producerID == run.producerID && previous.epoch == run.epoch {
 		recordIndex := previous.recordCount - int64((previous.nextSequence.Wrap()-header.FirstSequence)&math.MaxInt32)
 		run.isRetry, run.hasSplitBatch = recordIndex >= 0 && recordIndex <= previous.answeredRecordCount.Load(), previous.hasSplitBatch
+		run.checkedRange = previous.checkedRange
 		// The successor of the rejected batch is sent again, and would find the other records' request ID.
 		if reusedEnd := previous.reusedEnd.Load(); reusedEnd != nil && *reusedEnd == header.FirstSequence {
 			run.recordSequenceReuse(*reusedEnd)
@@ -123,8 +128,12 @@ func (r *producerRun) isContinuedBy(header *kmsg.RecordBatch) bool {
 	return header.ProducerEpoch == r.epoch && header.FirstSequence == r.nextSequence.Wrap()
 }
 
-func (r *producerRun) needsEntry(now time.Time) bool {
-	return r.isIdempotent() && (now.Sub(r.lastBatchTime) > maxBatchGap || r.nextSequence.GetFloor() > r.storedFloor)
+func (r *producerRun) needsEntry(now time.Time, recordCount int) bool {
+	return r.isIdempotent() && (now.Sub(r.lastBatchTime) > maxBatchGap || r.nextSequence.GetFloor() > r.storedFloor || recordCount > r.maxRecordCount)
+}
+
+func (r *producerRun) getProducerKey() kafkastate.ProducerKey {
+	return kafkastate.ProducerKey{ID: r.producerID, Partition: r.partitionKey}
 }
 
 // assignRequestIDs names the appends of the next batch that have no request ID of their own, and reports whether any has one.

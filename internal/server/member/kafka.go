@@ -52,8 +52,8 @@ func (s *sockets) getKafkaAddress(config Config) string {
 func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
-			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Store: kafkastate.Store{State: h.State}, Logger: h.Config.Logger, Registry: h.Metrics,
-			FollowsOtherVoters: h.followsOtherVoters,
+			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
+			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, FollowsOtherVoters: h.followsOtherVoters,
 		})
 	}
 }

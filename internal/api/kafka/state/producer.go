@@ -3,8 +3,10 @@ package kafkastate
 import (
 	"context"
 	"math"
+	"math/bits"
 	"strconv"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -31,6 +33,10 @@ type Producer struct {
 	Epoch int16
 	// Floor is stored before any batch that starts at or above it is appended.
 	Floor Sequence
+	// ReusedEnd, unless 0, is the sequence after a rejected batch whose request ID is stored with other records.
+	ReusedEnd Sequence
+	// MaxRecordCount is a power of two that is stored before a batch above defaultMaxRecordCount is appended, or 0.
+	MaxRecordCount int
 }
 
 // Unwrap returns the Sequence nearest to Floor that Kafka sends as wrapped, which is not negative.
@@ -39,30 +45,88 @@ func (p Producer) Unwrap(wrapped int32) Sequence {
 	return lowest + (Sequence(wrapped)-lowest)&(sequenceModulus-1)
 }
 
+// BatchHeader is what LocateBatch needs of a batch.
+type BatchHeader struct {
+	Epoch int16
+	// First is the first sequence as Kafka sends it, unless IsUnwrapped.
+	First       Sequence
+	IsUnwrapped bool
+	// RecordCount, unless 0, raises the entry's MaxRecordCount.
+	RecordCount int
+}
+
+// Location is the result of LocateBatch.
+type Location struct {
+	First Sequence
+	// IsFenced means that the producer has used a later epoch.
+	IsFenced bool
+	// FollowsReuse means that the preceding batch was rejected, although a batch with its last sequence is stored.
+	FollowsReuse bool
+	// MaxRecordCount is at least the RecordCount of this batch and of the epoch's earlier ones.
+	MaxRecordCount int
+}
+
 // LocateBatch unwraps the first sequence of a batch, and advances the producer's entry to it.
-// isFenced is true if the producer has used a later epoch.
-func (s Store) LocateBatch(ctx context.Context, key ProducerKey, epoch int16, wrapped int32) (first Sequence, isFenced bool, err error) {
+func (s Store) LocateBatch(ctx context.Context, key ProducerKey, header BatchHeader) (Location, error) {
+	located := Location{First: header.First, IsFenced: true, MaxRecordCount: header.RecordCount}
+	err := s.updateProducer(ctx, key, header.Epoch, func(entry *Producer, isNewEpoch bool) {
+		if located.IsFenced = false; !isNewEpoch && !header.IsUnwrapped {
+			located.First = entry.Unwrap(header.First.Wrap())
+		}
+		entry.Floor = max(entry.Floor, located.First.GetFloor())
+		if header.RecordCount > defaultMaxRecordCount {
+			entry.MaxRecordCount = max(entry.MaxRecordCount, 1<<bits.Len(uint(header.RecordCount-1)))
+		}
+		// The producer has returned to an earlier sequence. If it reuses one again, that is recorded again.
+		if located.First < entry.ReusedEnd {
+			entry.ReusedEnd = 0
+		}
+		located.FollowsReuse = entry.ReusedEnd > 0 && entry.ReusedEnd == located.First
+		located.MaxRecordCount = max(entry.MaxRecordCount, defaultMaxRecordCount)
+	})
+	return located, err
+}
+
+// RecordReuse sets the producer's ReusedEnd.
+func (s Store) RecordReuse(ctx context.Context, key ProducerKey, epoch int16, end Sequence) error {
+	return s.updateProducer(ctx, key, epoch, func(entry *Producer, _ bool) { entry.ReusedEnd = end })
+}
+
+// updateProducer stores the changes of update, which it does not call if the producer has used a later epoch.
+func (s Store) updateProducer(ctx context.Context, key ProducerKey, epoch int16, update func(entry *Producer, isNewEpoch bool)) error {
 	entry, err := s.getEntry(ctx, producerPrefix+strconv.FormatInt(key.ID, 10)+key.Partition)
 	if err != nil {
-		return 0, false, err
+		return err
 	}
 	stored, err := decodeProducer(entry.Value)
 	if err != nil || epoch < stored.Epoch {
-		return Sequence(wrapped), true, err
+		return err
 	}
-	if first = Sequence(wrapped); epoch == stored.Epoch {
-		first = stored.Unwrap(wrapped)
+	updated := stored
+	if epoch > stored.Epoch {
+		updated = Producer{Epoch: epoch}
 	}
-	if epoch > stored.Epoch || first.GetFloor() > stored.Floor {
-		_, err = s.replaceEntry(ctx, newCondition(entry), Producer{Epoch: epoch, Floor: first.GetFloor()}.encode())
+	update(&updated, epoch > stored.Epoch)
+	if updated.needsExtendedFormat() && !stored.needsExtendedFormat() && s.GetFeatureLevel() < wire.FeatureLevel3 {
+		updated.ReusedEnd, updated.MaxRecordCount = 0, 0
 	}
-	return first, false, err
+	if updated != stored {
+		_, err = s.replaceEntry(ctx, newCondition(entry), updated.encode())
+	}
+	return err
 }
+
+func (p Producer) needsExtendedFormat() bool { return p.ReusedEnd != 0 || p.MaxRecordCount != 0 }
 
 func (p Producer) encode() []byte {
 	encoder := wire.Encoder{Buffer: []byte{formatVersion}}
 	encoder.PutUvarint(uint64(p.Epoch))
 	encoder.PutUvarint(uint64(p.Floor))
+	if p.needsExtendedFormat() {
+		encoder.Buffer[0] = extendedProducerVersion
+		encoder.PutUvarint(uint64(p.ReusedEnd))
+		encoder.PutUvarint(uint64(p.MaxRecordCount))
+	}
 	return encoder.Buffer
 }
 
@@ -72,8 +136,16 @@ func decodeProducer(value []byte) (Producer, error) {
 	}
 	decoder := wire.NewDecoder(value)
 	version, epoch, floor := decoder.ReadUint8(), decoder.ReadUvarint(), decoder.ReadUvarint()
-	if version != formatVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
-		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads version %d", version, epoch, floor, formatVersion)
+	if version != formatVersion && version != extendedProducerVersion || epoch > math.MaxInt16 || floor > math.MaxInt64/2 {
+		decoder.Failf("a Kafka producer's entry has version %d, epoch %d and floor %d; this release reads versions %d and %d", version, epoch, floor, formatVersion, extendedProducerVersion)
 	}
-	return Producer{Epoch: int16(epoch), Floor: Sequence(floor)}, decoder.Finish()
+	decoded := Producer{Epoch: int16(epoch), Floor: Sequence(floor)}
+	if version == extendedProducerVersion {
+		reusedEnd, maxRecordCount := decoder.ReadUvarint(), decoder.ReadUvarint()
+		decoded.ReusedEnd, decoded.MaxRecordCount = Sequence(reusedEnd), int(maxRecordCount)
+		if !decoded.needsExtendedFormat() || reusedEnd > math.MaxInt64/2 || maxRecordCount > event.MaxKafkaAppendEvents {
+			decoder.Failf("a Kafka producer's entry of version %d has the reused end %d and the maximum record count %d", version, reusedEnd, maxRecordCount)
+		}
+	}
+	return decoded, decoder.Finish()
 }

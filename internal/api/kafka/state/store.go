@@ -2,6 +2,7 @@
 //
 //	kafka/group/NAME               version u8 = 1 | coordinator name bytes
 //	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
+//	                               version u8 = 2 | epoch uvarint | sequence floor uvarint | reused end uvarint | maximum record count uvarint
 //
 // A group has an entry while it has consumers. ID is decimal.
 package kafkastate
@@ -13,14 +14,19 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 const (
 	formatVersion = 1
+	// extendedProducerVersion needs wire.FeatureLevel3.
+	extendedProducerVersion = 2
 
 	groupPrefix    = logstate.KafkaPrefix + "group/"
 	producerPrefix = logstate.KafkaPrefix + "producer/"
+	// barrierKey never exists.
+	barrierKey = logstate.KafkaPrefix + "barrier"
 )
 
 // State is the part of *logstate.Client that a Store uses.
@@ -31,7 +37,21 @@ type State interface {
 }
 
 // Store reads and writes the entries. All its operations are linearizable.
-type Store struct{ State State }
+type Store struct {
+	State State
+	// GetFeatureLevel returns the cluster's level. Only the operations on producers call it.
+	GetFeatureLevel func() wire.FeatureLevel
+}
+
+// WaitForOrderedBatches returns once all batches that the leader had ordered are committed or lost.
+// It commits a write behind them, whose condition fails.
+func (s Store) WaitForOrderedBatches(ctx context.Context) error {
+	_, err := s.State.WriteState(ctx, service.StateWrite{Key: barrierKey, Condition: event.StateCondition{Key: barrierKey, Version: 1}})
+	if errors.Is(err, problem.VersionConflict) {
+		return nil
+	}
+	return err
+}
 
 // getEntry returns version 0 for an absent key.
 func (s Store) getEntry(ctx context.Context, key string) (service.StateEntry, error) {

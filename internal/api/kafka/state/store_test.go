@@ -6,18 +6,19 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
 func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		store, next := Store{servicetest.NewState(1)}, Sequence(0)
+		store, next := Store{State: servicetest.NewState(1)}, Sequence(0)
 		for range 100 {
 			next += Sequence(rapid.SampledFrom([]int{1, floorStep / 3, floorStep - 1, floorStep}).Draw(t, "advance"))
 			retried := max(next-Sequence(rapid.IntRange(0, floorStep).Draw(t, "retry distance")), 0)
 			for _, expected := range []Sequence{next, retried} {
-				if actual, isFenced, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, 0, expected.Wrap()); actual != expected || isFenced || err != nil {
-					t.Fatalf("LocateBatch returned %d, %v and %v, expected %d", actual, isFenced, err, expected)
+				if actual, err := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, BatchHeader{First: Sequence(expected.Wrap())}); actual.First != expected || actual.IsFenced || err != nil {
+					t.Fatalf("LocateBatch returned %+v and %v, expected %d", actual, err, expected)
 				}
 			}
 		}
@@ -25,8 +26,8 @@ func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 }
 
 func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
-	store, ctx := Store{servicetest.NewState(3)}, t.Context()
-	if _, _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, 1, 0); err != nil {
+	store, ctx := Store{State: servicetest.NewState(3)}, t.Context()
+	if _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{Epoch: 1}); err != nil {
 		t.Fatal(err)
 	}
 	for index := range 3 {
@@ -36,16 +37,16 @@ func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
 		}
 	}
 	oldest, _ := store.GetClaim(ctx, "0")
-	if _, isFenced, _ := store.LocateBatch(ctx, ProducerKey{ID: 7}, 0, 0); !isFenced || oldest.CoordinatorName != "" {
-		t.Errorf("the old epoch has isFenced=%v, and the oldest group the claim %+v", isFenced, oldest)
+	if located, _ := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{}); !located.IsFenced || oldest.CoordinatorName != "" {
+		t.Errorf("the old epoch has isFenced=%v, and the oldest group the claim %+v", located.IsFenced, oldest)
 	}
 }
 
 func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
-	store := Store{servicetest.NewState(retainedProducerCount + 1)}
+	store := Store{State: servicetest.NewState(retainedProducerCount + 1)}
 	requireSequence := func(producerID int64, epoch int16, expected Sequence) {
-		if actual, _, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, epoch, expected.Wrap()); actual != expected || err != nil {
-			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual, err, expected)
+		if actual, err := store.LocateBatch(t.Context(), ProducerKey{ID: producerID}, BatchHeader{Epoch: epoch, First: Sequence(expected.Wrap())}); actual.First != expected || err != nil {
+			t.Fatalf("producer %d got sequence %d and error %v, expected %d", producerID, actual.First, err, expected)
 		}
 	}
 	for sequence := Sequence(0); sequence <= sequenceModulus; sequence += floorStep {
@@ -62,10 +63,21 @@ func TestEntriesHaveTheReleasedFormat(t *testing.T) {
 	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
 		t.Errorf("the claim is %x and the producer %x", claim, producer)
 	}
-	claim[0], producer[0] = formatVersion+1, formatVersion+1
+	claim[0], producer[0] = formatVersion+1, extendedProducerVersion+1
 	_, claimError := decodeClaim(claim)
 	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
 		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
+	}
+}
+
+func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
+	for level, expected := range map[wire.FeatureLevel]string{wire.FeatureLevel2: "\x01\x01\x00", wire.FeatureLevel3: "\x02\x01\x00\x41\x80\x01"} {
+		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		_, locateError := store.LocateBatch(t.Context(), ProducerKey{ID: 7}, BatchHeader{Epoch: 1, RecordCount: 65})
+		recordError := store.RecordReuse(t.Context(), ProducerKey{ID: 7}, 1, 65)
+		if entry, _ := store.getEntry(t.Context(), producerPrefix+"7"); string(entry.Value) != expected || locateError != nil || recordError != nil {
+			t.Errorf("at level %d the entry is %x and the errors are %v and %v, expected %x", level, entry.Value, locateError, recordError, expected)
+		}
 	}
 }
 
@@ -80,6 +92,7 @@ func FuzzDecodeClaim(f *testing.F) {
 
 func FuzzDecodeProducer(f *testing.F) {
 	f.Add(Producer{Epoch: 3, Floor: 9 * floorStep}.encode())
+	f.Add(Producer{ReusedEnd: 5, MaxRecordCount: 128}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if decoded, err := decodeProducer(value); err == nil && value != nil && string(decoded.encode()) != string(value) {
 			t.Errorf("%x decodes to %+v, which has another encoding", value, decoded)

@@ -9,4 +9,7 @@ const (
 	// floorStep is the distance between stored floors. With a quarter of the modulus, both the
 	// producer's next batches and its retries are nearer to the floor than any alias of theirs.
 	floorStep = sequenceModulus / 4
+	// defaultMaxRecordCount is the batch length up to which a producer needs no entry. A gateway looks up
+	// that many request IDs for the first batch of a run, which takes one round of concurrent calls.
+	defaultMaxRecordCount = 64
 )

@@ -1,0 +1,99 @@
+package kafkaapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+// kafkajs builds each attempt anew. After an error it takes its sequences back, so the next batch may have them with
+// other boundaries, and it selects the partition of a record without a key again. It cannot be told from
+// other clients that do not name their software, so the checks of this file apply to all of those.
+
+// sequenceRange has the sequences from first up to, and excluding, end.
+type sequenceRange struct{ first, end kafkastate.Sequence }
+
+// checkOverlap refuses a run's first batch if a stored batch starts at its sequence and ends at another.
+// A request ID has only the last sequence, so this looks up each one that such a batch can have.
+func (c *connection) checkOverlap(ctx context.Context, received *request, pending *pendingBatch) error {
+	run := pending.run
+	checked := sequenceRange{run.nextSequence, run.nextSequence + kafkastate.Sequence(pending.recordCount)}
+	if c.hasSoftwareName || !run.isIdempotent() || pending.isSplit || run.position.Sequence > 0 || checked == run.checkedRange {
+		return nil
+	}
+	// A lookup sees only committed batches, and the producer may have given up one that is about to commit.
+	if !received.hasAwaitedCommit {
+		if err := c.Store.WaitForOrderedBatches(ctx); err != nil {
+			return fmt.Errorf("cannot wait for the producer's earlier batches (%w): %w", err, kerr.NotLeaderForPartition)
+		}
+		received.hasAwaitedCommit = true
+	}
+	ends := make([]kafkastate.Sequence, max(run.maxRecordCount, pending.recordCount))
+	for i := range ends {
+		ends[i] = checked.first + kafkastate.Sequence(i+1)
+	}
+	lookups, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	callConcurrently(ends, func(end kafkastate.Sequence) {
+		if end == checked.end || lookups.Err() != nil {
+			return
+		}
+		if _, err := c.findRequest(lookups, run.formatRequestID(end)); err == nil {
+			fail(errSequenceReused)
+		} else if !errors.Is(err, problem.NotFound) {
+			fail(err)
+		}
+	})
+	err := context.Cause(lookups)
+	if errors.Is(err, errSequenceReused) {
+		// The other batch may be a successor of this one, which was then stored before it.
+		if _, err = c.findRequest(ctx, run.formatRequestID(checked.end)); errors.Is(err, problem.NotFound) {
+			return errSequenceReused
+		}
+	}
+	// The append may now miss its deadline, so its retry must not repeat the lookups.
+	if err == nil && time.Since(received.arrivalTime) > service.DefaultTimeout/2 {
+		run.checkedRange = checked
+	}
+	return err
+}
+
+// repartitionDetector recognizes a client that sends the retry of a refused record to another partition. Such a client would
+// get errOrderUnconfirmed for every attempt, and it does not order its retries, so that error gains nothing.
+type repartitionDetector struct {
+	// refusedPartitions has the partition of one request ID of each refused batch.
+	refusedPartitions map[string]runKey
+	isDetected        bool
+}
+
+// filterRefusal takes the result of checkOrder for pending, and returns nil once the client has repartitioned a retry.
+func (d *repartitionDetector) filterRefusal(pending *pendingBatch, refusal error) error {
+	current := runKey{pending.topic, pending.partition}
+	for i := 0; i < len(pending.appends) && len(d.refusedPartitions) > 0; i++ {
+		if refused, exists := d.refusedPartitions[pending.appends[i].RequestID]; exists {
+			delete(d.refusedPartitions, pending.appends[i].RequestID)
+			d.isDetected = d.isDetected || refused.topic == current.topic && refused.index != current.index
+		}
+	}
+	if refusal == nil || d.isDetected {
+		return nil
+	}
+	if d.refusedPartitions == nil || len(d.refusedPartitions) >= maxPartitionsPerConnection {
+		d.refusedPartitions = map[string]runKey{}
+	}
+	index := slices.IndexFunc(pending.appends, func(named event.Append) bool { return !strings.HasPrefix(named.RequestID, event.KafkaIDPrefix) })
+	if index >= 0 {
+		d.refusedPartitions[pending.appends[index].RequestID] = current
+	}
+	return refusal
+}

@@ -1,0 +1,140 @@
+package kafkaapi
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
+	"github.com/quorlog/quorlog/internal/api/metrics"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+func TestSuccessorOfAReusedSequenceIsRefusedOnEveryGateway(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	dialNewServer(t, config).sendBatch(testBatch{}, "a").expectOffset(0)
+	dialNewServer(t, config).sendBatch(testBatch{}, "b").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	for range 2 {
+		dialNewServer(t, config).sendBatch(testBatch{sequence: 1}, "c").expectProduceError(kerr.OutOfOrderSequenceNumber)
+	}
+	// Once the stored batch is acknowledged again, the next sequence is its successor's.
+	dialNewServer(t, config).sendBatch(testBatch{unixMilli: 1}, "a").expectOffset(0)
+	dialNewServer(t, config).sendBatch(testBatch{sequence: 1}, "d").expectOffset(1)
+	requireValues(t, log, "a", "d")
+}
+
+func TestBatchThatOverlapsAStoredOneIsRefusedOnEveryGateway(t *testing.T) {
+	for _, counts := range [][2]int{{1, 2}, {2, 1}, {64, 1}, {65, 1}, {1000, 3}, {3, 1000}} {
+		t.Run(fmt.Sprint(counts), func(t *testing.T) {
+			config, stored := newConfig(servicetest.NewLog()), make([]string, counts[0])
+			conn := dialNewServer(t, config).sendBatch(testBatch{}, "first").sendBatch(testBatch{sequence: 1}, stored...)
+			conn.expectOffset(0)
+			conn.expectOffset(1)
+			for _, current := range []*testConn{conn, dialNewServer(t, config)} {
+				current.sendBatch(testBatch{sequence: 1}, make([]string, counts[1])...).expectProduceError(kerr.OutOfOrderSequenceNumber)
+				current.sendBatch(testBatch{sequence: 1}, stored...).expectOffset(1)
+			}
+			conn.sendBatch(testBatch{sequence: int32(1 + len(stored))}, make([]string, counts[1])...).expectOffset(int64(1 + len(stored)))
+		})
+	}
+}
+
+// committingState calls commit before each write, as the log commits earlier batches first.
+type committingState struct {
+	kafkastate.State
+	commit func()
+}
+
+func (s committingState) WriteState(ctx context.Context, write service.StateWrite) (event.Index, error) {
+	s.commit()
+	return s.State.WriteState(ctx, write)
+}
+
+func TestBatchThatOverlapsAnUncommittedOneIsRefused(t *testing.T) {
+	log := servicetest.NewLog()
+	config, ordered := newConfig(log), make(chan event.Append, 2)
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, _ time.Time, callback service.AppendCallback) {
+		ordered <- request
+		callback(event.Receipt{}, problem.OutcomeUnknown)
+	})
+	config.Store.State = committingState{config.Store.State, func() {
+		for range len(ordered) {
+			log.CommitBatch(<-ordered)
+		}
+	}}
+	conn := dialNewServer(t, config)
+	conn.sendBatch(testBatch{}, "a").expectProduceError(kerr.RequestTimedOut)
+	conn.sendBatch(testBatch{}, "b", "c").expectProduceError(kerr.OutOfOrderSequenceNumber)
+}
+
+func TestClientWithASoftwareNameCausesNoOverlapLookups(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Backend.RequestFinder = requestFinderFunc(func(_ context.Context, requestID string) (event.Receipt, error) {
+		t.Errorf("the gateway looked up %q", requestID)
+		return event.Receipt{}, nil
+	})
+	conn := dialNewServer(t, config)
+	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName})
+	conn.sendBatch(testBatch{}, make([]string, 1000)...).expectOffset(0)
+}
+
+func TestRetryInAnotherPartitionIsAcceptedOnANewConnection(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	getBatch := func(partition int32) testBatch { return testBatch{topic: "scans", partition: partition, sequence: 5} }
+	conn.sendBatch(getBatch(0), "a=1").expectProduceError(kerr.NotEnoughReplicas)
+	conn.sendBatch(getBatch(1), "b=2").expectProduceError(kerr.NotEnoughReplicas)
+	conn.sendBatch(getBatch(2), "a=1").expectOffset(0)
+	conn.sendBatch(testBatch{topic: "payments", sequence: 5}, "c=3").expectOffset(1)
+}
+
+// pausedSocket delivers data after its read deadline, as the socket of a paused process can.
+type pausedSocket struct{ net.Conn }
+
+func (pausedSocket) SetReadDeadline(time.Time) error { return nil }
+
+func TestPausedGatewayDoesNotStoreABatchUnderALaterWrap(t *testing.T) {
+	const wrapRecordCount = 1 << 31
+	for _, pause := range []time.Duration{2 * maxBatchGap, 2 * idleTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			log := servicetest.NewLog()
+			config := newConfig(log)
+			config.Registry = metrics.NewRegistry()
+			s := newServer(config)
+			defer s.coordinator.Close()
+			clientSocket, serverSocket := net.Pipe()
+			defer clientSocket.Close()
+			go func() { _ = s.serveConnection(t.Context(), pausedSocket{serverSocket}) }()
+			conn := &testConn{Conn: clientSocket, t: t}
+			if pause < idleTimeout {
+				conn.sendBatch(testBatch{}, "a").expectOffset(0)
+			}
+			// The producer continues through another gateway, until its sequence is 1 again.
+			for first := kafkastate.Sequence(0); first <= wrapRecordCount; first += wrapRecordCount / 4 {
+				_, err := config.Store.LocateBatch(t.Context(), kafkastate.ProducerKey{}, kafkastate.BatchHeader{First: first % wrapRecordCount})
+				requireNoError(t, err)
+			}
+			for _, lastSequence := range []int64{1, wrapRecordCount} {
+				stored, err := event.NewReservedAppend(fmt.Sprint(requestIDPrefix, "0/0/", lastSequence), "", event.Event{Data: []byte("b")})
+				requireNoError(t, err)
+				log.CommitBatch(stored)
+			}
+			time.Sleep(pause)
+			if conn.sendBatch(testBatch{sequence: 1}, "b"); pause < idleTimeout {
+				conn.expectOffset(1)
+			} else {
+				conn.expectClose()
+			}
+		})
+	}
+}
