@@ -193,6 +193,7 @@ func TestGatewayCredentialsWriteNoTokenOrArchiveState(t *testing.T) {
 		Dialer:     transport.Dialer{Identity: &transport.Identity{Name: "gateway-1", Security: transport.Security{Member: loaded}}},
 		ListVoters: func() []service.Endpoint { return status.Voters }, Logger: slog.New(slog.DiscardHandler),
 	})
+	gateway.SuggestVoters(status.Voters)
 	defer member.StartComponent(gateway.Run)()
 	state := logstate.NewClient(gateway)
 	for _, key := range []string{"token/0000000000000000", "archive/manifest"} {
