@@ -49,6 +49,10 @@ type Config struct {
 	VoterNames []string
 	// VoterAddresses has the address in --voters of each name.
 	VoterAddresses map[string]string
+	// IsAccepted, unless nil, reports whether this voter may write to Store.
+	IsAccepted func() bool
+	// StartTerm is the term that this voter found on its disk.
+	StartTerm event.Term
 	// Scheduler, unless nil, paces uploads and checks.
 	Scheduler *background.Scheduler
 	Logger    *slog.Logger
@@ -79,6 +83,7 @@ type Archiver struct {
 
 // NewArchiver returns an Archiver. It does not use config.Voter yet.
 func NewArchiver(config Config) *Archiver {
+	config.Store = guardedStore{Store: config.Store, checkAcceptance: config.checkAcceptance}
 	a := &Archiver{config: config, voter: config.Voter, reader: NewReader(config.Store, readTimeout), derivedReader: newRangeReader(config.Store, readTimeout)}
 	a.oldestPending.Store(&event.Tip{})
 	return a

@@ -5,6 +5,8 @@
 //
 //	CLUSTER_ID/objects/GROUP/NUMBER-END_INDEX-HASH   an object; GROUP is NUMBER / 1000
 //	CLUSTER_ID/voters/NAME                           shows that this voter uses this store, and has its address
+//	CLUSTER_ID/moves/TERM                            shows that all voters had other addresses after that term
+//	formation/NAME                                   shows that this voter had this directory mounted while it had no cluster
 package archive
 
 import (

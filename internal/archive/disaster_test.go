@@ -21,8 +21,9 @@ func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {
 		isRefused         bool
 	}{
 		"one equal address":       {registrations: map[string]string{"a": "a other:1", "b": "b b:1"}, isRefused: true},
-		"other addresses":         {registrations: map[string]string{"a": "a other:1", "b": "b other:2"}},
-		"partly upgraded":         {registrations: map[string]string{"a": "a other:1", "b": "b"}},
+		"other addresses":         {registrations: map[string]string{"a": "a other:1", "b": "b other:2"}, isRefused: true},
+		"other names":             {registrations: map[string]string{"x": "x a:1"}},
+		"partly upgraded":         {registrations: map[string]string{"a": "a other:1", "b": "b"}, isRefused: true},
 		"v0.1.0 with equal names": {registrations: map[string]string{"a": "a", "b": "b"}, isRefused: true},
 		"v0.1.0 with other names": {registrations: map[string]string{"x": "x"}},
 		"restored by v0.1.0":      {isRefused: true},
@@ -34,7 +35,7 @@ func TestNewClusterIsRefusedBesideAnEarlierOneOfItsVoters(t *testing.T) {
 			segmenttest.RequireNoError(t, store.PutObject(t.Context(), getRegistrationKey(testClusterID, voterName), objectstore.NewTextContents(contents)))
 		}
 		err := NewArchiver(Config{
-			Options: Options{AbandonedClusters: test.abandonedClusters}, Store: store, Logger: slog.New(slog.DiscardHandler),
+			Options: Options{AbandonedClusters: test.abandonedClusters}, Store: store, Name: "a", VoterNames: []string{"a"}, Logger: slog.New(slog.DiscardHandler),
 			VoterAddresses: map[string]string{"a": "a:1", "b": "b:1", "c": "c:1"},
 		}).CheckNewCluster(t.Context())
 		if (err != nil) != test.isRefused || err != nil && !strings.HasSuffix(err.Error(), "--abandon-clusters "+testClusterID.String()) {

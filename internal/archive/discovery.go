@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -21,6 +22,8 @@ type Listing struct {
 	objects []Reference
 	// voterNames have registered.
 	voterNames []string
+	// moveTerms are the arguments of Writer.RecordMove.
+	moveTerms []event.Term
 }
 
 // HasObjects reports whether the cluster has uploaded any batch.
@@ -28,6 +31,16 @@ func (l Listing) HasObjects() bool { return len(l.objects) > 0 }
 
 // ListVoterNames returns the voters that have registered.
 func (l Listing) ListVoterNames() []string { return l.voterNames }
+
+// FindLastMove returns the highest term before end's that was passed to Writer.RecordMove.
+func (l Listing) FindLastMove(end event.Tip) (term event.Term, isFound bool) {
+	for _, current := range l.moveTerms {
+		if current < end.Term {
+			term, isFound = max(term, current), true
+		}
+	}
+	return term, isFound
+}
 
 // ListClusters lists the keys of cluster clusterID, or all keys if it is zero.
 func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (map[event.ClusterID]Listing, error) {
@@ -47,6 +60,8 @@ func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (m
 			listing.voterNames = append(listing.voterNames, name)
 		} else if err == nil && object.GetKey() == key {
 			listing.objects = append(listing.objects, object)
+		} else if term, err := strconv.ParseUint(name, 10, 64); err == nil && key == getMoveKey(id, event.Term(term)) {
+			listing.moveTerms = append(listing.moveTerms, event.Term(term))
 		} else {
 			return
 		}

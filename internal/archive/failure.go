@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ func (f *failureTracker) recordResult(logger *slog.Logger, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
+	case errors.Is(err, errNotAccepted) && !errors.Is(err, ErrDamaged):
+		// The voter's status has the reason for its wait.
 	case err == nil:
 		if f.persistent != nil {
 			logger.Info("an archive failure has ended", "duration", time.Since(f.startTime).Round(time.Second))

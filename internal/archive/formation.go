@@ -3,38 +3,75 @@ package archive
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+)
+
+const (
+	// formationDirectory has an object for each voter name that has tried to form a cluster.
+	formationDirectory = "formation"
+	// formationTimeout is how long one check waits for the other voters' objects there.
+	formationTimeout = 2 * time.Second
 )
 
 // CheckNewCluster returns nil if voters without data may form a cluster. They may not while the
 // archive holds a cluster that had the same voters: their disks are then lost, and an empty log
 // would give that cluster's offsets and request IDs to other events.
 func (a *Archiver) CheckNewCluster(ctx context.Context) error {
-	listings, err := a.reader.ListClusters(ctx, event.ClusterID{})
-	var earlierIDs, otherIDs []string
-	for clusterID, listing := range listings {
-		isEarlier := slices.Contains(a.config.listAbandonedIDs(), clusterID.String())
-		if err == nil && !isEarlier {
-			isEarlier, err = a.reader.mayHaveHadVoter(ctx, clusterID, listing, a.config.VoterAddresses)
-		}
-		if isEarlier {
-			earlierIDs = append(earlierIDs, clusterID.String())
-		} else {
-			otherIDs = append(otherIDs, clusterID.String())
+	earlierIDs, err := a.listEarlierClusters(ctx, event.ClusterID{})
+	if err == nil && earlierIDs == nil && a.config.IsDirectory() && len(a.config.VoterNames) > 1 {
+		// The directory may have been mounted since the first listing.
+		if err = a.checkSharedDirectory(ctx); err == nil {
+			earlierIDs, err = a.listEarlierClusters(ctx, event.ClusterID{})
 		}
 	}
-	slices.Sort(earlierIDs)
 	switch {
 	case err != nil:
 		return fmt.Errorf("this voter has no data, and forms no new cluster until it can check that the archive holds no earlier log: %w", err)
-	case slices.ContainsFunc(earlierIDs, func(id string) bool { return !slices.Contains(a.config.listAbandonedIDs(), id) }):
-		return fmt.Errorf("this voter has no data, and the archive %s holds an earlier cluster of these voters; start the voters that have their data, "+
+	case earlierIDs != nil:
+		return fmt.Errorf("this voter has no data, and the archive %s holds an earlier cluster with these voter names; start the voters that have their data, "+
 			"or run `quorlog restore`. To start an empty log instead, restart every voter with --abandon-clusters %s", a.config.Store, strings.Join(earlierIDs, ","))
-	case len(otherIDs) > 0:
-		a.config.Logger.Warn("this voter has no data and may form a new cluster; the clusters in the archive had other voter names or addresses", "cluster_ids", otherIDs)
 	}
 	return nil
+}
+
+// listEarlierClusters returns the clusters other than ownID that may have had one of these voters, or nil if all are abandoned.
+// It compares no addresses, because new hosts with empty disks have new ones. v0.1.0 registered no names for a restored cluster.
+func (a *Archiver) listEarlierClusters(ctx context.Context, ownID event.ClusterID) (earlierIDs []string, _ error) {
+	listings, err := a.reader.ListClusters(ctx, event.ClusterID{})
+	isAbandoned := func(id string) bool { return slices.Contains(a.config.listAbandonedIDs(), id) }
+	isVoter := func(name string) bool { return slices.Contains(a.config.VoterNames, name) }
+	for clusterID, listing := range listings {
+		if clusterID != ownID && (isAbandoned(clusterID.String()) || len(listing.voterNames) == 0 || slices.ContainsFunc(listing.voterNames, isVoter)) {
+			earlierIDs = append(earlierIDs, clusterID.String())
+		}
+	}
+	if !slices.ContainsFunc(earlierIDs, func(id string) bool { return !isAbandoned(id) }) {
+		return nil, err
+	}
+	slices.Sort(earlierIDs)
+	return earlierIDs, err
+}
+
+// checkSharedDirectory verifies that a majority of the voters uses this voter's directory. An unmounted
+// mount point is as empty as a new archive, but no other host writes to it.
+func (a *Archiver) checkSharedDirectory(ctx context.Context) error {
+	if err := a.config.Store.PutObject(ctx, path.Join(formationDirectory, a.config.Name), objectstore.NewTextContents(a.config.Name)); err != nil {
+		return newOutageError(a.config.Store, err)
+	}
+	for deadline := time.Now().Add(formationTimeout); ; {
+		missingNames, err := a.reader.listMissingNames(ctx, formationDirectory, a.config.VoterNames)
+		if err != nil || 2*len(missingNames) < len(a.config.VoterNames) {
+			return err
+		}
+		if time.Now().After(deadline) || !notify.Sleep(ctx, pollInterval) {
+			return newUnsharedStoreError(a.config.Store, missingNames)
+		}
+	}
 }

@@ -3,9 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,17 +67,9 @@ func (w Writer) checkStoreIdentity(ctx context.Context, catalog Catalog) error {
 		_, err := w.fetchIndex(ctx, last)
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	missingNames := slices.Clone(w.VoterNames)
-	if err := w.store.ListKeys(ctx, getRegistrationKey(w.ClusterID, ""), func(key string) {
-		missingNames = slices.DeleteFunc(missingNames, func(name string) bool { return key == getRegistrationKey(w.ClusterID, name) })
-	}); err != nil {
-		return newOutageError(w.store, err)
-	}
+	missingNames, err := w.listMissingNames(ctx, getRegistrationKey(w.ClusterID, ""), w.VoterNames)
 	if 2*len(missingNames) > len(w.VoterNames) {
-		return fmt.Errorf("%s have not written to the archive %s; give every voter the same --archive, and mount a directory on every host",
-			strings.Join(missingNames, ", "), w.store)
+		return newUnsharedStoreError(w.store, missingNames)
 	}
-	return nil
+	return err
 }

@@ -17,6 +17,8 @@ import (
 var (
 	errVoterSetMismatch = errors.New("--voters differs")
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
+	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable or this voter is verified.
+	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
 )
 
 // admitVoter is the exchange that precedes the Raft messages of a connection. It returns the peer's advertised address.
@@ -61,8 +63,18 @@ func (m *mesh) compareHistories(conn *transport.Conn) error {
 		return err
 	}
 	var verdict []byte
-	if raft.HasDiverged(own, peer, m.consensus.findCommittedTip) {
+	isArchiveUnreadable := false
+	if raft.HasDiverged(own, peer, func(index event.Index) (event.Tip, bool) {
+		tip, isFound := m.consensus.findCommittedTip(index)
+		isArchiveUnreadable = !isFound && m.consensus.tieredLog.IsArchived(feedplan.AtIndex(index))
+		return tip, isFound
+	}) {
 		verdict = []byte{1}
+	}
+	// The archive lacks the objects of a copy. A verified voter's log is the cluster's, and a peer that
+	// is this far behind must be able to copy its checkpoint during an outage of the archive.
+	if isArchiveUnreadable && !m.consensus.isVerified() {
+		return errHistoryUnknown
 	}
 	payload, err = exchangeFrames(conn, frameVerdict, verdict)
 	if len(verdict)+len(payload) > 0 {
@@ -82,6 +94,10 @@ func exchangeFrames(conn *transport.Conn, kind transport.Kind, payload []byte) (
 	return frame.Payload, err
 }
 
+// isVerified reports whether the other voters have accepted this voter's log, and it has all that they had committed then.
+// A voter in PhaseRestoring may still have a copy's batches that are older than its peers' local windows.
+func (c *consensus) isVerified() bool { return c.getSummary().Phase == raft.PhaseVerified }
+
 // findCommittedTip reads only this voter's own log, because other members may have another history.
 func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 	c.mutex.Lock()
@@ -89,6 +105,9 @@ func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 	c.mutex.Unlock()
 	if isFound {
 		return tip, true
+	}
+	if base := c.tieredLog.Base(); index == base.Index {
+		return base, true
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), tipLookupTimeout)
 	defer cancel()

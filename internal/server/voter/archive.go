@@ -53,6 +53,7 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 	}
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
+		IsAccepted: c.isVerified, StartTerm: image.State.Term,
 	})
 	t.holdBootstrap(image)
 	return t, err

@@ -2,10 +2,12 @@ package objectstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -43,14 +45,35 @@ func openBucket(config Config) (Store, error) {
 	if _, err := keys.Retrieve(); err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	region := selectRegion(query.Get("region"), endpoint)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https", Region: selectRegion(query.Get("region"), endpoint), MaxRetries: maxAttempts,
+		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts, Transport: listingValidator{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the endpoint in --archive: %w", err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
+	if err := checkAmazonRegion(client, endpoint, region); err != nil {
+		return nil, err
+	}
 	return bucketStore{client: client, bucket: location.Host, prefix: formatPrefix(location.Path)}, nil
+}
+
+// checkAmazonRegion fails if the library does not know region, and would send its requests to defaultRegion.
+func checkAmazonRegion(client *minio.Core, endpoint *url.URL, region string) error {
+	if !s3utils.IsAmazonEndpoint(*endpoint) || region == defaultRegion {
+		return nil
+	}
+	// With a region and the name of a general-purpose bucket, signing a URL sends no request.
+	signed, err := client.PresignedHeadObject(context.Background(), "bucket", "key", time.Second, nil)
+	if err == nil && strings.HasSuffix(signed.Hostname(), "."+defaultRegion+".amazonaws.com") {
+		err = fmt.Errorf("--archive has the Amazon region %.30q, which this release does not know; correct it, or use a bucket in another region", region)
+	}
+	return err
 }
 
 // selectRegion prefers the endpoint's region to the default, because the library replaces an

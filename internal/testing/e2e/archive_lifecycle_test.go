@@ -36,8 +36,6 @@ func TestEmptyVotersReplaceAnArchivedClusterOnlyOnRequest(t *testing.T) {
 			config.VoterCount = voterCount
 			cluster := startPlannedCluster(t, config)
 			oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).ClusterID
-			// Other voters may share the archive.
-			startPlannedCluster(t, planArchiveCluster(t, store))
 
 			requireNoError(t, os.Rename(store.Location, store.Location+".unmounted"))
 			cluster.rebootWithEmptyDisks()

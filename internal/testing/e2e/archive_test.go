@@ -12,7 +12,6 @@ import (
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
-	"github.com/quorlog/quorlog/internal/tools/localcluster"
 )
 
 func TestArchivedEventsStayReadableAndUnique(t *testing.T) {
@@ -108,13 +107,10 @@ func TestVoterWithAnotherArchiveNeitherUploadsNorRemoves(t *testing.T) {
 	store := newArchiveDirectory(t)
 	config, mountPoint := planArchiveCluster(t, store), newArchiveDirectory(t)
 	requireNoError(t, os.Mkdir(mountPoint.Location, 0o700))
-	config.WrapCommand = func(member localcluster.Member) []string {
-		if member.Name == "voter-2" {
-			return append(member.Command, "--archive", mountPoint.Location)
-		}
-		return member.Command
-	}
+	config.WrapCommand = nil
 	cluster := startPlannedCluster(t, config)
+	requireNoError(t, cluster.RestartWithFlags([]string{"--archive", mountPoint.Location}, "voter-2"))
+	cluster.waitUntilReady()
 	cluster.appendFiller(2 * windowEventCount)
 	cluster.waitForStatus(hasRemoved(windowEventCount), "voter-1", "voter-3")
 	status := cluster.waitForStatus(hasWarning("is mounted and is the other voters' --archive"), "voter-2")
@@ -126,13 +122,12 @@ func TestVoterWithAnotherArchiveNeitherUploadsNorRemoves(t *testing.T) {
 func TestDirectoriesLocalToEachHostAreNoArchive(t *testing.T) {
 	t.Parallel()
 	config := planArchiveCluster(t, newArchiveDirectory(t))
-	config.WrapCommand = func(member localcluster.Member) []string {
-		if member.Role == service.RoleVoter {
-			return append(member.Command, "--archive", t.TempDir())
-		}
-		return member.Command
-	}
+	config.WrapCommand = nil
 	cluster := startPlannedCluster(t, config)
+	for _, name := range cluster.listVoterNames() {
+		requireNoError(t, cluster.RestartWithFlags([]string{"--archive", t.TempDir()}, name))
+	}
+	cluster.waitUntilReady()
 	cluster.appendFiller(windowEventCount)
 	cluster.waitForStatus(hasWarning("give every voter the same --archive"))
 	cluster.waitForStatus(func(s service.Status) bool { return s.Archive.ObjectCount == 0 && s.Archive.LocalStartOffset == 0 })

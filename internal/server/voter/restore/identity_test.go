@@ -154,3 +154,20 @@ func TestVerifyChecksANewlyRestoredDirectory(t *testing.T) {
 		t.Errorf("Verify returned %+v and %v for the directory without its log", report, err)
 	}
 }
+
+func TestHistoryAfterAMoveOfAllVotersNeedsAChoice(t *testing.T) {
+	t.Parallel()
+	common, store := buildLog(6), newStore(t)
+	copied := extendLog(common, 2, 6, 99, "copy")
+	uploadLog(t, store, common, 6)
+	segmenttest.RequireNoError(t, registerVoters(t, store, testClusterID).RecordMove(t.Context(), 1))
+	requireRestoredLog(t, Config{Store: store}, common)
+
+	name := getHistoryName(uploadLog(t, store, copied, 6))
+	for _, directories := range [][]string{nil, {writeVoter(t, "a", common)}} {
+		requireFailure(t, Config{Store: store, SourceDirectories: directories}, "other addresses", "--prefer "+name, "--end-offset 6")
+	}
+	requireRestoredLog(t, Config{Store: store, EndOffset: new(event.Offset(6))}, common)
+	requireRestoredLog(t, Config{Store: store, Preferred: []string{name}}, copied)
+	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", copied[:8])}}, copied)
+}

@@ -7,6 +7,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,9 +110,12 @@ func copyBatches(ctx context.Context, config Config, merged *merger, built *outp
 	var unproven []event.Tip
 	for ctx.Err() == nil {
 		batch, holders, err := merged.peekBatch()
+		for _, holder := range holders {
+			err = cmp.Or(err, holder.checkMove(batch))
+		}
 		isAtLimit := config.EndOffset != nil && merged.tip.EndOffset == *config.EndOffset
 		switch {
-		case isAtLimit && (errors.Is(err, errFork) || err == nil && (batch == nil || batch.EventCount() > 0)):
+		case isAtLimit && (errors.Is(err, errFork) || errors.Is(err, errMoved) || err == nil && (batch == nil || batch.EventCount() > 0)):
 			merged.discardRemainder()
 			return provenEndOffset, nil
 		case err != nil:

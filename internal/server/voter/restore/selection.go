@@ -106,6 +106,10 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	}
 	s.catalog = catalog
 	archived := newArchiveSource(ctx, reader, catalog)
+	// A directory that reaches beyond the move either has the same history, or forks from it.
+	if term, hasMoved := listing.FindLastMove(archived.last); hasMoved && branch(s.sources).getLast().Term <= term {
+		archived.moveTerm = &term
+	}
 	if histories.Damage != nil {
 		archived.syncedIndex, archived.endDamage = histories.EndIndex, histories.Damage
 	}

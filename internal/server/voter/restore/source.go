@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"path"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -13,6 +15,8 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
+
+var errMoved = errors.New("the archive continues with voters at other addresses")
 
 // source is one copy of the log, which may have gaps: a voter's directory or a history in the archive.
 type source struct {
@@ -33,6 +37,8 @@ type source struct {
 	readNext    func() (event.Batch, error, bool)
 	stop        func()
 
+	// moveTerm, unless nil, is a term after which this history of the archive may be that of a copy of the cluster.
+	moveTerm *event.Term
 	// object holds head, if this is the archive.
 	object archive.ScannedObject
 	// damage explains the archive's gap before head, and endDamage why it ends before syncedIndex.
@@ -86,6 +92,15 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 		return batch, nil, true
 	}
 	return s
+}
+
+// checkMove fails for the first batch after moveTerm, unless the operator has chosen this history.
+func (s *source) checkMove(batch event.Batch) error {
+	if s.moveTerm == nil || s.isPreferred || batch.Term() <= *s.moveTerm {
+		return nil
+	}
+	return fmt.Errorf("%w at offset %d, at %s, as when a copy of the cluster runs with the same --archive. If the cluster itself moved then, pass --prefer %s. "+
+		"To discard the events from there to offset %d, pass --end-offset %[2]d", errMoved, batch.FirstOffset(), batch.Tip().Timestamp.Time().Format(time.RFC3339), s.name, s.last.EndOffset)
 }
 
 // skipThrough makes head the first batch after index.

@@ -1,0 +1,33 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+)
+
+var errNotAccepted = errors.New("this voter writes nothing to it until the other voters have accepted its log")
+
+func (c Config) checkAcceptance() error {
+	if c.IsAccepted != nil && !c.IsAccepted() {
+		return errNotAccepted
+	}
+	return nil
+}
+
+// guardedStore refuses the writes of a voter whose data directory may come from a copy of the cluster.
+// Reads continue, because a voter that catches up verifies and removes its old segments.
+type guardedStore struct {
+	objectstore.Store
+	checkAcceptance func() error
+}
+
+func (g guardedStore) PutObject(ctx context.Context, key string, contents objectstore.Contents) error {
+	// The objects in formationDirectory belong to no cluster.
+	if err := g.checkAcceptance(); err != nil && path.Dir(key) != formationDirectory {
+		return err
+	}
+	return g.Store.PutObject(ctx, key, contents)
+}

@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+)
+
+// newNamedArchiver returns the Archiver of one of the voters a, b and c, which are all on host.
+func newNamedArchiver(store *memoryStore, name, host string) *Archiver {
+	return NewArchiver(Config{
+		Store: store, Voter: &memoryVoter{}, Name: name, VoterNames: []string{"a", "b", "c"}, StartTerm: 7, Logger: slog.New(slog.DiscardHandler),
+		VoterAddresses: map[string]string{"a": host + ":1", "b": host + ":2", "c": host + ":3"},
+	})
+}
+
+func TestNewClusterNeedsADirectoryThatAMajorityShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &memoryStore{}
+		if err := newNamedArchiver(store, "a", "old").CheckNewCluster(t.Context()); err == nil || !strings.Contains(err.Error(), "b, c have not written") {
+			t.Errorf("in a directory of one voter, CheckNewCluster returned %v", err)
+		}
+		segmenttest.RequireNoError(t, newNamedArchiver(store, "b", "old").CheckNewCluster(t.Context()))
+
+		// The archive is mounted during the check.
+		store.afterPut = func(string) { store.objects.Store(getRegistrationKey(testClusterID, "a"), []byte("a")) }
+		if err := newNamedArchiver(store, "c", "old").CheckNewCluster(t.Context()); err == nil || !strings.Contains(err.Error(), "earlier cluster") {
+			t.Errorf("after the mount, CheckNewCluster returned %v", err)
+		}
+	})
+}
+
+func TestClusterDoesNotRegisterBesideAnEarlierOneOfItsVoters(t *testing.T) {
+	store, earlierID := &memoryStore{}, event.ClusterID{2}
+	store.objects.Store(getRegistrationKey(earlierID, "a"), []byte("a old:1"))
+	archiver := newNamedArchiver(store, "b", "old")
+	store.afterPut = func(key string) { t.Errorf("%s was written", key) }
+	if err := archiver.probeArchive(t.Context(), Record{}); err == nil || !strings.HasSuffix(err.Error(), "--abandon-clusters "+earlierID.String()) {
+		t.Errorf("probeArchive returned %v", err)
+	}
+	store.afterPut, archiver.config.AbandonedClusters = nil, earlierID.String()
+	segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
+}
+
+func TestVoterWritesNothingUntilItIsAccepted(t *testing.T) {
+	original, store, voter, objects := buildRecordedArchive(t, 3)
+	config, isAccepted := original.config, false
+	config.IsAccepted = func() bool { return isAccepted }
+	archiver := NewArchiver(config)
+	voter.log = segmenttest.ExtendLog(voter.log, 1, 10, 0)
+	writers := []func() error{
+		func() error { return archiver.probeArchive(t.Context(), voter.record) },
+		func() error { return archiver.UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)) },
+		func() error { return archiver.WriteDerivedObject(t.Context(), "key-index/a/0", []byte("pages")) },
+		func() error {
+			store.objects.Delete(objects[2].GetKey())
+			return archiver.repairNewestObjects(t.Context(), voter.record)
+		},
+	}
+	store.afterPut = func(key string) { t.Errorf("%s was written", key) }
+	for i, write := range writers {
+		if err := write(); !errors.Is(err, errNotAccepted) {
+			t.Errorf("writer %d returned %v", i, err)
+		}
+	}
+	store.afterPut, isAccepted = nil, true
+	for _, write := range writers {
+		segmenttest.RequireNoError(t, write())
+	}
+}
+
+func TestOnlyAMoveOfAllVotersIsRecorded(t *testing.T) {
+	store := &memoryStore{}
+	requireMove := func(archiver *Archiver, expected bool) {
+		t.Helper()
+		segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
+		listings, err := archiver.reader.ListClusters(t.Context(), testClusterID)
+		if term, isFound := listings[testClusterID].FindLastMove(event.Tip{Term: 8}); err != nil || isFound != expected || isFound && term != 7 {
+			t.Fatalf("FindLastMove returned %d and %t after the error %v", term, isFound, err)
+		}
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		requireMove(newNamedArchiver(store, name, "old"), false)
+	}
+	replacement := newNamedArchiver(store, "a", "old")
+	replacement.config.VoterAddresses["a"] = "replacement:1"
+	requireMove(replacement, false)
+	requireMove(newNamedArchiver(store, "b", "copy"), true)
+}

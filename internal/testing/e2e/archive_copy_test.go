@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/service"
+)
+
+func TestRestoreAsksAboutTheEventsOfACopyWithTheSameArchive(t *testing.T) {
+	t.Parallel()
+	store := newArchiveDirectory(t)
+	ownConfig, otherConfig := planArchiveCluster(t, store), planArchiveCluster(t, store)
+	own := startPlannedCluster(t, ownConfig)
+	own.waitForStatus(hasArchived(own.appendFiller(2)))
+	requireNoError(t, own.Stop())
+	copyDataDirectories(t, ownConfig, otherConfig)
+	other := startPlannedCluster(t, otherConfig)
+	other.waitForStatus(hasArchived(other.appendFiller(3)))
+	requireNoError(t, other.Stop())
+
+	own.loseAllDisks()
+	startRestore(t, ownConfig).waitForExit(1, "pass --end-offset 2")
+	startRestore(t, ownConfig, "--end-offset", "2").waitForExit(0, "The log ends at offset 2,")
+}
+
+// The copy has removed its batch at the others' commit position, and only its own archive has it.
+func TestVoterOfACopyIsRefusedAlthoughItCannotReadItsArchivedBatches(t *testing.T) {
+	t.Parallel()
+	ownConfig, otherConfig := planArchiveCluster(t, newArchiveDirectory(t)), planArchiveCluster(t, newArchiveDirectory(t))
+	ownArchive := ownConfig.Archive
+	ownConfig.Archive = archive.Options{}
+	pair := &clusterPair{own: startPlannedCluster(t, ownConfig)}
+	requireNoError(t, pair.own.Stop())
+	copyDataDirectories(t, ownConfig, otherConfig)
+	pair.other = startPlannedCluster(t, otherConfig)
+	pair.other.archiveEvent("other")
+	ownConfig.Archive = ownArchive
+	pair.own = startPlannedCluster(t, ownConfig)
+	pair.own.waitForStatus(hasArchived(pair.own.appendFiller(1)))
+
+	pair.installOtherDirectory("voter-1")
+	pair.own.waitForStatus(hasWarning("cannot read the archived batch"), "voter-1")
+	pair.own.appendFiller(1)
+	requireNoError(t, pair.own.Wipe("voter-1"))
+	pair.own.waitForStatus(func(s service.Status) bool { return s.IsReady && s.EndOffset == 2 })
+}
