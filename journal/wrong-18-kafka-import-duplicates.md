@@ -5,4 +5,4 @@
 - **Cause:** `skipIfStored` compared only the batch's request ID, so any change of the topic or the content went unnoticed.
 - **Fix:** It reads the stored events, compares them, and reports `request_id_conflict` as for other events.
 - **Cost:** An import into a cluster that already has the batches reads them, and needs a token that may.
-- **Tests:** `TestImportSkipsTheKafkaBatchesOfARestoredPrefix` and the case `import_with_topic_drops_kafka_events`.
+- **Tests:** `TestImportSkipsTheKafkaBatchesThatTheClusterHas` and the case `import_with_topic_drops_kafka_events`.

@@ -18,48 +18,58 @@ type kafkaBatchFinder struct {
 	// countDuplicate gets a receipt for each event that is already stored.
 	countDuplicate func(client.Receipt)
 
-	// These fields describe the previous record.
-	requestID string
-	offset    client.Offset
-	isMissing bool
+	// These fields describe the batch of the previous record. firstOffset is that of its first line in the export.
+	requestID   string
+	firstOffset client.Offset
+	receipt     client.Receipt
+	isMissing   bool
 	// stored is the last result of readRecords.
 	stored []client.Record
 }
 
-// skipIfStored reports whether the cluster has record. A cluster has the whole exported log, a prefix of it
-// after a restore, or none of it. So the batches after a missing one need no lookup.
+// skipIfStored reports whether the cluster has record. Each batch needs a lookup, because a producer
+// that retries across a restore stores any batch again, at another offset.
 func (f *kafkaBatchFinder) skipIfStored(record *client.Record) (isStored bool, err error) {
-	if followsMissingBatch := f.isMissing && record.Offset > f.offset; record.RequestID != f.requestID && !followsMissingBatch {
-		_, err := f.findRequest(record.RequestID)
+	if record.RequestID != f.requestID || record.Offset < f.firstOffset {
+		f.receipt, err = f.findRequest(record.RequestID)
 		if f.isMissing = errors.Is(err, client.ErrNotFound); err != nil && !f.isMissing {
 			return false, err
 		}
+		f.requestID, f.firstOffset = record.RequestID, record.Offset
 	}
-	if f.requestID, f.offset = record.RequestID, record.Offset; !f.isMissing {
-		if err := f.compareWithStored(record); err != nil {
-			return false, err
+	if f.isMissing {
+		return false, nil
+	}
+	// Without a position, the export has the start of the batch, or else its offsets must be this cluster's.
+	offsets := []client.Offset{f.receipt.Offset + record.Offset - f.firstOffset, record.Offset}
+	if position := record.AppendPosition; position.Count > 0 {
+		offsets = []client.Offset{f.receipt.Offset + client.Offset(position.Index)}
+	}
+	for _, offset := range offsets {
+		if isEqual, err := f.compareWithStored(record, offset); err != nil {
+			return false, fmt.Errorf("compare with the stored events of request ID %q: %w", record.RequestID, err)
+		} else if isEqual {
+			f.countDuplicate(client.Receipt{Offset: offset, Count: 1, Duplicate: true})
+			return true, nil
 		}
-		f.countDuplicate(client.Receipt{Offset: record.Offset, Count: 1, Duplicate: true})
 	}
-	return !f.isMissing, nil
+	return false, fmt.Errorf("%w: request ID %q is stored with another topic or other content at offset %d", client.ErrRequestIDConflict, record.RequestID, f.receipt.Offset)
 }
 
-// compareWithStored fails unless the log has record at its offset. Only a copy of the exported log can have its request ID.
-func (f *kafkaBatchFinder) compareWithStored(record *client.Record) (err error) {
-	if len(f.stored) == 0 || record.Offset < f.stored[0].Offset || record.Offset > f.stored[len(f.stored)-1].Offset {
-		if f.stored, err = f.readRecords(record.Offset); err != nil {
-			return fmt.Errorf("compare with the stored events of request ID %q: %w", record.RequestID, err)
+// compareWithStored reports whether the batch has the event of record at offset.
+func (f *kafkaBatchFinder) compareWithStored(record *client.Record, offset client.Offset) (isEqual bool, err error) {
+	if offset < f.receipt.Offset || offset >= f.receipt.Offset+client.Offset(f.receipt.Count) {
+		return false, nil
+	}
+	if len(f.stored) == 0 || offset < f.stored[0].Offset || offset > f.stored[len(f.stored)-1].Offset {
+		if f.stored, err = f.readRecords(offset); err != nil || len(f.stored) == 0 {
+			return false, err
 		}
 	}
-	if len(f.stored) > 0 {
-		stored := f.stored[record.Offset-f.stored[0].Offset]
-		// --topic removes the partition, also if it names the same topic.
-		if record.ProducerPartition.IsZero() {
-			stored.ProducerPartition = record.ProducerPartition
-		}
-		if stored.RequestID == record.RequestID && bytes.Equal(event.AppendPayload(nil, []client.Event{stored.Event}), event.AppendPayload(nil, []client.Event{record.Event})) {
-			return nil
-		}
+	stored := f.stored[offset-f.stored[0].Offset].Event
+	// --topic removes the partition, also if it names the same topic.
+	if record.ProducerPartition.IsZero() {
+		stored.ProducerPartition = record.ProducerPartition
 	}
-	return fmt.Errorf("%w: request ID %q is stored with another topic or other content at offset %d", client.ErrRequestIDConflict, record.RequestID, record.Offset)
+	return bytes.Equal(event.AppendPayload(nil, []client.Event{stored}), event.AppendPayload(nil, []client.Event{record.Event})), nil
 }

@@ -51,7 +51,7 @@ func TestImportRebuildsAppends(t *testing.T) {
 	}
 }
 
-func TestImportSkipsTheKafkaBatchesOfARestoredPrefix(t *testing.T) {
+func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 	var input strings.Builder
 	for offset, batch := range "aabbc" {
 		fmt.Fprintf(&input, `{"offset":%d,"request_id":"~kafka/%c","data_text":""}`+"\n", offset, batch)
@@ -65,18 +65,20 @@ func TestImportSkipsTheKafkaBatchesOfARestoredPrefix(t *testing.T) {
 		},
 		kafkaBatches: &kafkaBatchFinder{
 			findRequest: func(requestID string) (client.Receipt, error) {
-				if steps = append(steps, "find "+requestID); requestID != "~kafka/a" {
+				if steps = append(steps, "find "+requestID); requestID == "~kafka/b" {
 					return client.Receipt{}, client.ErrNotFound
+				} else if requestID == "~kafka/c" {
+					return client.Receipt{Offset: 9, Count: 1}, nil // Its producer has resent it after a restore.
 				}
 				return client.Receipt{Count: 2}, nil
 			},
 			readRecords: func(from client.Offset) ([]client.Record, error) {
-				return []client.Record{{Offset: from, RequestID: "~kafka/a"}}, nil
+				return []client.Record{{Offset: from}}, nil
 			},
 			countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
 		},
 	}
-	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "send kafka/c@4"}
+	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "find ~kafka/c", "skip 9"}
 	if err := importer.importRecords(strings.NewReader(input.String())); err != nil || !slices.Equal(steps, expected) {
 		t.Fatalf("got %q and error %v, expected %q", steps, err, expected)
 	}
