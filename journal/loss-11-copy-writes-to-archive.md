@@ -25,5 +25,5 @@ A copy with the original's addresses, in a separate network, leaves no sign unti
 
 ## Tests
 
-`TestVoterWritesNothingUntilItIsAccepted`, `TestOnlyAMoveOfAllVotersIsRecorded`, `TestHistoryAfterAMoveOfAllVotersNeedsAChoice`, `TestRestoreAsksAboutTheEventsOfACopyWithTheSameArchive`,
+`TestVoterWritesNothingUntilItIsAccepted`, `TestOnlyAMoveOfAllVotersIsRecorded`, `TestMoveIsRecordedBeforeTheFirstUpload`, `TestHistoryAfterAMoveOfAllVotersNeedsAChoice`, `TestRestoreAsksAboutTheEventsOfACopyWithTheSameArchive`,
 and the case `refused_voter_uploads_copy_history_to_archive`.

@@ -27,7 +27,7 @@ func (a *Archiver) UploadRemainder(ctx context.Context, commit event.Tip) error 
 		}
 		var extended Catalog
 		if err == nil {
-			extended, err = writer.AddObject(ctx, catalog, batches)
+			extended, err = a.addNewObject(ctx, writer, catalog, batches)
 		}
 		if err == nil {
 			catalog = extended

@@ -92,3 +92,17 @@ func TestOnlyAMoveOfAllVotersIsRecorded(t *testing.T) {
 	requireMove(replacement, false)
 	requireMove(newNamedArchiver(store, "b", "copy"), true)
 }
+
+func TestMoveIsRecordedBeforeTheFirstUpload(t *testing.T) {
+	original, store, voter, _ := buildRecordedArchive(t, 3)
+	config := original.config
+	config.Name, config.VoterNames, config.VoterAddresses = "a", []string{"a"}, map[string]string{"a": "copy:1"}
+	store.objects.Store(getRegistrationKey(testClusterID, "a"), []byte("a old:1"))
+	voter.log = segmenttest.ExtendLog(voter.log, 2, 10, 0)
+	var keys []string
+	store.afterPut = func(key string) { keys = append(keys, key) }
+	segmenttest.RequireNoError(t, NewArchiver(config).UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)))
+	if len(keys) < 2 || !strings.Contains(keys[0], "/moves/") {
+		t.Errorf("the voter wrote %q, expected the move before the objects", keys)
+	}
+}

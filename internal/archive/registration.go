@@ -68,6 +68,16 @@ func (a *Archiver) prepareRegistration(ctx context.Context, writer Writer) error
 	return writer.RecordMove(ctx, cmp.Or(a.config.StartTerm, a.getRecord().GetLast().End.Term))
 }
 
+// addNewObject is Writer.AddObject for batches that no object has yet. It may run before the first probe has registered this voter.
+func (a *Archiver) addNewObject(ctx context.Context, writer Writer, catalog Catalog, batches []event.Batch) (Catalog, error) {
+	if !a.isRegistered.Load() {
+		if err := a.prepareRegistration(ctx, writer); err != nil {
+			return Catalog{}, err
+		}
+	}
+	return writer.AddObject(ctx, catalog, batches)
+}
+
 // checkFirstRegistration repeats the check of CheckNewCluster, which may have seen an unmounted mount point.
 func (a *Archiver) checkFirstRegistration(ctx context.Context, clusterID event.ClusterID) error {
 	if _, isRestored := clusterID.GetRestoreOffset(); isRestored || a.getRecord().GetLast().Number > 0 {

@@ -47,7 +47,7 @@ func (a *Archiver) uploadObject(ctx context.Context, record Record) error {
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
 	writer.throttle = &a.uploadThrottle
-	extended, err := writer.AddObject(ctx, record.Catalog, batches)
+	extended, err := a.addNewObject(ctx, writer, record.Catalog, batches)
 	if err != nil {
 		return err
 	}
