@@ -43,8 +43,12 @@ type Config struct {
 	DisableDiscovery bool
 	// ClusterID, unless empty, makes any other cluster, such as a restored one, fail with
 	// [ErrHistoryMismatch]. See [Client.GetClusterID]. If it is empty and the cluster was restored,
-	// an offset beyond the restore point fails likewise, unless this Client got it from the cluster.
+	// an offset beyond the restore point fails likewise, unless AllowUnpinnedReads is set.
 	ClusterID string
+	// AllowUnpinnedReads states that every offset which the program passes to this Client comes from
+	// this Client: from a named cursor, a receipt or a page. It then needs no ClusterID after a restore.
+	// A program that stores offsets elsewhere must not set it, or it skips events after a restore.
+	AllowUnpinnedReads bool
 	// Credentials are required by members that run with --credentials.
 	Credentials Credentials
 }
@@ -72,7 +76,8 @@ type Client struct {
 	// The budgets are separate, because followers answer queries while appends lack a quorum.
 	appendRetries, queryRetries *retryBudget
 
-	hasConfiguredClusterID bool
+	// trustsOffsets is true if Config has a ClusterID or AllowUnpinnedReads.
+	trustsOffsets bool
 
 	sharedTimeout sharedTimeout
 }
@@ -99,6 +104,7 @@ func New(config Config) (*Client, error) {
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded
+	client.trustsOffsets = config.ClusterID != "" || config.AllowUnpinnedReads
 	client.sessions = newSessionPool(client.servers, &client.view)
 	if err := client.pinCluster(config.ClusterID); err != nil {
 		return nil, err

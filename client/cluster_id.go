@@ -31,14 +31,13 @@ func (c *Client) pinCluster(clusterID string) error {
 	if err != nil {
 		return fmt.Errorf("the cluster ID is invalid: %w", err)
 	}
-	c.hasConfiguredClusterID = true
 	return c.servers.identity.AdoptClusterID(parsed)
 }
 
-// checkPosition refuses a nextOffset that may have been stored before a restore. The highest
-// offset that the client has seen is no evidence: one append would admit every stored offset.
+// checkPosition refuses a nextOffset that may have been stored before a restore. That this cluster has
+// returned the same number to the client is no evidence, because another reader may share the client.
 func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset Offset) error {
-	if c.hasConfiguredClusterID || c.view.hasObtainedOffset(nextOffset) {
+	if c.trustsOffsets {
 		return nil
 	}
 	guard := service.HistoryGuard{GetClusterID: c.servers.identity.ClusterID}
@@ -50,5 +49,5 @@ func (c *Client) checkPosition(ctx context.Context, current *session, nextOffset
 	if err := current.fetchDocument(ctx, clientproto.KindStatus, &status); err != nil || status.AllowsUnpinnedReads {
 		return err
 	}
-	return fmt.Errorf("%w: %s", ErrHistoryMismatch, refusal.Detail)
+	return fmt.Errorf("%w: %s, or set Config.AllowUnpinnedReads if the program stores no offset outside the cluster", ErrHistoryMismatch, refusal.Detail)
 }

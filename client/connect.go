@@ -61,7 +61,7 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 	} else if err != nil {
 		return fmt.Errorf("%w: discovery through %s: %w", ErrUnreachable, opened.address, err)
 	}
-	opened.role = discovery.Role
+	opened.role, opened.voters = discovery.Role, discovery.Voters
 	opened.updateLiveness(func(l *liveness) {
 		if l.recordRoundTrip(time.Since(startTime)); preferredRole == service.RoleGateway {
 			l.pingDelays = appendPingDelays

@@ -31,16 +31,12 @@ func (c *Client) GetCursor(ctx context.Context, name string) (Cursor, error) {
 		return cursor, err
 	}
 	err := c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindGetCursor, Cursor: &service.CursorWrite{Name: name}}, &cursor)
-	c.view.observeOffset(cursor.NextOffset)
 	return cursor, err
 }
 
 // ListCursors returns the cursors whose names start with prefix, sorted by name.
 func (c *Client) ListCursors(ctx context.Context, prefix string) (cursors []CursorStatus, err error) {
 	err = c.queryDocument(ctx, clientproto.Request{Kind: clientproto.KindListCursors, Cursor: &service.CursorWrite{Name: prefix}}, &cursors)
-	for _, cursor := range cursors {
-		c.view.observeOffset(cursor.NextOffset)
-	}
 	return cursors, err
 }
 

@@ -15,6 +15,8 @@ import (
 type acknowledgedAppend struct {
 	requestID string
 	offset    Offset
+	// isDuplicate is true if the append may have been stored long before its receipt.
+	isDuplicate bool
 }
 
 // verifier fails if the server behind current must not get the caller's request.
@@ -27,9 +29,7 @@ func (v *view) verifyLeader(ctx context.Context, current *session) error {
 	if current.isLeaderVerified.Load() {
 		return nil
 	}
-	v.mutex.Lock()
-	lastAppend := v.lastAppend
-	v.mutex.Unlock()
+	lastAppend := v.getLastAppend()
 	// The lookup is first, because it waits for an election and fails without a quorum as an append does.
 	if err := lastAppend.verifyOffset(ctx, current); err != nil {
 		return err
@@ -37,10 +37,11 @@ func (v *view) verifyLeader(ctx context.Context, current *session) error {
 	if err := v.verifyHistory(ctx, current); err != nil {
 		return err
 	}
+	current.appendCheck.recordSuccess(lastAppend)
 	current.isLeaderVerified.Store(true)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.leader = cmp.Or(current.leader, v.leader)
+	v.leader, v.voters = cmp.Or(current.leader, v.leader), current.voters
 	return nil
 }
 
@@ -69,10 +70,14 @@ func (a acknowledgedAppend) verifyOffset(ctx context.Context, current *session) 
 	reply, err := current.roundTrip(ctx, request)
 	// The token's limits apply only if the append has another offset.
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrForbidden) || err == nil && reply.Receipt.Offset != a.offset {
-		return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether it is in a copy of the cluster",
-			ErrHistoryMismatch, current.address, a.requestID, a.offset)
+		return a.newMismatchError(current)
 	}
 	return err
+}
+
+func (a acknowledgedAppend) newMismatchError(current *session) error {
+	return fmt.Errorf("%w: %s does not have the append %q that was acknowledged at offset %d; check whether it is in a copy of the cluster",
+		ErrHistoryMismatch, current.address, a.requestID, a.offset)
 }
 
 // connectVerified opens a session that passes verify. It tries the other servers before it returns ErrHistoryMismatch.

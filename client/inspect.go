@@ -14,9 +14,6 @@ func (c *Client) GetStatus(ctx context.Context, address string) (Status, error) 
 	err := c.inspectServer(ctx, address, func(ctx context.Context, current *session) error {
 		return current.fetchDocument(ctx, clientproto.KindStatus, &status)
 	})
-	if pinned := c.servers.identity.ClusterID(); pinned.IsZero() || status.ClusterID == pinned.String() {
-		c.view.observeOffset(status.EndOffset)
-	}
 	return status, err
 }
 

@@ -128,9 +128,9 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Pag
 	}
 	verify := func(ctx context.Context, current *session) error {
 		if request.Consistency == ConsistencyFollower || request.Consistency == ConsistencyDefault && current.role == service.RoleFollower {
-			return c.view.verifyHistory(ctx, current)
+			return c.view.verifyFollowerRead(ctx, current)
 		}
-		return c.view.verifyLeader(ctx, current)
+		return c.view.verifyLeaderQuery(ctx, current)
 	}
 	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, verify, read) }); err != nil {
 		return service.Page{}, err
@@ -140,7 +140,7 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Pag
 
 // runLeaderQuery retries query on sessions whose leader is verified.
 func (c *Client) runLeaderQuery(ctx context.Context, query func(*session) error) error {
-	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, c.view.verifyLeader, query) })
+	return c.runAttempts(ctx, c.queryRetries, func() error { return c.attemptQuery(ctx, c.view.verifyLeaderQuery, query) })
 }
 
 func (c *Client) attemptQuery(ctx context.Context, verify verifier, query func(*session) error) error {

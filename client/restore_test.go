@@ -31,23 +31,34 @@ func TestStoredOffsetBeyondARestoreIsRefused(t *testing.T) {
 			expectError(t, err, client.ErrHistoryMismatch)
 		}
 	}
-	readEvent := func(request client.ReadRequest) client.Page {
-		t.Helper()
-		request.Limit = 1
-		page, err := cluster.Read(t.Context(), request)
+	expectRefusal()
+
+	// Neither a page across the stored offset nor one that ends there admits it.
+	for _, limit := range []int{20, storedOffset} {
+		_, err := cluster.Read(t.Context(), client.ReadRequest{Limit: limit})
 		expectError(t, err, nil)
-		return page
+		expectRefusal()
 	}
-	expectRefusal()
+}
 
-	readEvent(client.ReadRequest{From: readEvent(client.ReadRequest{From: restoreOffset}).EndOffset})
-	readEvent(client.ReadRequest{From: readEvent(client.ReadRequest{Since: servicetest.StartTime.Add(10 * time.Second)}).NextOffset})
-	receipt, err := cluster.Append(t.Context(), "new", scan, scan)
-	expectError(t, err, nil)
-	readEvent(client.ReadRequest{From: receipt.Offset + 1})
-
-	// Offsets on both sides of the stored one do not admit it.
-	expectRefusal()
+func TestTailFromBeforeARestorePointResumesBeyondIt(t *testing.T) {
+	log := servicetest.FillLog(t, 20, 1, 1)
+	first, second := startClusterServer(t, restoredClusterID, log.NewBackend()), startClusterServer(t, restoredClusterID, log.NewBackend())
+	cluster := newClient(t, client.Config{}, first.address, second.address)
+	for record, err := range cluster.Tail(t.Context(), restoreOffset) {
+		expectError(t, err, nil)
+		if record.Offset == 19 {
+			first.stop()
+			_, err := newClient(t, client.Config{}, second.address).Append(t.Context(), "new", scan)
+			expectError(t, err, nil)
+		} else if record.Offset == 20 {
+			break
+		}
+	}
+	for _, err := range cluster.TailRange(t.Context(), client.TailRequest{Since: servicetest.StartTime.Add(10 * time.Second)}) {
+		expectError(t, err, nil)
+		break
+	}
 }
 
 func TestReadersThatMayPassARestorePoint(t *testing.T) {
@@ -55,13 +66,14 @@ func TestReadersThatMayPassARestorePoint(t *testing.T) {
 		from                client.Offset
 		clusterID           string
 		allowsUnpinnedReads bool
+		storesNoOffsets     bool
 	}{
-		"from the restore point": {from: restoreOffset},
+		"allowed by the program": {from: restoreOffset, storesNoOffsets: true},
 		"with the cluster ID":    {from: storedOffset, clusterID: restoredClusterID.String()},
 		"allowed by the server":  {from: storedOffset, allowsUnpinnedReads: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := newClient(t, client.Config{ClusterID: test.clusterID}, startRestoredServer(t, test.allowsUnpinnedReads))
+			cluster := newClient(t, client.Config{ClusterID: test.clusterID, AllowUnpinnedReads: test.storesNoOffsets}, startRestoredServer(t, test.allowsUnpinnedReads))
 			for nextOffset := test.from; nextOffset < 10; {
 				for record, err := range cluster.Tail(t.Context(), nextOffset) {
 					expectError(t, err, nil)

@@ -42,10 +42,15 @@ type session struct {
 	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.
 	leader service.Endpoint
+	// voters has the addresses that the server stated at openTime.
+	voters service.VoterSet
 	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.
 	moveDelay time.Duration
-	// isHistoryVerified belongs to the goroutine that borrowed the session from the pool.
+	// isHistoryVerified, verifiedEndOffset and appendCheck belong to the goroutine that borrowed the session from the pool.
 	isHistoryVerified bool
+	// verifiedEndOffset is the end of the batch that verifyHistory compared, or 0.
+	verifiedEndOffset Offset
+	appendCheck       appendCheck
 	// isLeaderVerified is set by verifyLeader. Until then the session carries no append or lookup.
 	isLeaderVerified atomic.Bool
 

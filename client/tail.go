@@ -89,7 +89,10 @@ type tail struct {
 // runTail returns nil if deliver returns errIterationStopped, and at the end time.
 func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func(tailPage) error) error {
 	request, err := ReadRequest{From: selected.From, Since: selected.Since, Until: selected.Until, Filter: selected.Filter, Limit: 1}.Normalize()
+	// The later offsets, and the result of a search by time, come from this cluster.
+	storedOffset := request.From
 	if err == nil && !request.Since.IsZero() {
+		storedOffset = 0
 		request.From, err = c.waitForStart(ctx, request)
 	}
 	if err != nil {
@@ -98,11 +101,11 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 	t := tail{client: c, request: request, deliver: deliver, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
-		err := c.attemptQuery(connectCtx, c.view.verifyHistory, func(current *session) error {
+		err := c.attemptQuery(connectCtx, c.view.verifyFollowerRead, func(current *session) error {
 			if err := checkReadVersion(current, t.request); err != nil {
 				return err
 			}
-			if err := c.checkPosition(connectCtx, current, t.request.From); err != nil {
+			if err := c.checkPosition(connectCtx, current, storedOffset); err != nil {
 				return err
 			}
 			return t.streamPages(ctx, current)
@@ -145,7 +148,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		case received := <-results:
 			if err = received.err; err == nil {
 				hasReceivedPage = true
-				err = t.deliverPage(received.page)
+				err = t.deliverPage(current, received.page)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -157,12 +160,15 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 	return err
 }
 
-func (t *tail) deliverPage(received tailPage) error {
+func (t *tail) deliverPage(current *session, received tailPage) error {
 	if received.From == received.NextOffset && !received.IsUntilReached {
 		return nil
 	}
 	if received.From != t.request.From {
 		return fmt.Errorf("the server sent a page that starts at offset %d, expected %d", received.From, t.request.From)
+	}
+	if err := t.client.view.checkTailPage(current, received.Page); err != nil {
+		return err
 	}
 	if err := t.client.view.observePage(received.Page); err != nil {
 		return err

@@ -134,8 +134,6 @@ const (
 
 // Reads and tails.
 const (
-	// maxOffsetRanges bounds an offsetSet at 64 KiB.
-	maxOffsetRanges = 4096
 	// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
 	// 5 s after which a server that is partitioned from the leader says so.
 	tailPageTimeout = 2 * service.DefaultTimeout

@@ -17,24 +17,11 @@ type view struct {
 	// endOffset is the MinEndOffset of later reads.
 	endOffset Offset
 	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
-	tip event.Tip
-	// obtainedOffsets are the positions that the cluster returned in receipts, pages, cursors and statuses.
-	obtainedOffsets offsetSet
-	lastAppend      acknowledgedAppend
-	// leader is that of the last server that verifyLeader accepted.
+	tip        event.Tip
+	lastAppend acknowledgedAppend
+	// leader and voters are those of the last server that verifyLeader accepted.
 	leader service.Endpoint
-}
-
-func (v *view) hasObtainedOffset(offset Offset) bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return v.obtainedOffsets.containsOffset(offset)
-}
-
-func (v *view) observeOffset(offset Offset) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.obtainedOffsets.addRange(offset, offset)
+	voters service.VoterSet
 }
 
 func (v *view) getPosition() (endOffset Offset, tip event.Tip) {
@@ -47,10 +34,9 @@ func (v *view) observeReceipt(requestID string, receipt Receipt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if receipt.Count > 0 && receipt.Offset >= v.lastAppend.offset {
-		v.lastAppend = acknowledgedAppend{requestID, receipt.Offset}
+		v.lastAppend = acknowledgedAppend{requestID: requestID, offset: receipt.Offset, isDuplicate: receipt.Duplicate}
 	}
 	v.endOffset = max(v.endOffset, receipt.Offset+Offset(receipt.Count))
-	v.obtainedOffsets.addRange(receipt.Offset, receipt.Offset+Offset(receipt.Count))
 }
 
 // observePage extends the view, or fails if page contradicts it.
@@ -75,8 +61,6 @@ func (v *view) observePage(page service.Page) error {
 	if page.IsLeaderRead {
 		v.endOffset = max(v.endOffset, page.EndOffset)
 	}
-	v.obtainedOffsets.addRange(page.From, page.NextOffset)
-	v.obtainedOffsets.addRange(page.EndOffset, page.EndOffset)
 	return nil
 }
 
@@ -94,6 +78,7 @@ func (v *view) verifyHistory(ctx context.Context, current *session) error {
 		if !hasTip && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
 			return newHistoryError(tip)
 		}
+		current.verifiedEndOffset = tip.EndOffset
 	}
 	current.isHistoryVerified = true
 	return nil

@@ -22,6 +22,7 @@ func main() {
 	credentials := flag.String("credentials", "", "`directory` with the files ca.pem and token, for a secure cluster")
 	flag.Parse()
 	config := client.Config{Servers: strings.Split(*servers, ","), Credentials: client.NewDirectoryCredentials(*credentials)}
+	config.AllowUnpinnedReads = true // The only stored offset is the cursor, which a restore resets with the log.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if err := chargeDeliveries(ctx, config); !errors.Is(err, context.Canceled) {

@@ -24,6 +24,7 @@ func connectToMember(t testing.TB, member localcluster.Member) *client.Client {
 	source := member.GetClientSource()
 	return connectClient(t, client.Config{
 		Servers: []string{member.Address}, DisableDiscovery: true, Credentials: client.Credentials{CAFile: source.CAFile, TokenFile: source.TokenFile},
+		AllowUnpinnedReads: true,
 	})
 }
 

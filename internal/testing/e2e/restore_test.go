@@ -98,7 +98,7 @@ func TestReadersOfTheOldClusterCannotContinueAfterARestore(t *testing.T) {
 	restartedClient, err := client.New(client.Config{Servers: []string{follower.Address}, ClusterID: oldID})
 	requireNoError(t, err)
 	defer restartedClient.Close()
-	for _, reader := range []*client.Client{oldClient, restartedClient, connectToMember(t, follower)} {
+	for _, reader := range []*client.Client{oldClient, restartedClient, connectClient(t, client.Config{Servers: []string{follower.Address}, DisableDiscovery: true})} {
 		_, readError := reader.Read(t.Context(), client.ReadRequest{From: 6})
 		if _, err := reader.SaveCursor(t.Context(), "billing", 6); !errors.Is(readError, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrHistoryMismatch) {
 			t.Errorf("Read returned %v and SaveCursor %v, expected ErrHistoryMismatch", readError, err)

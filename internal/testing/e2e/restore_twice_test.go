@@ -34,7 +34,7 @@ func TestReadersThatMissedTwoRestoresCannotContinue(t *testing.T) {
 	}
 	newID, follower := cluster.waitForStatus(hasArchived(8)).ClusterID, cluster.GetMember("follower-1")
 
-	reader := connectToMember(t, follower)
+	reader := connectClient(t, client.Config{Servers: []string{follower.Address}, DisableDiscovery: true})
 	_, readError := reader.Read(t.Context(), client.ReadRequest{From: 6})
 	if _, err := reader.SaveCursor(t.Context(), "billing", 6); !errors.Is(readError, client.ErrHistoryMismatch) || !errors.Is(err, client.ErrHistoryMismatch) {
 		t.Errorf("Read returned %v and SaveCursor %v, expected ErrHistoryMismatch", readError, err)
