@@ -78,7 +78,7 @@ func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 			countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
 		},
 	}
-	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "send kafka/b@3", "find ~kafka/c", "skip 9"}
+	expected := []string{"find ~kafka/a", "skip 0", "skip 1", "find ~kafka/b", "send kafka/b@2", "find ~kafka/c", "skip 9", "send kafka/b@3"}
 	if err := importer.importRecords(strings.NewReader(input.String())); err != nil || !slices.Equal(steps, expected) {
 		t.Fatalf("got %q and error %v, expected %q", steps, err, expected)
 	}
