@@ -16,7 +16,7 @@ import (
 
 var attestationRisks = map[service.Attestation]string{
 	service.AttestNotRestored: `This states that no waiting voter's disk was restored from an image, a snapshot or a backup,
-that none lost or damaged its last writes, and that no other machine runs under their names until they have recovered.
+that none lost its last writes or had a copy run in its place, and that no other machine runs under their names until they have recovered.
 Otherwise acknowledged events can be lost and their offsets reused.`,
 	service.AttestTakeover: `This states that every other data directory with this voter's name is permanently lost, and that
 no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored

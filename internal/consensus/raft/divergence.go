@@ -62,10 +62,14 @@ type provenance struct {
 	// selfStated has the highest incarnation that each peer has stated as its own, and isHeard whether it has spoken.
 	selfStated Vector
 	isHeard    [MaxVoters]bool
+	statements [MaxVoters]peerStatement
 }
 
 func (p *provenance) recordSender(message *Message) {
 	p.isHeard[message.From] = true
+	if !p.isSettled && message.Kind != KindBootstrap {
+		p.statements[message.From].recordMessage(message)
+	}
 	if own := message.Vector[message.From]; message.Flags.Has(FlagEstablished) && p.selfStated[message.From].isBefore(own) {
 		p.selfStated[message.From] = own
 	}
@@ -137,6 +141,9 @@ func (r *Replica) getDurableState() HardState {
 // directory or the sender's comes from a copy of the cluster, and nothing proves which. It stores nothing,
 // so the cluster resumes when the copy is gone. An attested takeover declares this voter's directory the old one.
 func (r *Replica) isQuarantined(message *Message) bool {
+	if r.isOriginRefuted() {
+		return true
+	}
 	if r.isFenced() || r.takeover.isAttested {
 		return false
 	}

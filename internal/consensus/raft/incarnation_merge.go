@@ -89,7 +89,9 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	}
 	// An equal number at this address proves nothing: an earlier process may have abandoned it before this
 	// disk recovered. A false loss, beside a minority of true ones, would stop the cluster indefinitely.
-	if higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
+	// A replacement is recorded in every phase: once this disk has a higher number, nothing else shows it to an attested process.
+	isReplacement := !r.state.HasLostData && higher.Number-stored.Number >= movedIncrement/2
+	if isReplacement || higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
 		r.state.IsSuperseded = true
 		// The other process is running, and until its fence is complete no peer reports the name in use.
 		if r.isOwner() {

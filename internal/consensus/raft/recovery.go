@@ -61,7 +61,12 @@ func (r *Replica) newReport(message *Message) report {
 func (r *Replica) AttestIntact() { r.recovery.isIntact = true }
 
 func (r *Replica) isTrusted() bool {
-	return r.phase == PhaseVerified || r.recovery.isIntact && !r.state.HasLostData && !r.state.IsSuperseded
+	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact()
+}
+
+// mayBeIntact is false if this disk has lost data, or lacks an incarnation of this voter that a peer has reported.
+func (r *Replica) mayBeIntact() bool {
+	return !r.state.HasLostData && !r.state.IsSuperseded && (r.wasProvisional() || !r.state.Vector[r.config.Self].isBefore(r.announced))
 }
 
 func (r *Replica) startAsking() {
@@ -186,13 +191,35 @@ const untrustedNonceBit Nonce = 1 << 63
 // Otherwise it could supersede a replacement without hearing of it, and count a disk that lacks what the replacement acknowledged.
 func (r *Replica) chooseIncarnation() Incarnation {
 	stored := r.state.Vector[r.config.Self]
-	chosen := Incarnation{Number: max(r.announced.Number, stored.Number) + 1, Nonce: r.nonce | untrustedNonceBit, Address: r.config.Address}
+	chosen := Incarnation{Number: max(r.announced.Number, stored.Number) + r.getNumberIncrement(), Nonce: r.nonce | untrustedNonceBit, Address: r.config.Address}
 	if r.isTrusted() {
 		if chosen.Nonce &^= untrustedNonceBit; chosen.Nonce == stored.Nonce {
 			return stored
 		}
 	}
 	return chosen
+}
+
+// The increments of an incarnation's number, other than 1. Each exceeds the sum of the smaller ones that a directory takes in one recovery.
+const (
+	movedIncrement = 1 << 16
+	lostIncrement  = 1 << 32
+)
+
+// getNumberIncrement puts a replacement above the incarnations that the previous directory stored without completing
+// their fences. The replacement's ask may have missed those, and a vector keeps only the highest. With equal increments:
+//
+//  1. X stores an incarnation, and loses power before its fence.
+//  2. A replacement recovers with a lower one, acknowledges batches, and stops.
+//  3. X returns, finds no higher incarnation, and counts its own disk after a true attestation.
+func (r *Replica) getNumberIncrement() uint64 {
+	switch {
+	case r.state.HasLostData || r.state.IsSuperseded:
+		return lostIncrement
+	case !r.isTrusted() && r.announced.Address != r.config.Address:
+		return movedIncrement
+	}
+	return 1
 }
 
 // announceIncarnation starts the fence once the new incarnation is durable here. Announced

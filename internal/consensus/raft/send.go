@@ -25,6 +25,9 @@ func (r *Replica) sendMessage(to VoterID, message Message) {
 }
 
 func (r *Replica) broadcastMessage(message Message) {
+	if r.isOriginRefuted() {
+		return
+	}
 	for _, id := range r.peerIDs {
 		r.sendMessage(id, message)
 	}

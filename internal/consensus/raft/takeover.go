@@ -18,6 +18,8 @@ import (
 type takeover struct {
 	// isAttested is true when an operator attests that the previous owner is gone.
 	isAttested bool
+	// isOriginAttested is true when the attestation answered WaitReasonUnprovenOrigin.
+	isOriginAttested bool
 	// inUseSince is when a majority began to report the owner, or clock.Never.
 	inUseSince clock.Instant
 	// earliestClaimAt delays the fence of a process that has waited for an owner.
@@ -29,9 +31,11 @@ type takeover struct {
 }
 
 // AttestTakeover records an operator's statement that the other process with this voter's name
-// is permanently lost, with whatever only it stored.
+// is permanently lost, with whatever only it stored. It also vouches for the origin of this directory
+// only if that is what the voter waits for, because the operator has not been asked about it otherwise.
 func (r *Replica) AttestTakeover() {
-	r.takeover.isAttested = true
+	waitReason, _ := r.FindWaitReason()
+	r.takeover.isAttested, r.takeover.isOriginAttested = true, r.takeover.isOriginAttested || waitReason == WaitReasonUnprovenOrigin
 	if r.phase == PhaseRetired {
 		r.startAsking()
 	}
@@ -67,8 +71,8 @@ func (r *Replica) reportsNameInUse(id VoterID) bool {
 // machine. That machine may only be partitioned, with the last copy of a committed batch, so this
 // one must not substitute for it in a set of all voters.
 func (r *Replica) isUnattestedTakeover() bool {
-	return r.phase == PhaseAsking && !r.takeover.isAttested &&
-		(r.now < r.takeover.disputedUntil || r.lacksProvenance() || r.announced != r.state.Vector[r.config.Self] && r.announced.Address != r.config.Address)
+	return r.phase == PhaseAsking && (!r.takeover.isOriginAttested && r.lacksProvenance() || !r.takeover.isAttested &&
+		(r.now < r.takeover.disputedUntil || r.announced != r.state.Vector[r.config.Self] && r.announced.Address != r.config.Address))
 }
 
 // isCopyingFirst reports whether this voter pulls committed batches before its fence.

@@ -32,6 +32,8 @@ const (
 	WaitReasonUnconfirmedLog
 	// WaitReasonUnprovenOrigin means that this directory may come from a copy of the cluster. AttestTakeover removes it.
 	WaitReasonUnprovenOrigin
+	// WaitReasonCopiedDirectory means that the peers show this directory to come from a copy of the cluster. No attestation removes it.
+	WaitReasonCopiedDirectory
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -45,6 +47,8 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 		return WaitReasonRetired, nil
 	case r.phase == PhaseBootstrapping:
 		waitReason, isMissing = r.findBootstrapWaitReason()
+	case r.isOriginRefuted():
+		return WaitReasonCopiedDirectory, nil
 	case r.isDisplaced() || r.countPeers(r.reportsNameInUse) > 0:
 		return WaitReasonNameInUse, nil
 	case r.phase == PhaseAsking && r.isAheadOfTrustedPeers(&r.recovery.asked) && r.getCatchUp() == CatchUpNone:
@@ -52,7 +56,7 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	case r.isCopyingFirst() && r.countPeers(isVoting) >= r.majority:
 		return WaitReasonNone, nil
 	case r.isUnattestedTakeover():
-		if waitReason = WaitReasonTakeover; r.lacksProvenance() && r.announced == r.state.Vector[r.config.Self] {
+		if waitReason = WaitReasonTakeover; r.lacksProvenance() && (r.takeover.isAttested || r.announced == r.state.Vector[r.config.Self]) {
 			waitReason = WaitReasonUnprovenOrigin
 		}
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
@@ -60,7 +64,7 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 			waitReason = WaitReasonTakeover
 		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
-		if waitReason = WaitReasonUnprovenDisk; r.state.HasLostData || r.state.IsSuperseded {
+		if waitReason = WaitReasonUnprovenDisk; !r.mayBeIntact() {
 			waitReason = WaitReasonLostDisk
 		}
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):

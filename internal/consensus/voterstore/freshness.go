@@ -57,9 +57,14 @@ func (s *Store) isMarkerStale(stored marker) bool {
 }
 
 func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bool) (raft.Freshness, error) {
-	s.hasLostBatches = recovery.HasLostBatches
+	syncedIndex, err := s.loadSyncedIndex()
+	if err != nil {
+		return raft.FreshnessUnknown, err
+	}
+	isShortened := s.log.Tip().Index < syncedIndex
+	s.hasLostBatches = recovery.HasLostBatches || isShortened
 	// Apply writes the state before the first batch, so a log without it has lost it, or was restored.
-	if isStateUnreadable || s.state.current.stateCounter == 0 && s.log.Tip() != s.origin.tip {
+	if isStateUnreadable || isShortened || s.state.current.stateCounter == 0 && s.log.Tip() != s.origin.tip {
 		return raft.FreshnessLost, nil
 	}
 	if !s.marker.isValid {

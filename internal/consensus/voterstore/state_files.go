@@ -67,6 +67,8 @@ func (c *stateCopies) isUnreadable() bool { return c[0].record.stateCounter == 0
 type stateFiles struct {
 	files   []vfs.File
 	current stateRecord
+	// syncedIndex is what this process last wrote beside the state files. Only Store.RecordSyncedIndex uses it.
+	syncedIndex syncedIndexRecord
 }
 
 // open loads the newest intact copy and overwrites the other if it differs. It raises no counter.

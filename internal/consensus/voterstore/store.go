@@ -2,6 +2,7 @@
 //
 //	DATA/state-1, DATA/state-2   two copies of raft.HardState and of the voter's identity
 //	DATA/log/                    the segments of a segment.Log
+//	DATA/synced                  the end of the log when it was last idle
 //	DATA/checkpoint/             the files of a CheckpointCopy
 //	DATA/restored                marks a directory that a restore built
 //	DATA/retained/               the RetainedSegments

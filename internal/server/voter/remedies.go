@@ -33,9 +33,12 @@ var remedies = map[raft.WaitReason]remedy{
 	},
 	raft.WaitReasonUnprovenOrigin: {
 		text: "this voter's log is ahead of the others', and they cannot confirm that its data directory is not from a copy of the cluster; " +
-			"if it is, put this voter's own directory back, and otherwise attest a takeover with `quorlog recover`",
+			"if it is, put this voter's own directory back, because a takeover would replace the cluster's events with the copy's; " +
+			"only if you know that it is not, attest a takeover with `quorlog recover`",
 		attestation: service.AttestTakeover,
 	},
+	raft.WaitReasonCopiedDirectory: {text: "this voter's data directory comes from a copy of the cluster: most voters never ran with it, and its log would replace " +
+		"events that they hold; restart this voter with its own directory or an empty one. If instead most voters have lost their disks, run `quorlog restore`"},
 	raft.WaitReasonLostMajority: {text: "a majority of the voters lost their disks, so acknowledged events may be missing and the cluster has stopped; " +
 		"put the original data directory of one of them back and restart it, or else run `quorlog restore` on the directories that survive"},
 	raft.WaitReasonNoMajority: {text: "too few verified voters are reachable to elect a leader; these are down, partitioned or recovering: MISSING"},

@@ -270,11 +270,13 @@ func TestHardLinkedSealedSegmentsAreNeverModified(t *testing.T) {
 func TestTornWriteDoesNotExposeARecordInsideAnEvent(t *testing.T) {
 	batches := ExtendLog(nil, 1, 1, 0)
 	inner := record{batch: ExtendLog(batches, 9, 2, 0)[2], syncedIndex: maxIndex}
-	buildOuter := func() event.Batch { return BuildBatch(batches[0].Tip(), 1, 1, inner.appendTo(nil)) }
+	buildOuter := func() event.Batch {
+		return BuildBatch(batches[0].Tip(), 1, 1, append(inner.appendTo(nil), bytes.Repeat([]byte{'x'}, 3*vfs.SectorBytes)...))
+	}
 	inner.position = headerBytes + getRecordBytes(batches[0]) + recordHeaderBytes + int64(bytes.Index(buildOuter(), []byte(recordMagic)))
 	outer := buildOuter()
 	memory, _ := writeTestLog(t, 1<<16, append(batches, outer))
-	DamageBatch(t, memory, testDirectory, outer)
+	zeroSector(t, memory, inner.position+2*vfs.SectorBytes)
 	if log, recovery := openTestLog(t, memory, 1<<16); log.Tip() != batches[0].Tip() || recovery.HasLostBatches {
 		t.Fatalf("tip is %+v and HasLostBatches is %t", log.Tip(), recovery.HasLostBatches)
 	}

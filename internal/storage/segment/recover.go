@@ -15,7 +15,7 @@ type Recovery struct {
 	Committed event.Tip
 	// Tail is every batch after Committed. It is intact and durable.
 	Tail []event.Batch
-	// HasLostBatches is true if the log ends before a batch that was durable, because of
+	// HasLostBatches is true if the log ends before a batch that was durable, or may have been, because of
 	// damage that no later batch proves committed.
 	HasLostBatches bool
 	// HasMissingSegment is true if a file of committed batches is missing. ListDamage has them.
@@ -40,9 +40,13 @@ func (l *Log) recoverLog(config LogConfig) (recovery Recovery, err error) {
 	if err != nil {
 		return Recovery{}, err
 	}
+	isTipDamaged, err := l.isFollowedByDamage(config)
+	if err != nil {
+		return Recovery{}, err
+	}
 	l.raiseTipToBase(config.Base)
 	tip := l.Tip()
-	recovery.HasLostBatches = tip.Index < durableIndex
+	recovery.HasLostBatches = tip.Index < durableIndex || isTipDamaged
 	committed, err := l.findBoundary(min(max(commitIndex, config.Base.Index), tip.Index))
 	if err != nil {
 		return Recovery{}, err

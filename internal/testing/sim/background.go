@@ -20,10 +20,16 @@ const (
 func (v *voter) runBackgroundWork() {
 	c, d := v.cluster, &v.disk
 	hasDivergedPeer := c.countVoters(func(peer *voter) bool { return peer.isRunning && areDiverged(v, peer) }) > 0
+	for _, index := range v.replica.ListRequiredTipIndexes() {
+		if tip, isFound := v.findTip(index); isFound {
+			v.replica.ReportStoredTip(tip)
+		}
+	}
 	if d.isDiverged {
 		v.replica.SetHealth(raft.Health{HasDivergedPeer: hasDivergedPeer})
 		return
 	}
+	v.recordIdleLog()
 	v.checkExitDetection()
 	v.updateIndex()
 	v.updateState()

@@ -110,7 +110,9 @@ func (k *checker) observePhase(v *voter) {
 	if v.summary.Phase == raft.PhaseRestoring && v.hasHighestIncarnation() {
 		k.fenced[v.id] = v.disk.state.Vector[v.id]
 		for _, other := range k.cluster.machines {
-			other.disk.isLost = other.disk.isLost || other != v && other.id == v.id
+			if d := &other.disk; other != v && other.id == v.id {
+				d.isLost, d.isOnlyReplaced = true, (d.isOnlyReplaced || !d.isLost) && (v.disk.state.HasLostData || v.disk.state.IsSuperseded)
+			}
 		}
 	}
 	if v.isVerified() && !v.hasHighestIncarnation() && !v.disk.hasHadRival && v.disk.previousLocation == nil {

@@ -45,6 +45,13 @@ type disk struct {
 	hasMarker bool
 	// isLost is true from a wipe, rollback or corruption until the voter is durably verified.
 	isLost bool
+	// idleTip ended the log during the last idleStepCount steps of background work.
+	idleTip       event.Tip
+	idleStepCount int
+	// isOnlyReplaced is true while isLost means only that a machine with a known loss has fenced under this name.
+	isOnlyReplaced bool
+	// hasDamagedTail is true while the only fault of the disk is a flipped bit in its last batch.
+	hasDamagedTail bool
 	// pendingScrubCount is the number of clean scrub passes until corruption counts as repaired.
 	pendingScrubCount int
 }
@@ -115,7 +122,7 @@ func (v *voter) applyWrites(count int) {
 		d.recordBatches(write.Batches)
 		d.hasMarker, d.isLost = write.IsVerified, d.isLost && (!write.IsVerified || !v.hasHighestIncarnation())
 		if !d.isLost {
-			d.setAside = nil
+			d.setAside, d.isOnlyReplaced = nil, false
 		}
 	}
 	c.checker.checkDurability()

@@ -51,21 +51,27 @@ func TestFenceReplyOfSupersededIncarnationIsCancelledWhenItsSuccessorIsAlreadyKn
 // A marker proves that E lost nothing, but not that no replacement acknowledged batches under its name since.
 func TestVoterWithMarkerAndNewAddressDoesNotOutrankItsReplacement(t *testing.T) {
 	for _, fenceCount := range []int{1, 2} {
-		t.Run(fmt.Sprint(fenceCount, " fences"), func(t *testing.T) {
-			runScript(t, func(s *script) { raceWithReplacement(s, fenceCount) })
-		})
+		for _, isCopy := range []bool{false, true} {
+			t.Run(fmt.Sprint(fenceCount, " fences, copy ", isCopy), func(t *testing.T) {
+				runScript(t, func(s *script) { raceWithReplacement(s, fenceCount, isCopy) })
+			})
+		}
 	}
 }
 
 // raceWithReplacement lets E choose an incarnation fenceCount times between the ask and the fence of its replacement.
-func raceWithReplacement(s *script, fenceCount int) {
-	original := s.e
+// If isCopy, the replacement has a copy of the directory and the previous address, so its number rises only by 1.
+func raceWithReplacement(s *script, fenceCount int, isCopy bool) {
+	original, previousAddress := s.e, s.e.address
 	original.kill()
 	original.address = "changed"
 	s.holdMatching(func(sent envelope) bool {
 		return sent.sender == original && sent.Flags.Has(raft.FlagOwner) && s.voters[original.id] == original
 	})
 	replacement := original.replaceMachine()
+	if isCopy {
+		replacement.address, replacement.disk.data = previousAddress, original.disk.data.Clone()
+	}
 	s.voters[original.id] = original
 	replacement.start()
 	s.waitUntil("the replacement chooses its incarnation", func() bool { return replacement.summary.Phase == raft.PhaseFencing })
@@ -120,7 +126,7 @@ func TestMarkerDoesNotCoverStateThatAnotherHostWrote(t *testing.T) {
 func TestRecoveringVotersReportAnAbandonedFenceToItsOwner(t *testing.T) {
 	runScript(t, func(s *script) {
 		fences := s.holdMessages(raft.KindFence, s.d, anyVoter)
-		s.d.rebootHost()
+		s.d.restartWiped()
 		s.waitUntil("D sends a fence", func() bool { return len(fences.collected) > 0 })
 		fences.stopCollecting()
 		s.d.restartWiped()

@@ -53,8 +53,8 @@ func TestFenceIsNotAnsweredBeforeItIsDurable(t *testing.T) {
 
 func TestDelayedFenceOfEarlierProcessDoesNotMarkIntactDiskAsLost(t *testing.T) {
 	runScript(t, func(s *script) {
-		abandoned := s.holdMatching(func(sent envelope) bool { return sent.Vector[s.d.id].Number == 2 })
-		s.d.rebootHost()
+		abandoned := s.holdMatching(func(sent envelope) bool { return sent.Kind != raft.KindBootstrap && sent.Vector[s.d.id].Number > 1 })
+		s.d.restartWiped()
 		s.waitUntil("D sends a fence", func() bool { return len(abandoned.collected) > 0 })
 		abandoned.stopCollecting()
 		for _, sent := range abandoned.collected {

@@ -53,7 +53,7 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 	state.Term += drawElement[event.Term](c.random, 1, 5)
 	for id, copied := range c.voters {
 		if !slices.Contains(absentVoters, copied) {
-			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + 1, Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
+			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + max(1, c.copyNumberIncrement), Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
 		}
 	}
 	write := raft.DiskWrite{Sequence: 1, State: &state}
@@ -117,6 +117,7 @@ func (f *faultInjector) misplaceDirectory() {
 	}
 	target.kill()
 	source := drawElement(f.random, vfs.NewMemory(), target.disk.data, drawElement(f.random, append(target.disk.images, target.disk.data)...))
+	f.copyNumberIncrement = drawElement[uint64](f.random, 1, 1<<16)
 	var absentVoters []*voter
 	for range drawElement(f.random, 0, f.getMajority()-1) {
 		if absent := drawElement(f.random, f.voters...); absent != target {
@@ -143,7 +144,10 @@ func (f *faultInjector) misplaceDirectoryAfterPowerCut() {
 // duplicateVoter starts a second machine under a voter's name, with an empty disk or a copy, and sometimes with
 // the same DNS name. The first stays as it is: running, cut off, or about to restart. One of them is removed later.
 func (f *faultInjector) duplicateVoter() {
-	target := f.drawVoter()
+	f.duplicateTarget(f.drawVoter())
+}
+
+func (f *faultInjector) duplicateTarget(target *voter) {
 	if !f.mayLoseDisk(target) || len(f.checker.log) == 0 || target.isContested() || target.disk.setAside != nil || len(f.hosts) == maxHostCount {
 		return
 	}
@@ -157,6 +161,11 @@ func (f *faultInjector) duplicateVoter() {
 	}
 	f.scheduleUndo(duplicate.start)
 	if f.drawChance(0.5) {
-		f.scheduleUnlessStopped(f.drawDuration(0, faultDuration/2), drawElement(f.random, duplicate.removeRival, duplicate.undoReplacement))
+		removeOne := drawElement(f.random, duplicate.removeRival, duplicate.undoReplacement)
+		f.scheduleUnlessStopped(f.drawDuration(0, faultDuration/2), func() {
+			if duplicate.isContested() {
+				removeOne()
+			}
+		})
 	}
 }

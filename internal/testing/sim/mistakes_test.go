@@ -291,7 +291,7 @@ func TestAttestedTakeoverOfARunningVoterNeedsOneFence(t *testing.T) {
 			replacement.egress.delay = 10 * time.Millisecond
 			replacement.replica.AttestTakeover()
 			s.waitUntil("the previous machine retires", s.e.isRetired)
-			s.expectTrue(replacement.isVerified() && s.a.disk.state.Vector[s.e.id].Number == number+1, "the replacement has the next incarnation")
+			s.expectTrue(replacement.isVerified() && s.a.disk.state.Vector[s.e.id].Number == number+1<<32, "the replacement has the next incarnation")
 		})
 	})
 }
@@ -352,7 +352,7 @@ func TestForkOfABareMajorityDoesNotOutrankRebootedVoters(t *testing.T) {
 		s.e.misplaceDirectory(forked)
 		s.startAll()
 		s.expectNoElection()
-		s.expectWaitReason(s.e, raft.WaitReasonTakeover)
+		s.expectWaitReason(s.e, raft.WaitReasonCopiedDirectory)
 	})
 }
 

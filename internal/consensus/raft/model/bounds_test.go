@@ -39,6 +39,10 @@ var (
 		name: "3 voters, second process and new address", voterCount: 3, maxIncarnationNumber: 2,
 		faults: []fault{{faultDuplicate, voterB}, {faultChangeAddress, voterB}},
 	}
+	threeWithReplacement = bounds{
+		name: "3 voters, interrupted recovery, replacement and attestation", voterCount: 3, maxIncarnationNumber: 2,
+		faults: []fault{{faultReboot, voterB}, {faultReplace, voterB}, {faultAttest, voterB}}, laggingVoters: voterC,
+	}
 	fiveWithCommit = bounds{
 		name: "5 voters, commit around a wipe", voterCount: 5, maxIncarnationNumber: 1,
 		faults: []fault{{faultLoseDisk, voterB}, {faultRestart, voterB | voterC}}, maxDelayCount: 1, delayedKinds: []messageKind{kindAppendReply},
@@ -62,7 +66,7 @@ var (
 	}
 
 	defaultBounds = []bounds{
-		threeWithRollback, threeWithDelay, threeWithAttestation, threeWithOldReplies, threeWithDuplicate, threeWithNewAddress,
+		threeWithRollback, threeWithDelay, threeWithAttestation, threeWithOldReplies, threeWithDuplicate, threeWithNewAddress, threeWithReplacement,
 		fiveWithCommit, fiveWithElection, fiveWithDuplicate, fiveWithTwoWipes, fiveWithOldReply,
 	}
 )

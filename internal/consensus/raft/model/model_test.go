@@ -62,6 +62,8 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		ruleKeepVouchedIncarnations:  {"keep vouched incarnations", fiveWithTwoWipes},
 		ruleIntactDiskLosesTies:      {"intact disk loses ties", threeWithNewAddress},
 		ruleIntactDiskTakesOneNumber: {"intact disk takes one number", threeWithNewAddress},
+		ruleReplacementSkipsNumbers:  {"replacement skips numbers", threeWithReplacement},
+		ruleSupersessionIsStored:     {"supersession is stored", threeWithReplacement},
 	} {
 		if rule(removed) == ruleNone {
 			continue

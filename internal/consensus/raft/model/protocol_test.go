@@ -24,6 +24,8 @@ const (
 	ruleKeepVouchedIncarnations
 	ruleIntactDiskLosesTies
 	ruleIntactDiskTakesOneNumber
+	ruleReplacementSkipsNumbers
+	ruleSupersessionIsStored
 	ruleCount
 )
 
@@ -96,6 +98,7 @@ func (m *model) mergeVector(p *process, received *message, isCredible bool) {
 	}
 	m.persistVector(p)
 	if own := received.known[p.name]; isCredible && p.known[p.name] < own {
+		p.hasKnownLoss = p.hasKnownLoss || own-p.known[p.name] > replacementIncrement/2 && m.hasRule(ruleSupersessionIsStored)
 		p.known[p.name], p.isIntact = own, false
 		p.startAsking()
 	}
@@ -129,6 +132,9 @@ func (p *process) startAsking() {
 func (m *model) startFence(s *state, p *process) {
 	if chosen := p.known[p.name]; !p.isIntact || chosen%numberUnit != incarnation(p.nonce) || !m.hasRule(ruleIntactDiskTakesOneNumber) {
 		chosen = chosen - chosen%numberUnit + numberUnit + incarnation(p.nonce)
+		if p.hasKnownLoss && chosen < replacementIncrement && m.hasRule(ruleReplacementSkipsNumbers) {
+			chosen += replacementIncrement - numberUnit
+		}
 		if !p.isIntact && m.hasRule(ruleIntactDiskLosesTies) {
 			chosen |= unprovenNonceBit
 		}
@@ -192,6 +198,7 @@ func (m *model) finishFence(s *state, p *process, ignoresOwnDisk bool) {
 func (m *model) finishRestore(s *state, p *process) {
 	if p.phase == phaseRestoring && (p.log.getEnd() >= p.target || !m.hasRule(ruleRestoreLog)) {
 		p.phase, p.target, p.isLost = phaseVerified, 0, p.known[p.name] < s.fenced[p.name]
+		p.hasKnownLoss, p.isReplaced = false, p.isReplaced && p.isLost
 	}
 }
 

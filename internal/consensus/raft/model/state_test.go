@@ -28,6 +28,8 @@ const (
 	numberUnit = incarnation(16)
 	// unprovenNonceBit is set in the nonce of a process that does not count its own disk.
 	unprovenNonceBit = incarnation(8)
+	// replacementIncrement exceeds the attempts that any bounds allow.
+	replacementIncrement = 8 * numberUnit
 )
 
 type vector [maxVoters]incarnation
@@ -94,6 +96,8 @@ type disk struct {
 	log      log
 	// stored is the durable part of process.known.
 	stored vector
+	// hasKnownLoss is true from the discovery of a loss or of a replacement until the voter is verified.
+	hasKnownLoss bool
 }
 
 // report is a reply to a fence.
@@ -124,8 +128,8 @@ type process struct {
 	role         role
 	votes        voterSet
 	matchIndexes [maxVoters]uint8
-	// isLost is known only to the checker.
-	isLost bool
+	// isLost is known only to the checker. With isReplaced, it means only that another directory has fenced since.
+	isLost, isReplaced bool
 }
 
 func (p *process) isFenced() bool  { return p.phase >= phaseRestoring }

@@ -20,10 +20,12 @@ const (
 	faultLoseDisk
 	// faultDuplicate starts a second process under the name, with the same disk that faultLoseDisk would give it.
 	faultDuplicate
+	// faultReplace starts a second process under the name, with a disk that it knows to be empty.
+	faultReplace
 )
 
 var faultDescriptions = [...]string{
-	"restarts", "reboots", "restarts at another address", "is attested", "has its disk copied", "loses its disk", "gets a second process",
+	"restarts", "reboots", "restarts at another address", "is attested", "has its disk copied", "loses its disk", "gets a second process", "gets a replacement",
 }
 
 // fault happens at most once, at any moment, to any of its targets.
@@ -126,7 +128,7 @@ func (e *expander) expandLocalSteps(s *state, actor int) {
 			e.emitState(&e.next, step{actor: actor, action: action})
 		}
 	}
-	mayFence := uint8(p.known[p.name]/numberUnit) < e.maxIncarnationNumber
+	mayFence := uint8(p.known[p.name]%replacementIncrement/numberUnit) < e.maxIncarnationNumber
 	applyStep(p.phase == phaseAsking && mayFence, "chooses an incarnation", func(p *process) { e.startFence(&e.next, p) })
 	applyStep((p.phase == phaseFencing || p.phase == phaseRestoring) && mayFence, "times out", (*process).startAsking)
 	applyStep(p.phase == phaseAsking && !p.isIntact && !p.log.hasPrefix(s.committed), "copies a committed batch", func(p *process) {
@@ -166,18 +168,19 @@ func (m *model) applyFault(s *state, p *process, kind faultKind) (isPossible boo
 	case faultAttest:
 		p.isIntact, p.isUnsettled = true, false
 		m.persistVector(p)
-		return !p.isFenced() && !p.isLost
+		return !p.isFenced() && !p.hasKnownLoss && (!p.isLost || p.isReplaced)
 	case faultSaveImage:
 		s.image, s.imageName = p.disk, p.name
-	case faultLoseDisk, faultDuplicate:
+	case faultLoseDisk, faultDuplicate, faultReplace:
 		if !m.mayLoseDisk(s, p.name) || s.image != (disk{}) && s.imageName != p.name {
 			return false
 		}
-		if name := p.name; kind == faultDuplicate {
+		if name := p.name; kind != faultLoseDisk {
 			p = &s.processes[maxVoters]
 			p.name = name
 		}
 		p.disk, p.isLost, s.image, s.imageName = s.image, true, disk{}, 0
+		p.hasKnownLoss, p.isReplaced = p.hasKnownLoss || kind == faultReplace, false
 		m.startProcess(s, p, false)
 	}
 	return true
@@ -185,7 +188,7 @@ func (m *model) applyFault(s *state, p *process, kind faultKind) (isPossible boo
 
 func (m *model) startProcess(s *state, p *process, hasMarker bool) {
 	s.latestNonces[p.name]++
-	*p = process{disk: p.disk, name: p.name, nonce: s.latestNonces[p.name], known: p.stored, phase: phaseVerified, isLost: p.isLost}
+	*p = process{disk: p.disk, name: p.name, nonce: s.latestNonces[p.name], known: p.stored, phase: phaseVerified, isLost: p.isLost, isReplaced: p.isReplaced}
 	if !hasMarker && m.hasRule(ruleRecoverWithoutMarker) {
 		p.phase, p.isUnsettled = phaseAsking, true
 	}

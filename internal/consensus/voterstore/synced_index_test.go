@@ -1,0 +1,61 @@
+package voterstore
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// cloneWithoutBatch returns host after a reboot, with zeros from the start of batch on.
+func cloneWithoutBatch(t T, host machine, batch event.Batch) machine {
+	host = host.cloneAfterPowerLoss(1)
+	path := ListPaths(t, host.disk, testLogDirectory, ".seg")[0]
+	contents := ReadFile(t, host.disk, path)
+	RequireNoError(t, vfs.WriteFile(host.disk, path, contents[:bytes.Index(contents, batch)]))
+	return host
+}
+
+func TestLossOfARecordedLastBatchIsNoTornWrite(t *testing.T) {
+	batches := ExtendLog(nil, 1, 3, 0)
+	host, store := startVoter(t, batches)
+	cloneWithoutBatch(t, host, batches[2]).openStore(t, raft.FreshnessUnknown)
+	RequireNoError(t, store.RecordSyncedIndex())
+	host.clone().openStore(t, raft.FreshnessProven)
+	host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown)
+
+	host = cloneWithoutBatch(t, host, batches[2])
+	store, _ = host.openStore(t, raft.FreshnessLost)
+	RequireNoError(t, store.RecordSyncedIndex())
+	host.clone().openStore(t, raft.FreshnessLost)
+
+	// A recovery may end with a shorter log, if the batch was not committed.
+	applyVerified(t, store, newState(4), nil)
+	host.cloneAfterPowerLoss(2).openStore(t, raft.FreshnessUnknown)
+}
+
+func TestTruncationOutdatesTheSyncedIndex(t *testing.T) {
+	old := ExtendLog(nil, 1, 6, 5)
+	host, store := startVoter(t, old)
+	RequireNoError(t, store.RecordSyncedIndex())
+	host.disk.SetFaultHook(func(vfs.Operation, string) error {
+		host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown)
+		return nil
+	})
+	applyVerified(t, store, nil, ExtendLog(old[:2], 2, 1, 5)[2:])
+	RequireNoError(t, store.RecordSyncedIndex())
+	host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown)
+}
+
+func TestDamagedSyncedIndexIsIgnored(t *testing.T) {
+	original, store := startVoter(t, ExtendLog(nil, 1, 3, 0))
+	RequireNoError(t, store.RecordSyncedIndex())
+	for bitIndex := range int64(40 * 8) {
+		host := original.cloneAfterPowerLoss(1)
+		RequireNoError(t, host.disk.FlipBit("/data/"+syncedIndexFileName, bitIndex))
+		host.openStore(t, raft.FreshnessUnknown)
+	}
+}
