@@ -29,6 +29,10 @@ func (s *Store) installCheckpoint(image *raft.DiskImage) (isInstalled bool, err 
 	if err := s.moveStagedFiles(checkpoint.Files); err != nil {
 		return false, err
 	}
+	// A power loss can drop a file from both directories of a rename. The log then stays, and the voter copies again.
+	if slices.ContainsFunc(checkpoint.Files, s.isFileMissing) {
+		return false, s.DiscardCheckpointCopy()
+	}
 	if checkpoint.Base.Index > image.Committed.Index {
 		// Batches after the base may have committed with this voter's acknowledgement, and stay.
 		// None can have if the log lacks the base, which is committed.
@@ -51,6 +55,17 @@ func (s *Store) moveStagedFiles(files []CheckpointFile) error {
 		}
 	}
 	return errors.Join(fileSystem.SyncDirectory(indexDirectory), fileSystem.SyncDirectory(s.config.DataDirectory))
+}
+
+// isFileMissing reports whether the data directory lacks expected, or has a file of another size at its path.
+func (s *Store) isFileMissing(expected CheckpointFile) bool {
+	file, err := s.config.FS.Open(s.getPath(expected.Path))
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer file.Close()
+	size, err := file.Size()
+	return err == nil && size != expected.Size
 }
 
 // recordBase moves the start of the log with one state write. Unless keepsBatches, that write

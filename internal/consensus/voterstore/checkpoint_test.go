@@ -71,10 +71,14 @@ func checkEveryInterruption(t *testing.T, host machine, run func(), check func(m
 	run()
 	host.setFaultHook(nil)
 	for i, killed := range append(interrupted, host.clone()) {
-		for expected, current := range map[raft.Freshness]machine{raft.FreshnessUnknown: killed.cloneAfterPowerLoss(uint64(i)), raft.FreshnessProven: killed} {
-			store, _ := current.openStore(t, expected)
-			check(current, store)
+		// Several seeds keep different subsets of the unsynced changes.
+		for seed := range uint64(4) {
+			rebooted := killed.cloneAfterPowerLoss(uint64(i) + 1000*seed)
+			store, _ := rebooted.openStore(t, raft.FreshnessUnknown)
+			check(rebooted, store)
 		}
+		store, _ := killed.openStore(t, raft.FreshnessProven)
+		check(killed, store)
 	}
 }
 
