@@ -11,4 +11,4 @@ The second condition excludes a copy that lacks that batch.
 
 **Cost.** After a restore, a follower with an old cache needs most of its `--join` addresses running, or an empty `--data-dir`. Its status says so.
 
-**Tests.** The case `restarted_follower_changes_cluster`.
+**Tests.** The cases `restarted_follower_changes_cluster` and `restarted_follower_changes_to_copy`.

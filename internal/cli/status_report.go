@@ -45,22 +45,18 @@ type voterReport struct {
 
 // fetchReport asks any member for the voters, and then each voter for its status.
 func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Duration) (clusterReport, error) {
-	members, err := cluster.ListMembers(ctx, "")
+	members, err := fetchMembers(ctx, cluster)
 	if err != nil {
 		return clusterReport{}, err
 	}
-	var endpoints []service.Endpoint
-	for _, member := range members {
-		if member.Role == service.RoleVoter {
-			endpoints = append(endpoints, service.Endpoint{Name: member.Name, Address: member.Address})
-		}
-	}
-	voters := collectVoters(endpoints, func(voter *voterReport) {
+	voters := collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
 		statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
 		defer cancel()
-		voter.fetchStatus(statusCtx, cluster)
+		if voter.fetchStatus(statusCtx, cluster); voter.Status != nil && members.isInCopy(voter) {
+			voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s has other voters, so it is in a copy of the cluster", voter.Address)
+		}
 	})
-	return buildReport(members, voters), ctx.Err()
+	return buildReport(members.listed, voters), ctx.Err()
 }
 
 // collectVoters also tries the addresses that the answering voters know. One member's gossip view

@@ -38,16 +38,14 @@ func runTokenSession(ctx context.Context, connection *connectionFlags, run func(
 	}
 	ctx, cancel := context.WithTimeout(ctx, connection.timeout)
 	defer cancel()
-	members, err := cluster.ListMembers(ctx, "")
+	members, err := fetchMembers(ctx, cluster)
 	if err != nil {
 		return err
 	}
-	for _, listed := range members {
+	session.VoterAddresses = members.listLiveVoterAddresses()
+	for _, listed := range members.listed {
 		if listed.State == service.Alive || listed.State == service.Suspect {
 			session.memberAddresses = append(session.memberAddresses, listed.Address)
-		}
-		if listed.Role == service.RoleVoter && listed.State != service.Dead {
-			session.VoterAddresses = append(session.VoterAddresses, listed.Address)
 		}
 	}
 	// `quorlog init` signs the admin token before the cluster exists, so it enters the list here.

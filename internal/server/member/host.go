@@ -183,6 +183,9 @@ func (h *Host) GetBaseStatus() service.Status {
 		EndOffset: h.Uplink.GetEndOffset(), WaitingFor: []string{}, Origin: h.Uplink.GetOrigin(), Warnings: h.listHistoryWarnings(),
 	}
 	status.SetLeadership(leadership)
+	if status.Role != service.RoleVoter {
+		status.Voters = h.Uplink.ListVoters()
+	}
 	// A follower serves only reads, which need no commit.
 	status.IsReady = status.HasQuorum || status.IsCommitStalled && status.Role == service.RoleFollower
 	if clusterID := h.Identity.ClusterID(); !clusterID.IsZero() {
