@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -62,7 +63,10 @@ func countSegmentsThrough(segments []descriptor, base event.Tip) int {
 
 func (d directory) removeSegments(segments []descriptor) (err error) {
 	for _, segment := range segments {
-		err = errors.Join(err, d.removeSegment(segment))
+		// A corrupt inode cannot be unlinked. The base hides its file, and each OpenLog tries again.
+		if removalErr := d.removeSegment(segment); !errors.Is(removalErr, syscall.EIO) {
+			err = errors.Join(err, removalErr)
+		}
 	}
 	return errors.Join(err, d.fileSystem.SyncDirectory(d.path))
 }

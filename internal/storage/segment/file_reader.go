@@ -12,8 +12,7 @@ import (
 )
 
 type readMode struct {
-	// isSealed makes unreadable pages read as zeros, which turns them into repairable damage.
-	// In the last segment they are errors, because zeros there could pass for a torn write.
+	// isSealed is false for the last segment; see fillUnreadableBlock.
 	isSealed bool
 	// isCold bypasses the page cache.
 	isCold bool
@@ -30,12 +29,15 @@ type fileReader struct {
 	isCache bool
 	// spareBuffer, if it is long enough, replaces the new buffer of one readRange.
 	spareBuffer []byte
-	// unreadableEnd is the end of the last block that was read as zeros because of an error, or 0.
+	// unreadableEnd is the end of the last block that fillUnreadableBlock replaced, or 0.
 	unreadableEnd int64
 }
 
 func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, error) {
 	file, err := d.fileSystem.Open(d.getSegmentPath(segment))
+	if errors.Is(err, syscall.EIO) {
+		file, err = d.fileSystem.Open(d.getSegmentPath(segment))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return &fileReader{}, nil
 	} else if err != nil {
@@ -84,17 +86,27 @@ func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
 	if err == nil || errors.Is(err, io.EOF) {
 		return nil
 	}
-	if !r.isSealed || !errors.Is(err, syscall.EIO) {
+	if r.isCache && !r.isSealed || !errors.Is(err, syscall.EIO) {
 		return err
 	}
 	for block := range slices.Chunk(buffer, vfs.BlockBytes) {
 		if _, err := r.file.ReadAt(block, position); err != nil && !errors.Is(err, io.EOF) {
-			clear(block)
+			r.fillUnreadableBlock(block)
 			r.unreadableEnd = max(r.unreadableEnd, position+vfs.BlockBytes)
 		}
 		position += vfs.BlockBytes
 	}
 	return nil
+}
+
+// fillUnreadableBlock turns a read error into damage that fails verification and can be repaired.
+// In the last segment it avoids zeros, which would pass for a torn write once a repair has copied them.
+func (r *fileReader) fillUnreadableBlock(block []byte) {
+	if r.isSealed {
+		clear(block)
+	} else {
+		copy(block, bytes.Repeat([]byte{0xff}, len(block)))
+	}
 }
 
 // dropCache makes later reads come from the disk.

@@ -50,6 +50,8 @@ type Log struct {
 	// scrubbedIndex is the last batch that the current pass of ScrubNext has covered.
 	// scrubEndIndex is the tip when the pass began, so that it ends however fast the log grows.
 	scrubbedIndex, scrubEndIndex event.Index
+	// openFailures has the errors of ListOpenFailures by their segment's last index. The mutex guards it.
+	openFailures map[event.Index]error
 }
 
 // OpenLog opens or creates a log. It changes no segment: whatever lies beyond the recovered tip
@@ -65,6 +67,7 @@ func OpenLog(config LogConfig) (*Log, Recovery, error) {
 		newSegmentSalt: config.Salt,
 		needsTrim:      true,
 		spools:         map[event.Index]spool{},
+		openFailures:   map[event.Index]error{},
 	}
 	recovery, err := log.recoverLog(config)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -86,6 +87,7 @@ func (l *Log) inspectSegments(base event.Tip) error {
 func (l *Log) recoverTip(config LogConfig) (commitIndex, durableIndex event.Index, err error) {
 	endIndex := cmp.Or(config.TruncateFrom, maxIndex)
 	durableIndex = max(config.DurableIndex, max(config.TruncateFrom, 1)-1)
+	var unreadableEnd int64
 	for l.discardSegments(endIndex); len(l.segments) > 0; l.discardSegments(endIndex) {
 		tail, err := l.summarizeTail(endIndex, commitIndex)
 		if err != nil {
@@ -93,6 +95,7 @@ func (l *Log) recoverTip(config LogConfig) (commitIndex, durableIndex event.Inde
 		}
 		firstIndex := l.getLastSegment().getFirstIndex()
 		durableIndex = max(durableIndex, tail.syncedIndex, firstIndex)
+		unreadableEnd = max(unreadableEnd, tail.unreadableEnd)
 		// Records after a torn one were never acknowledged, so their commit indexes are
 		// ignored: a power loss alone must not leave damage to repair.
 		if i := tail.findTornGap(durableIndex); i >= 0 {
@@ -107,6 +110,11 @@ func (l *Log) recoverTip(config LogConfig) (commitIndex, durableIndex event.Inde
 		if tail.index.isEmpty() {
 			endIndex = firstIndex
 			continue
+		}
+		// An unreadable block after the tip may hold acknowledged batches. If it is in a segment
+		// that an earlier pass discarded, durableIndex is above the tip already.
+		if end := tail.index.end; unreadableEnd > end.position && config.TruncateFrom == 0 {
+			durableIndex = max(durableIndex, end.tip.Index+1)
 		}
 		l.lastIndex, l.damage, l.writer.salt = tail.index, tail.gaps, tail.salt
 		break
@@ -163,7 +171,9 @@ func (l *Log) findMissingSegments() (isMissing bool, err error) {
 			continue
 		}
 		segment, reader, err := l.openView(newIndexTarget(l.segments[i].previous.Index))
-		if err != nil {
+		if errors.Is(err, syscall.EIO) {
+			continue // The file exists, and ScrubNext reports that it cannot be opened.
+		} else if err != nil {
 			return false, err
 		}
 		isMissing = isMissing || reader.file == nil || isSkipped && segment.index.end.tip != segment.end

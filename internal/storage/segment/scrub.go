@@ -2,6 +2,9 @@ package segment
 
 import (
 	"errors"
+	"maps"
+	"slices"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
@@ -16,7 +19,7 @@ type ScrubProgress struct {
 }
 
 // ScrubNext verifies about maxBytes of the log from where the last call stopped, and adds what
-// fails to ListDamage. It is a reader, but its calls must not overlap.
+// fails to ListDamage or ListOpenFailures. It is a reader, but its calls must not overlap.
 func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 	if l.scrubbedIndex == 0 {
 		l.scrubEndIndex = l.Tip().Index
@@ -27,6 +30,7 @@ func (l *Log) ScrubNext(maxBytes int) (progress ScrubProgress, err error) {
 	switch {
 	case errors.Is(err, ErrDamaged):
 		l.scrubbedIndex = l.findDamageEnd(from)
+	case errors.Is(err, syscall.EIO) && l.skipSealedSegment(from, err):
 	case err != nil && !errors.Is(err, ErrNotStored):
 		return ScrubProgress{}, err
 	}
@@ -48,6 +52,9 @@ func (l *Log) readForScrub(from event.Index, maxBytes int) ([]event.Batch, error
 		return nil, err
 	}
 	defer reader.close()
+	l.mutex.Lock()
+	delete(l.openFailures, segment.end.Index)
+	l.mutex.Unlock()
 	if from == segment.getFirstIndex() {
 		if segment.isSealed {
 			if err := reader.dropCache(); err != nil {
@@ -63,6 +70,32 @@ func (l *Log) readForScrub(from event.Index, maxBytes int) ([]event.Batch, error
 		}
 	}
 	return l.Read(from, maxIndex, maxBytes)
+}
+
+// skipSealedSegment records that the segment of index failed to open with cause, and moves the
+// scrubber past it. It returns false unless that segment is sealed.
+func (l *Log) skipSealedSegment(index event.Index, cause error) bool {
+	segment, err := l.findView(newIndexTarget(index))
+	if err != nil || !segment.isSealed {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scrubbedIndex, l.openFailures[segment.end.Index] = segment.end.Index, cause
+	return true
+}
+
+// ListOpenFailures returns, without I/O, the error of each stored segment that ScrubNext could not open.
+// Repair cannot replace such a file, because a file system also refuses to unlink a corrupt inode.
+func (l *Log) ListOpenFailures() (failures []error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, lastIndex := range slices.Sorted(maps.Keys(l.openFailures)) {
+		if lastIndex > l.getBase().Index {
+			failures = append(failures, l.openFailures[lastIndex])
+		}
+	}
+	return failures
 }
 
 // findDamageEnd returns the last index of the damaged range that holds index, or index-1 if

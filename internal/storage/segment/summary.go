@@ -18,6 +18,8 @@ type summary struct {
 	salt uint64
 	// commitIndex and syncedIndex are the highest that an intact record reports.
 	commitIndex, syncedIndex event.Index
+	// unreadableEnd is fileReader.unreadableEnd after the scan.
+	unreadableEnd int64
 }
 
 // summarizeSegment scans the records with an index below endIndex.
@@ -35,6 +37,7 @@ func summarizeSegment(reader *fileReader, segment descriptor, endIndex event.Ind
 			return summary{}, err
 		}
 		if err != nil || current.batch.Index() >= endIndex {
+			result.unreadableEnd = reader.unreadableEnd
 			return result, nil
 		}
 		if current.batch.Index() <= result.index.end.tip.Index {

@@ -14,12 +14,15 @@ var ErrWriteFailed = errors.New("write failed and cannot be retried")
 // normalizeError makes the other codes for a full disk match syscall.ENOSPC, and those for an
 // unreadable sector syscall.EIO. Only the page cache reduces the block layer's codes to EIO: a
 // direct read gets ENODATA for a medium error, and EILSEQ for a failed integrity check.
+// ext4 and XFS report corrupt metadata with EBADMSG or EUCLEAN, which match syscall.EIO too.
 func normalizeError(err error) error {
 	switch {
 	case errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w (%w)", err, syscall.ENOSPC)
 	case errors.Is(err, syscall.ENODATA), errors.Is(err, syscall.EILSEQ):
 		return fmt.Errorf("%w (%w)", err, syscall.EIO)
+	case errors.Is(err, syscall.EBADMSG), errors.Is(err, syscall.EUCLEAN):
+		return fmt.Errorf("%w (%w: the file system is corrupt and needs fsck)", err, syscall.EIO)
 	case errors.Is(err, syscall.EOPNOTSUPP):
 		return fmt.Errorf("%w; use a directory on ext4 or XFS", err)
 	}

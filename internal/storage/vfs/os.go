@@ -35,7 +35,7 @@ func (osFS) Create(path string) (File, error) {
 
 func (osFS) Open(path string) (File, error)          { return openOSFile(path, os.O_RDONLY) }
 func (osFS) OpenReadWrite(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
-func (osFS) Remove(path string) error                { return os.Remove(path) }
+func (osFS) Remove(path string) error                { return normalizeError(os.Remove(path)) }
 func (osFS) Rename(oldPath, newPath string) error    { return os.Rename(oldPath, newPath) }
 
 func (o osFS) MkdirAll(path string) error {
