@@ -30,6 +30,9 @@ func (d directory) getPath(name string) string { return filepath.Join(d.path, na
 
 func (d directory) readManifest() (decoded manifest, err error) {
 	encoded, err := vfs.ReadChecksummedFile(d.fs, d.getPath(manifestName))
+	if errors.Is(err, syscall.EIO) {
+		encoded, err = vfs.ReadChecksummedFile(d.fs, d.getPath(manifestName))
+	}
 	if err == nil {
 		decoded, err = decodeManifest(encoded)
 	}

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -137,6 +138,33 @@ func TestReadErrorProvesNothing(t *testing.T) {
 	}
 	f.disk.SetFaultHook(nil)
 	f.requireCompleteIndex(1)
+}
+
+func TestTransientReadErrorCausesNoRebuild(t *testing.T) {
+	for readErr, failureCount := range map[error]int{syscall.EIO: 1, syscall.ENOMEM: 10} {
+		f := newFlushedFixture(t)
+		failReads := func() {
+			remainingCount := failureCount
+			f.disk.SetFaultHook(func(operation vfs.Operation, _ string) error {
+				if operation != vfs.OperationRead || remainingCount == 0 {
+					return nil
+				}
+				remainingCount--
+				return readErr
+			})
+		}
+		failReads()
+		if result, err := f.index.Lookup("id-0", f.log.readBatch); !result.IsFound && !errors.Is(err, syscall.ENOMEM) {
+			t.Fatalf("Lookup = %+v, %v after %v, expected the append or ENOMEM", result, err, readErr)
+		}
+		f.disk.SetFaultHook(nil)
+		f.requireCompleteIndex(0)
+		if errors.Is(readErr, syscall.EIO) {
+			failReads()
+			f.reopenIndex()
+			f.requireCompleteIndex(0)
+		}
+	}
 }
 
 // replaceLogSuffix gives the fixture a log that differs after batch 90.

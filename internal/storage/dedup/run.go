@@ -3,6 +3,7 @@ package dedup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sort"
@@ -101,9 +102,15 @@ func insertRun(runs []*run, added *run) []*run {
 // retire frees a run that has been removed from Index.runs.
 func (r *run) retire() { r.filter.memory.free() }
 
-// readPages fills buffer with verified pages. Its errors wrap ErrDamaged.
+// readPages fills buffer with verified pages. Like openFile, it reports no damage for a transient error such as ENOMEM or a single EIO.
 func (r *run) readPages(file vfs.File, buffer pageBuffer, firstPage int) error {
 	_, err := file.ReadAt(buffer, int64(firstPage)*pageBytes)
+	if errors.Is(err, syscall.EIO) {
+		_, err = file.ReadAt(buffer, int64(firstPage)*pageBytes)
+	}
+	if err != nil && !errors.Is(err, syscall.EIO) && !errors.Is(err, io.EOF) {
+		return err
+	}
 	for i := 0; err == nil && i < buffer.getPageCount(); i++ {
 		err = buffer.getPage(i).verifyChecksum(r.salt, firstPage+i)
 	}
