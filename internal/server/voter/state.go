@@ -3,15 +3,16 @@ package voter
 import (
 	"context"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func openState(host *member.Host, log logstate.Log) *logstate.Replica {
+func openState(host *member.Host, log logstate.Log, getLogBase func() event.Tip) *logstate.Replica {
 	return logstate.OpenReplica(logstate.Config{
 		FS: vfs.OS, DataDirectory: host.Config.DataDirectory, GetClusterID: host.Identity.ClusterID,
-		Log: log, FetchSnapshot: host.State.FetchSnapshot, Logger: host.Config.Logger,
+		Log: log, GetLogBase: getLogBase, FetchSnapshot: host.State.FetchSnapshot, Logger: host.Config.Logger,
 	})
 }
 

@@ -92,10 +92,21 @@ func (s *storage) reportHealth(ctx context.Context) error {
 		}
 		s.isFull.Store(!hasFreeSpace)
 		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
+		isImpaired := s.isImpaired()
 		c.applyInput(func(clock.Instant) {
+			// An impaired leader transfers, and no impaired voter succeeds it. Without a leader such a voter
+			// still campaigns, because it may have the longest log, and part of the service is better than none.
+			health.IsUnfitToLead = health.IsUnfitToLead || isImpaired && c.node.Summary.Leader != raft.NoVoter
 			health.HasDivergedPeer = c.mesh.hasDivergedPeerLocked()
 			c.replica.SetHealth(health)
 		})
 	}
 	return nil
+}
+
+// isImpaired reports whether this voter, as the leader, would delay or fail requests that an intact voter serves,
+// because its replicated state is behind, its index needs the archive, or a segment cannot be opened.
+func (s *storage) isImpaired() bool {
+	c, log := s.consensus, s.store.Log()
+	return c.state.IsBehind() || log.Base().Index >= c.pipeline.GetFirstUnindexedBatch() || len(log.ListOpenFailures()) > 0
 }

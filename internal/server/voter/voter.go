@@ -140,7 +140,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
 		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) },
 	})
-	c.state = openState(host, c.log)
+	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)
 	c.mesh = newMesh(host, c, image.State.Vector)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})

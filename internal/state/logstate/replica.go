@@ -39,6 +39,8 @@ type Config struct {
 	// GetClusterID returns zero until the voter knows its cluster.
 	GetClusterID func() event.ClusterID
 	Log          Log
+	// GetLogBase returns the tip before the first batch on this voter's disk. Earlier batches need the archive.
+	GetLogBase func() event.Tip
 	// FetchSnapshot returns the leader's state.
 	FetchSnapshot func(context.Context) (*Machine, error)
 	Logger        *slog.Logger
@@ -174,12 +176,18 @@ func (r *Replica) replaceMachineLocked(machine *Machine) {
 	r.cancelRead()
 }
 
+// IsBehind reports whether the state would become current only after a long replay, or one that depends on the archive.
+func (r *Replica) IsBehind() bool {
+	logTip, logBase := r.config.Log.Tip(), r.config.GetLogBase()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	appliedIndex := r.machine.Tip().Index
+	return logTip.Index > appliedIndex+maxReplayBatches || appliedIndex < logBase.Index
+}
+
 // fetchSnapshotIfBehind spares a voter without a recent checkpoint from reading the whole log.
 func (r *Replica) fetchSnapshotIfBehind(ctx context.Context) {
-	r.mutex.Lock()
-	appliedIndex := r.machine.Tip().Index
-	r.mutex.Unlock()
-	if r.config.Log.Tip().Index <= appliedIndex+maxReplayBatches {
+	if !r.IsBehind() {
 		return
 	}
 	fetched, err := r.config.FetchSnapshot(ctx)

@@ -23,12 +23,19 @@ type testLog struct {
 	tip     event.Tip
 	// Reads below firstIndex block.
 	firstIndex event.Index
+	base       event.Tip
 }
 
 func (l *testLog) Tip() event.Tip {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.tip
+}
+
+func (l *testLog) getBase() event.Tip {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.base
 }
 
 func (l *testLog) ConfirmCommit(context.Context) (event.Tip, error) { return l.Tip(), nil }
@@ -68,7 +75,7 @@ var testClusterID = event.ClusterID{1}
 func startReplica(t *testing.T, log *testLog, directory string, leader *Client) (client *Client, stop func()) {
 	replica := OpenReplica(Config{
 		FS: vfs.OS, DataDirectory: directory, GetClusterID: func() event.ClusterID { return testClusterID },
-		Log: log, FetchSnapshot: leader.FetchSnapshot, Logger: slog.New(slog.DiscardHandler),
+		Log: log, GetLogBase: log.getBase, FetchSnapshot: leader.FetchSnapshot, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -168,4 +175,12 @@ func TestContendedWritesSucceedAndInvalidOnesFail(t *testing.T) {
 	if _, err := client.GetEntry(t.Context(), "cursor/a"); !errors.Is(err, problem.NotFound) {
 		t.Fatalf("GetEntry of a deleted key returned %v", err)
 	}
+}
+
+func TestEmptyVoterCopiesSnapshotInsteadOfAShortArchivedLog(t *testing.T) {
+	log, directory := writeCheckpointedLog(t, "saved", 1)
+	log.firstIndex, log.base = log.tip.Index+1, log.tip
+	leader, _ := startReplica(t, log, directory, nil)
+	client, _ := startReplica(t, log, t.TempDir(), leader)
+	expectState(t, client, "saved")
 }

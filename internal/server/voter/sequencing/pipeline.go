@@ -202,6 +202,9 @@ func (p *Pipeline) isIndexNearTip() bool {
 	return logTip.Index <= indexTip.Index+maxCurrentLagBatches && logTip.EndOffset <= indexTip.EndOffset+maxCurrentLagEvents
 }
 
+// GetFirstUnindexedBatch returns dedup.Index.GetNextIndex.
+func (p *Pipeline) GetFirstUnindexedBatch() event.Index { return p.index.GetNextIndex() }
+
 // IsLoadingFilters returns dedup.Index.IsLoadingFilters.
 func (p *Pipeline) IsLoadingFilters() bool { return p.index.IsLoadingFilters() }
 
