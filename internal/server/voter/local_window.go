@@ -17,6 +17,14 @@ func (t *tieredLog) GetFreeBytes() int64 {
 
 func (t *tieredLog) FindMissingPrefix() event.Index { return t.describeWindow().FindMissingPrefix() }
 
+// isRemovalPending reports whether the batch at index is in missing segments that the archive covers.
+// Retention removes those, and they may span the whole archive, so a repair could fill the disk.
+func (t *tieredLog) isRemovalPending(index event.Index) bool {
+	record, _ := archive.DecodeRecord(t.ListState(archive.StateKey)) // An unreadable record covers nothing.
+	missingIndex := t.FindMissingPrefix()
+	return t.archiver != nil && index <= missingIndex && missingIndex <= record.GetLast().End.Index
+}
+
 func (t *tieredLog) RemovePrefix(through event.Index) error { return t.store.RemovePrefix(through) }
 
 // confirmArchivedPrefix returns how far, up to limit, the stored batches may be removed. The status warns of a lower result.
@@ -30,7 +38,7 @@ func (t *tieredLog) confirmArchivedPrefix(ctx context.Context, limit event.Index
 
 func (t *tieredLog) describeWindow() archive.Window {
 	return archive.Window{
-		SegmentBases: t.ListSegmentBases(), Damage: t.ListDamage(), SegmentBytes: t.store.GetSegmentBytes(),
+		SegmentBases: t.ListSegmentBases(), Damage: t.ListUnreadableRanges(), SegmentBytes: t.store.GetSegmentBytes(),
 		MaxBytes: t.host.Config.Archive.GetWindowBytes(), FreeBytes: t.GetFreeBytes(),
 	}
 }
@@ -55,6 +63,10 @@ func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
 	}
 	if recordedIndex < limit {
 		c.state.RequestCheckpoint()
+	}
+	// Missing segments are removed on their own, because unlike later ones they need no read of the archive.
+	if missingIndex := window.FindMissingPrefix(); missingIndex > 0 {
+		limit = min(limit, missingIndex)
 	}
 	return window.SelectPrefix(min(limit, indexedIndex, recordedIndex))
 }

@@ -25,6 +25,9 @@ func (s *storage) repairDamage(ctx context.Context) error {
 		wasDamaged = len(damage) > 0
 		hasProgress := false
 		for _, damaged := range damage {
+			if s.consensus.tieredLog.isRemovalPending(damaged.First) {
+				continue
+			}
 			err := s.repairRange(ctx, damaged)
 			if errors.Is(err, vfs.ErrWriteFailed) {
 				return err

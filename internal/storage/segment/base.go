@@ -36,11 +36,12 @@ func (l *Log) ListSegmentBases() []event.Tip {
 }
 
 // DetachPrefix hides the sealed segments that end at or before base, which is committed. It must
-// not overlap Append. removeFiles, which is slower, may overlap any call.
+// not overlap Append or Repair. removeFiles, which is slower, may overlap any call.
 //
 // Missing files look like damage, so the caller must first record base durably, and pass it as
 // LogConfig.Base from then on.
 func (l *Log) DetachPrefix(base event.Tip) (removeFiles func() error) {
+	defer func() { l.discardStaleSpools(l.ListUnreadableRanges()) }()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	detached := slices.Clone(l.segments[:countSegmentsThrough(l.segments, base)])

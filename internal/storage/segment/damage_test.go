@@ -231,3 +231,19 @@ func TestUnreadableSealedSegmentIsRepaired(t *testing.T) {
 	memory.SetFaultHook(nil)
 	RequireStored(t, log, batches)
 }
+
+func TestRemovalOfAMissingPrefixEndsItsRepair(t *testing.T) {
+	batches := ExtendLog(nil, 1, 60, 0)
+	memory, log := writeTestLog(t, 2000, batches)
+	base := log.ListSegmentBases()[3]
+	RequireNoError(t, log.DetachPrefix(base)())
+	log, _ = openTestLog(t, memory, 2000)
+	RequireNoError(t, log.Repair(batches[:2]))
+	if ranges := log.ListUnreadableRanges(); !slices.Equal(ranges, []Range{{1, base.Index}}) {
+		t.Fatalf("unreadable ranges are %v, expected batches 1 to %d", ranges, base.Index)
+	}
+	RequireNoError(t, log.DetachPrefix(base)())
+	if paths := ListPaths(t, memory, testDirectory, vfs.TemporarySuffix); len(paths) > 0 || len(log.ListDamage()) > 0 {
+		t.Fatalf("files %v and damage %v remain", paths, log.ListDamage())
+	}
+}

@@ -24,6 +24,13 @@ func (l *Log) ListDamage() []Range {
 	return needed
 }
 
+// ListUnreadableRanges is ListDamage, but includes the batches of unfinished repairs.
+func (l *Log) ListUnreadableRanges() []Range {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.damage)
+}
+
 // getSpool returns the zero value if the range has no spool, or has shrunk to within it.
 func (l *Log) getSpool(damaged Range) spool {
 	if current := l.spools[damaged.First]; current.tip.Index < damaged.Last {
@@ -44,14 +51,8 @@ func (l *Log) Repair(batches []event.Batch) error {
 	if err := CheckContinuity(batches[0].Tip(), batches[1:]); err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	damage := l.damage
-	l.mutex.Unlock()
-	for _, first := range slices.Sorted(maps.Keys(l.spools)) {
-		if !slices.ContainsFunc(damage, func(damaged Range) bool { return damaged.First == first }) {
-			l.discardSpool(first)
-		}
-	}
+	damage := l.ListUnreadableRanges()
+	l.discardStaleSpools(damage)
 	offered := Range{First: batches[0].Index(), Last: batches[len(batches)-1].Index()}
 	for _, damaged := range damage {
 		next := max(damaged.First, l.getSpool(damaged).tip.Index+1)
@@ -64,6 +65,15 @@ func (l *Log) Repair(batches []event.Batch) error {
 		}
 	}
 	return nil
+}
+
+// discardStaleSpools removes the spools that start no range of damage.
+func (l *Log) discardStaleSpools(damage []Range) {
+	for _, first := range slices.Sorted(maps.Keys(l.spools)) {
+		if !slices.ContainsFunc(damage, func(damaged Range) bool { return damaged.First == first }) {
+			l.discardSpool(first)
+		}
+	}
 }
 
 func (l *Log) discardSpool(first event.Index) {

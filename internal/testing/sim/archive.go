@@ -34,7 +34,7 @@ func (v *voter) removeArchivedPrefix() {
 	}
 	model.endIndex = max(model.endIndex, v.summary.Commit.Index)
 	limit := archive.Window{
-		SegmentBases: store.Log().ListSegmentBases(), Damage: store.ListDamage(), SegmentBytes: store.GetSegmentBytes(),
+		SegmentBases: store.Log().ListSegmentBases(), Damage: store.Log().ListUnreadableRanges(), SegmentBytes: store.GetSegmentBytes(),
 		MaxBytes: store.GetSegmentBytes(), FreeBytes: 1 << 40,
 	}.SelectPrefix(v.summary.StoredIndex)
 	if limit > store.FindIndexedPrefix() {
