@@ -50,7 +50,7 @@ def check_cursors_are_served():
     wait_until(lambda: all(get_local_start_offset(voter) > 5000 + 0.9 * large_event_count - 8 for voter in cluster.voters), "the voters to remove events", 180)
     if ARCHIVE_FAULT == "lost_object":
         list_objects()[1].unlink()
-    for _ in range(10):
+    for _ in range(40):
         stop_members(cluster.voters)
         if ARCHIVE_FAULT == "outage" and os.path.isdir("archive"):
             os.rename("archive", "archive-unmounted")
@@ -63,7 +63,7 @@ def check_cursors_are_served():
         if cluster.find_leader() is damaged:
             break
     else:
-        require(False, "voter-1 won none of 10 elections")
+        require(False, "voter-1 won none of 40 elections")
     start_time = time.monotonic()
     poll_until(lambda: send_cursor_request(gateway, "GET")[0] == 200, 30)
     read, write = send_cursor_request(gateway, "GET"), send_cursor_request(gateway, "PUT", '{"next_offset": 8}')
