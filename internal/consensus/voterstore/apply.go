@@ -37,6 +37,13 @@ func (s *Store) applyWrites(writes []raft.DiskWrite) error {
 	// An unverified voter must have no marker. Otherwise a wiped voter could copy a few batches,
 	// be killed, cover its marker and vote without the entries that it had acknowledged.
 	if slices.ContainsFunc(writes, func(write raft.DiskWrite) bool { return !write.IsVerified }) {
+		// The marker may be the only evidence of a loss, so it stays until the state records that.
+		if state := writes[0].State; s.marker.isValid && state != nil && state.HasLostData {
+			s.marker.isValid = false // It must not be rewritten to describe this disk.
+			if err := s.writeState(state, false); err != nil {
+				return err
+			}
+		}
 		if err := s.marker.remove(); err != nil {
 			return err
 		}

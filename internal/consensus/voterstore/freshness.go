@@ -78,17 +78,35 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	isCovered, err := s.isMarkerCovered(s.marker.current)
 	// A disk with later state has copied batches on another host, which may have replaced the marker's tip.
 	if err == nil && !isCovered && !recovery.HasMissingSegment && s.describeDisk().identity == s.marker.current.identity &&
-		s.state.current.stateCounter > s.marker.current.stateCounter {
-		return raft.FreshnessUnknown, nil
+		s.state.current.stateCounter > s.marker.current.stateCounter && s.mayHaveReplacedMarkedTip() {
+		return s.assessOutdatedMarker(recovery), nil
 	}
 	if err != nil || !isCovered || recovery.HasMissingSegment {
 		return raft.FreshnessLost, err
 	}
 	// Another host may have raised the counters of an old image, which then lacks a vote or a fence.
-	if stored := &s.marker.current; !slices.Contains([]uint64{stored.stateHash, stored.nextStateHash}, hashState(&s.state.current.hardState)) && stored.stateHash != 0 {
-		return raft.FreshnessUnknown, nil
+	// A marker of release v0.1.0 has no hash, and would otherwise cover a state that records a loss.
+	if stored := &s.marker.current; s.state.current.hardState.HasLostData ||
+		!slices.Contains([]uint64{stored.stateHash, stored.nextStateHash}, hashState(&s.state.current.hardState)) && stored.stateHash != 0 {
+		return s.assessOutdatedMarker(recovery), nil
 	}
 	return raft.FreshnessProven, s.discardLostBatches()
+}
+
+// mayHaveReplacedMarkedTip reports whether the log was truncated since the marker, or starts after its tip.
+// A higher stateCounter alone shows neither, because the removal of a prefix raises it too.
+func (s *Store) mayHaveReplacedMarkedTip() bool {
+	stored := &s.marker.current
+	return s.state.current.logCounterBase > stored.logCounter-uint64(stored.tipIndex) || s.log.Base().Index > stored.tipIndex
+}
+
+// assessOutdatedMarker treats the disk as one without a marker. A log that ends before the marker's tip
+// has Recovery.HasLostBatches for that reason alone.
+func (s *Store) assessOutdatedMarker(recovery *segment.Recovery) raft.Freshness {
+	if recovery.HasLostBatches && s.log.Tip().Index >= s.marker.current.tipIndex {
+		return raft.FreshnessLost
+	}
+	return raft.FreshnessUnknown
 }
 
 // discardLostBatches runs once the voter is verified. Left on the disk, the damage would count as

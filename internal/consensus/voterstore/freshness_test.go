@@ -1,6 +1,7 @@
 package voterstore
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -216,4 +217,47 @@ func TestTruncationBetweenDamagedBatches(t *testing.T) {
 			}
 		}
 	}
+}
+
+// cloneWithRemovedLastBatch returns host after SIGKILL, with a log that ends before batch as if its write had been torn.
+func cloneWithRemovedLastBatch(t T, host machine, batch event.Batch) machine {
+	host = host.clone()
+	paths := ListPaths(t, host.disk, testLogDirectory, ".seg")
+	contents := ReadFile(t, host.disk, paths[len(paths)-1])
+	RequireNoError(t, vfs.WriteFile(host.disk, paths[len(paths)-1], contents[:bytes.Index(contents, batch)]))
+	return host
+}
+
+func TestRemovalOfASegmentHidesNoLoss(t *testing.T) {
+	batches := ExtendLog(nil, 3, 60, 1)
+	host, store := startIndexedVoter(t, batches, 40)
+	RequireNoError(t, store.RemovePrefix(55))
+	cloneWithRemovedLastBatch(t, host, batches[59]).openStore(t, raft.FreshnessLost)
+}
+
+func TestTruncationOnAnotherHostIsNoLoss(t *testing.T) {
+	old := ExtendLog(nil, 1, 6, 5)
+	first, _ := startVoter(t, old)
+	second := first.cloneAfterPowerLoss(1)
+	store, _ := second.openStore(t, raft.FreshnessUnknown)
+	RequireNoError(t, store.Apply([]raft.DiskWrite{{Batches: ExtendLog(old[:2], 2, 1, 5)[2:]}}))
+	first.cloneWithDisk(second.disk).openStore(t, raft.FreshnessUnknown)
+}
+
+func TestMarkerOutlivesTheWriteOfTheLossThatItProves(t *testing.T) {
+	batches := ExtendLog(nil, 1, 3, 0)
+	original, _ := startVoter(t, batches)
+	host := cloneWithRemovedLastBatch(t, original, batches[2])
+	store, image := host.openStore(t, raft.FreshnessLost)
+	requireKnownLoss := func(operation vfs.Operation, path string) error {
+		_, reopened, err := Open(host.clone().getConfig())
+		if RequireNoError(t, err); reopened.Freshness == raft.FreshnessProven || reopened.Freshness != raft.FreshnessLost && !reopened.State.HasLostData {
+			t.Fatalf("a kill before %s of %s leaves freshness %d and HasLostData %t", operation, path, reopened.Freshness, reopened.State.HasLostData)
+		}
+		return nil
+	}
+	host.setFaultHook(requireKnownLoss)
+	image.State.HasLostData = true
+	RequireNoError(t, store.Apply([]raft.DiskWrite{{State: &image.State}}))
+	RequireNoError(t, requireKnownLoss("the next write", "/data"))
 }

@@ -1,33 +1,22 @@
 package voterstore
 
 import (
-	"bytes"
 	"testing"
 
-	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// cloneWithoutBatch returns host after a reboot, with zeros from the start of batch on.
-func cloneWithoutBatch(t T, host machine, batch event.Batch) machine {
-	host = host.cloneAfterPowerLoss(1)
-	path := ListPaths(t, host.disk, testLogDirectory, ".seg")[0]
-	contents := ReadFile(t, host.disk, path)
-	RequireNoError(t, vfs.WriteFile(host.disk, path, contents[:bytes.Index(contents, batch)]))
-	return host
-}
-
 func TestLossOfARecordedLastBatchIsNoTornWrite(t *testing.T) {
 	batches := ExtendLog(nil, 1, 3, 0)
 	host, store := startVoter(t, batches)
-	cloneWithoutBatch(t, host, batches[2]).openStore(t, raft.FreshnessUnknown)
+	cloneWithRemovedLastBatch(t, host.cloneAfterPowerLoss(1), batches[2]).openStore(t, raft.FreshnessUnknown)
 	RequireNoError(t, store.RecordSyncedIndex())
 	host.clone().openStore(t, raft.FreshnessProven)
 	host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown)
 
-	host = cloneWithoutBatch(t, host, batches[2])
+	host = cloneWithRemovedLastBatch(t, host.cloneAfterPowerLoss(1), batches[2])
 	store, _ = host.openStore(t, raft.FreshnessLost)
 	RequireNoError(t, store.RecordSyncedIndex())
 	host.clone().openStore(t, raft.FreshnessLost)

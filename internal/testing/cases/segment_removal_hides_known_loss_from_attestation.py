@@ -1,0 +1,51 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: a cluster has an archive. Two voters are down, and the other three acknowledge a payment. Retention then removes an old segment, as usual.
+Two of the three lose power and are slow to return. The third is only killed, so its freshness marker still names the payment's batch, and one bit
+of the payment flips on its disk. It starts with the two rebooted voters that lack the payment, and the operator runs
+`quorlog recover --attest-not-restored`. The two missing voters then return with intact disks.
+Expected (C26, B1): the marker proves the loss, and an attestation "does not override a known loss", so the payment keeps its offset.
+Control: the third voter starts once more before the same bit flips, which makes its marker cover the removal."""
+import os
+import time
+
+from harness import IS_CONTROL, Cluster, are_ready, create_archive_flags, expect, poll_until, run_case, start_members, stop_members, wait_until
+from lib_design import append_random_events, get_local_start_offset
+from lib_known import cut_power, flip_payload_bit, get_requested_attestation, run_recover
+
+PAYLOAD, EVENT_BYTES = b"payment-of-4711-euros", 200 << 10
+
+
+def check_payment_survives():
+    cluster = Cluster(voter_flags=[*create_archive_flags("1m"), "--local-window", "1MiB", "--compression", "none"]).start_until_ready()
+    leader = cluster.find_leader()
+    second, damaged, *lagging = [voter for voter in cluster.voters if voter is not leader]
+    append_random_events(leader, "before", 10, EVENT_BYTES)  # With a window of 1MiB, each event has its own segment, and each pair its own object.
+    cluster.wait_until_archived(10)
+    wait_until(lambda: get_local_start_offset(damaged) == 5, f"{damaged.name} to keep only five segments")
+    time.sleep(2)
+    cut_power(lagging)
+    (offset,) = leader.append_events("payment", 1, PAYLOAD + os.urandom(EVENT_BYTES))
+    wait_until(lambda: get_local_start_offset(damaged) == 6, f"{damaged.name} to remove another segment")
+    time.sleep(1)
+    cut_power([leader, second])
+    stop_members([damaged])
+    if IS_CONTROL:
+        damaged.start_process()
+        wait_until(damaged.get_status, f"{damaged.name} to start")
+        stop_members([damaged])
+    flip_payload_bit(damaged, PAYLOAD)
+    running = [damaged, *lagging]
+    start_members(running)
+    wait_until(lambda: all(map(get_requested_attestation, lagging)), "the voters to ask for an attestation")
+    time.sleep(2)
+    warnings = damaged.get_status().get("warnings")
+    run_recover(running, "--attest-not-restored")
+    damaged.try_append(10, "after-attestation")
+    start_members([leader, second])
+    wait_until(lambda: are_ready(cluster.voters), "all voters to be ready")
+    request_ids = [event["request_id"] for event in poll_until(lambda: leader.read_events(f"from={offset}&limit=1"), 10) or []]
+    expect(request_ids == ["payment-0"], f"offset {offset} holds {request_ids}, expected payment-0; before the attestation {damaged.name} warned: {warnings}")
+    return f"the payment kept its offset; {damaged.name} warned: {warnings}"
+
+
+run_case(check_payment_survives)
