@@ -53,6 +53,9 @@ type provenance struct {
 	// stored is the vector that this process found on its disk. Its peers' entries stay there until
 	// isSettled, so that a restart does not erase the evidence.
 	stored Vector
+	// isSupersessionUnconfirmed is true while HardState.IsSuperseded rests only on untrusted peers, which may repeat a copy's
+	// vector. It is not stored until isSettled either. After a restart, the peers state a true supersession again.
+	isSupersessionUnconfirmed bool
 	// isRecognized is true for a peer that has spoken under its incarnation in stored.
 	isRecognized [MaxVoters]bool
 	// isEmpty is true for a peer that started with an empty disk, until it is verified.
@@ -133,6 +136,7 @@ func (r *Replica) getDurableState() HardState {
 		for _, id := range r.peerIDs {
 			state.Vector[id] = p.stored[id]
 		}
+		state.IsSuperseded = state.IsSuperseded && !p.isSupersessionUnconfirmed
 	}
 	return state
 }

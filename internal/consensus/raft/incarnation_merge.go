@@ -44,7 +44,7 @@ func (r *Replica) mergeVector(message *Message) {
 	}
 	isVouched := message.Kind == KindPresence && message.Flags.Has(FlagSuperseded)
 	if own := message.Vector[r.config.Self]; (isCredible || isVouched) && r.announced.isBefore(own) {
-		r.handleSupersession(own)
+		r.handleSupersession(own, message.Flags.Has(FlagTrusted))
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) replyToOutdatedSender(message *Message) {
 }
 
 // handleSupersession reacts to an incarnation of this voter that this disk never recorded.
-func (r *Replica) handleSupersession(higher Incarnation) {
+func (r *Replica) handleSupersession(higher Incarnation, isSenderTrusted bool) {
 	stored := r.state.Vector[r.config.Self]
 	r.announced, r.isAnnouncedReported = higher, true
 	if !stored.isBefore(higher) {
@@ -92,6 +92,7 @@ func (r *Replica) handleSupersession(higher Incarnation) {
 	// A replacement is recorded in every phase: once this disk has a higher number, nothing else shows it to an attested process.
 	isReplacement := !r.state.HasLostData && higher.Number-stored.Number >= movedIncrement/2
 	if isReplacement || higher.Address != r.config.Address || higher.Number > stored.Number && (r.phase == PhaseAsking || r.phase == PhaseVerified) {
+		r.provenance.isSupersessionUnconfirmed = !isSenderTrusted && (r.provenance.isSupersessionUnconfirmed || !r.state.IsSuperseded)
 		r.state.IsSuperseded = true
 		// The other process is running, and until its fence is complete no peer reports the name in use.
 		if r.isOwner() {

@@ -259,3 +259,25 @@ func TestTakeoverOfANameDoesNotVouchForTheOriginOfItsDirectory(t *testing.T) {
 		s.expectTrue(s.e.getWaitReason() == raft.WaitReasonUnprovenOrigin, "E asks about the origin of its directory")
 	})
 }
+
+// The copy ran at the same addresses, so each voter takes its own disk for an old image until it is restarted.
+func TestRestartErasesTheIncarnationsOfARemovedCopy(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, moved := range s.voters {
+			moved.address = fmt.Sprint("copy-", moved.id)
+			moved.rebootHost()
+			s.waitForVerification(moved)
+		}
+		s.waitForConvergence()
+		applyToEach((*voter).cutPower, s.voters...)
+		s.e.misplaceDirectory(s.e.buildForkedDirectory(s.e.disk.data, 20))
+		s.startAll()
+		s.expectNoElection()
+		s.e.restoreOwnDirectory()
+		s.e.start()
+		s.runFor(observationPeriod)
+		applyToEach((*voter).kill, s.voters...)
+		s.startAll()
+		s.commitAppend("next")
+	})
+}

@@ -98,9 +98,10 @@ func (m *model) mergeVector(p *process, received *message, isCredible bool) {
 	}
 	m.persistVector(p)
 	if own := received.known[p.name]; isCredible && p.known[p.name] < own {
-		p.hasKnownLoss = p.hasKnownLoss || own-p.known[p.name] > replacementIncrement/2 && m.hasRule(ruleSupersessionIsStored)
+		p.isSuperseded = p.isSuperseded || own-p.known[p.name] > replacementIncrement/2
 		p.known[p.name], p.isIntact = own, false
 		p.startAsking()
+		m.persistVector(p)
 	}
 }
 
@@ -117,6 +118,7 @@ func (m *model) cancelAnswers(p *process, name uint8) {
 }
 
 func (m *model) persistVector(p *process) {
+	p.hasKnownLoss = p.hasKnownLoss || p.isSuperseded && !p.isUnsettled && m.hasRule(ruleSupersessionIsStored)
 	if !p.isUnsettled && m.hasRule(ruleFenceIsDurable) {
 		own := p.stored[p.name]
 		p.stored, p.stored[p.name] = p.known, own

@@ -111,6 +111,8 @@ type recovery struct {
 	isIntact bool
 	// isUnsettled defers the write of the peers' incarnations until the process takes part in a fence.
 	isUnsettled bool
+	// isSuperseded becomes disk.hasKnownLoss with that write.
+	isSuperseded bool
 	vouched     vector
 	// askedNonces has the highest nonce of each name at the time of the ask.
 	askedNonces [maxVoters]uint8

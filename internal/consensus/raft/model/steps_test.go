@@ -168,7 +168,7 @@ func (m *model) applyFault(s *state, p *process, kind faultKind) (isPossible boo
 	case faultAttest:
 		p.isIntact, p.isUnsettled = true, false
 		m.persistVector(p)
-		return !p.isFenced() && !p.hasKnownLoss && (!p.isLost || p.isReplaced)
+		return !p.isFenced() && !p.hasKnownLoss && !p.isSuperseded && (!p.isLost || p.isReplaced)
 	case faultSaveImage:
 		s.image, s.imageName = p.disk, p.name
 	case faultLoseDisk, faultDuplicate, faultReplace:
