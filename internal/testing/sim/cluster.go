@@ -66,6 +66,8 @@ type cluster struct {
 	// interceptRequest does the same for an uplink's request, which transmit sends.
 	interceptRequest func(transmit func()) bool
 
+	// hasHadLostDisk is true once a disk was wiped, rolled back, corrupted or misplaced, or a name had a second machine.
+	hasHadLostDisk bool
 	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.
 	copyNumberIncrement uint64
 	// wrongClockNames lists the voters whose wall clocks were stepped.
