@@ -113,7 +113,7 @@ type recovery struct {
 	isUnsettled bool
 	// isSuperseded becomes disk.hasKnownLoss with that write.
 	isSuperseded bool
-	vouched     vector
+	vouched      vector
 	// askedNonces has the highest nonce of each name at the time of the ask.
 	askedNonces [maxVoters]uint8
 	reports     [maxVoters]report
