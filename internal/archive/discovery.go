@@ -74,16 +74,24 @@ func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (m
 
 // LoadCatalog returns the Catalog that ends with object, of which it needs only the key.
 func (r *Reader) LoadCatalog(ctx context.Context, object Reference) (Catalog, error) {
-	lengthField, err := r.readRange(ctx, object.GetKey(), 0, 4)
-	if err != nil {
+	var err error
+	if object.IndexBytes, err = r.readIndexBytes(ctx, object); err != nil {
 		return Catalog{}, err
 	}
-	object.IndexBytes = min(int64(binary.LittleEndian.Uint32(lengthField))+int64(len(vfs.EncodeChecksummed(nil))), maxIndexBytes)
 	index, err := r.fetchIndex(ctx, object)
 	if err != nil {
 		return Catalog{}, err
 	}
 	return index.extendCatalog(object.ClusterID), nil
+}
+
+// readIndexBytes returns the unverified length of the index of object, of which it needs only the key.
+func (r *Reader) readIndexBytes(ctx context.Context, object Reference) (int64, error) {
+	lengthField, err := r.readRange(ctx, object.GetKey(), 0, 4)
+	if err != nil {
+		return 0, err
+	}
+	return min(int64(binary.LittleEndian.Uint32(lengthField))+int64(len(vfs.EncodeChecksummed(nil))), maxIndexBytes), nil
 }
 
 // Histories is the logs that the objects of one cluster hold. There are several if a copy of the
@@ -94,6 +102,8 @@ type Histories struct {
 	Catalogs []Catalog
 	// Damage, unless nil, concerns an unreadable object that ends at EndIndex, beyond all Catalogs.
 	Damage error
+	// DamagedObjects has the keys of all such objects, newest first.
+	DamagedObjects []Reference
 	// EndIndex is the last batch according to the keys.
 	EndIndex event.Index
 }
@@ -124,7 +134,7 @@ func (r *Reader) FindHistories(ctx context.Context, listing Listing) (found Hist
 		case err != nil && !errors.Is(err, ErrDamaged):
 			return Histories{}, err
 		case err != nil && len(found.Catalogs) == 0:
-			found.Damage = cmp.Or(found.Damage, err)
+			found.Damage, found.DamagedObjects = cmp.Or(found.Damage, err), append(found.DamagedObjects, object)
 		case err == nil && !isKnown:
 			found.Catalogs = append(found.Catalogs, catalog)
 		}
@@ -163,7 +173,7 @@ func (r *Reader) containsTip(ctx context.Context, catalog Catalog, tip event.Tip
 	}
 	found, err := r.findObject(ctx, catalog, feedplan.AtIndex(tip.Index))
 	if err != nil || found.last.End.Index == tip.Index {
-		return found.last.End == tip, err
+		return err == nil && found.last.End == tip, err
 	}
 	batches, err := r.ReadBatches(ctx, catalog, feedplan.NewQuery(feedplan.AtIndex(tip.Index), 1))
 	return err == nil && batches[0].Tip() == tip, err

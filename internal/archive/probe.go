@@ -12,6 +12,9 @@ import (
 func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 	if base := a.voter.GetBase(); a.getReadCatalog().GetLast().End.Index < base.Index {
 		_, err := a.listCatalog(ctx, base)
+		if _, isRestored := a.voter.GetClusterID().GetRestoreOffset(); err != nil && isRestored && a.listSourceCatalog(ctx, base) {
+			return nil
+		}
 		return err
 	}
 	if record.GetLast().Number > 0 {
@@ -57,4 +60,22 @@ func (a *Archiver) listCatalog(ctx context.Context, tip event.Tip) (Catalog, err
 	}
 	return Catalog{}, cmp.Or(err, histories.Damage,
 		fmt.Errorf("the archive %s lacks this voter's log of cluster %s through offset %d; check --archive", a.config.Store, clusterID, tip.EndOffset))
+}
+
+// listSourceCatalog is listCatalog for a restored cluster before its first upload, whose log through base is in the objects of earlier clusters.
+// It uses a catalog that ends exactly at base, because later objects may be of another history.
+func (a *Archiver) listSourceCatalog(ctx context.Context, base event.Tip) (isFound bool) {
+	listings, _ := a.reader.ListClusters(ctx, event.ClusterID{}) // The caller reports the error of listCatalog, and retries.
+	for _, listing := range listings {
+		for _, object := range listing.objects {
+			if object.End.Index != base.Index {
+				continue
+			}
+			if catalog, err := a.reader.LoadCatalog(ctx, object); err == nil && catalog.GetLast().End == base {
+				a.listedCatalog.Store(&catalog)
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -85,6 +85,7 @@ func (r *Reader) readBlock(ctx context.Context, object Reference, selected block
 }
 
 // findObject returns the span of the one object that holds position, without reading that object.
+// With ErrDamaged it returns the objects among which that one is, of which the last has a damaged index.
 func (r *Reader) findObject(ctx context.Context, catalog Catalog, position feedplan.Position) (span, error) {
 	found, exists := catalog.findSpan(position)
 	if !exists {
@@ -102,14 +103,14 @@ func (r *Reader) findObject(ctx context.Context, catalog Catalog, position feedp
 			index, err = r.loadIndex(ctx, damaged)
 		}
 		if err != nil {
-			return span{}, err
+			return found, err
 		}
 		narrowed, exists := index.earlier.findSpan(position)
 		if !exists {
 			narrowed = span{previous: index.earlier.GetLast(), last: found.last}
 		}
 		if narrowed.countObjects() >= found.countObjects() {
-			return span{}, newDamageError(found.last.GetKey(), fmt.Errorf("no intact object refers to the one with %s", position))
+			return found, newDamageError(found.last.GetKey(), fmt.Errorf("no intact object refers to the one with %s", position))
 		}
 		found = narrowed
 	}

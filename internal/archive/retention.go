@@ -16,6 +16,10 @@ func (a *Archiver) runRetention(ctx context.Context) error {
 	doublingCount := 0
 	// The first probe registers this voter, and so has no random delay.
 	for a.voter.GetClusterID().IsZero() && ctx.Err() == nil {
+		// A restored cluster has no ID before its first election, which needs the replicated state.
+		if base := a.voter.GetBase(); a.getReadCatalog().GetLast().End.Index < base.Index && !a.listSourceCatalog(ctx, base) {
+			notify.Sleep(ctx, maxRetentionDelay)
+		}
 		notify.Sleep(ctx, pollInterval)
 	}
 	for isRunning := ctx.Err() == nil; isRunning; isRunning = notify.Sleep(ctx, rand.N(maxRetentionDelay<<doublingCount)) {

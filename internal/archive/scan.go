@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -81,6 +82,15 @@ func (r *Reader) appendIntactBatches(ctx context.Context, found span, batches []
 }
 
 func readBatch(source io.Reader) (event.Batch, error) {
+	contents, err := readBatchBytes(source)
+	if err != nil {
+		return nil, err
+	}
+	return event.ParseBatch(contents)
+}
+
+// readBatchBytes returns the next batch, of which it verifies only the header.
+func readBatchBytes(source io.Reader) ([]byte, error) {
 	header := make([]byte, event.BatchHeaderBytes)
 	if _, err := io.ReadFull(source, header); err != nil {
 		return nil, err
@@ -93,7 +103,7 @@ func readBatch(source io.Reader) (event.Batch, error) {
 	if _, err := io.ReadFull(source, contents[len(header):]); err != nil {
 		return nil, err
 	}
-	return event.ParseBatch(contents)
+	return contents, nil
 }
 
 // objectCheck returns ErrDamaged for an object that fails it, and other errors for an outage.
@@ -118,34 +128,39 @@ func (r *Reader) probeObject(ctx context.Context, object Reference) error {
 // ScannedObject is one result of ScanObjects.
 type ScannedObject struct {
 	Reference
-	// Batches is all of the object's, or with Damage those that precede it.
+	// Batches is all of the object's, or with Damage the intact ones, in ascending order.
 	Batches []event.Batch
-	Damage  error
+	// Damage is also set for an intact object whose predecessor is not the previous result.
+	Damage error
 }
 
-// ScanObjects passes every object to consume, in order. It returns ErrDamaged only if damage hides
-// where the next object is.
-func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(ScannedObject) error) error {
+// ScanObjects passes every object of catalog that it can find to consume, in order. Then it passes the
+// newer objects, which are Histories.DamagedObjects. Damage is part of the results, and not an error.
+func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(ScannedObject) error, newer ...Reference) error {
 	group, ctx := errgroup.WithContext(ctx)
 	downloads := make(chan chan ScannedObject, scanAheadCount-1)
+	startDownload := func(object ScannedObject) error {
+		download := make(chan ScannedObject, 1)
+		select {
+		case downloads <- download:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		group.Go(func() error { return r.downloadObject(ctx, object, download) })
+		return nil
+	}
 	// A failed search does not end the group, so the objects before it are consumed.
 	var searchError error
 	group.Go(func() error {
 		defer close(downloads)
-		for last := (Reference{}); last != catalog.GetLast(); {
-			var found span
-			found, searchError = retryRead(ctx, func() (span, error) { return r.findObject(ctx, catalog, feedplan.AtIndex(last.End.Index+1)) })
-			if searchError != nil {
-				return nil
+		finder := objectFinder{Reader: r, catalog: catalog, listed: map[event.ClusterID][]Reference{}}
+		for last := (ScannedObject{}); last.Reference != catalog.GetLast() && searchError == nil; {
+			if last, searchError = finder.findNextObject(ctx, last.Reference); searchError == nil {
+				searchError = startDownload(last)
 			}
-			download := make(chan ScannedObject, 1)
-			select {
-			case downloads <- download:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			group.Go(func() error { return r.downloadObject(ctx, found.last, download) })
-			last = found.last
+		}
+		for i := len(newer) - 1; i >= 0 && searchError == nil; i-- {
+			searchError = startDownload(ScannedObject{Reference: newer[i]})
 		}
 		return nil
 	})
@@ -168,16 +183,24 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 	return searchError
 }
 
-func (r *Reader) downloadObject(ctx context.Context, object Reference, result chan<- ScannedObject) error {
+// downloadObject sends object with its batches to result.
+func (r *Reader) downloadObject(ctx context.Context, object ScannedObject, result chan<- ScannedObject) error {
 	batches, err := retryRead(ctx, func() (batches []event.Batch, err error) {
-		err = r.scanObject(ctx, object, pacing{}, func(read []event.Batch) { batches = append(batches, read...) })
+		if object.IndexBytes == 0 {
+			return nil, newDamageError(object.GetKey(), errors.New("its index is unreadable"))
+		}
+		err = r.scanObject(ctx, object.Reference, pacing{}, func(read []event.Batch) { batches = append(batches, read...) })
 		return batches, err
 	})
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return err
+	if errors.Is(err, ErrDamaged) {
+		object.Damage = cmp.Or(object.Damage, err)
+		batches, err = retryRead(ctx, func() ([]event.Batch, error) { return r.salvageObject(ctx, object.Reference, batches) })
 	}
-	result <- ScannedObject{Reference: object, Batches: batches, Damage: err}
-	return nil
+	if err == nil {
+		object.Batches = batches
+		result <- object
+	}
+	return err
 }
 
 // retryRead also repeats a read that found damage, once, because damage in transit looks the same.

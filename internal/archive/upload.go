@@ -11,6 +11,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // runUploads needs no lock or lease. Voters that upload at the same time write valid objects, and
@@ -92,7 +93,9 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 		if dueTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], hasUserData) {
 			dueTime = now.Add(a.config.getInterval())
 		}
-		if (isFirstAfterRestore || feedplan.CountBytes(batches) >= maxBytes) && (dueTime.IsZero() || now.Before(dueTime)) {
+		// A restore must not revive a token, so its revocation does not wait for the interval.
+		hasRevocation := slices.ContainsFunc(batches[scannedCount:], tokenstore.HasRevocation)
+		if (isFirstAfterRestore || hasRevocation || feedplan.CountBytes(batches) >= maxBytes) && (dueTime.IsZero() || now.Before(dueTime)) {
 			dueTime = now
 		}
 		if !dueTime.IsZero() && now.Sub(dueTime) >= delay && leadership.HasQuorum {

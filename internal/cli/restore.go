@@ -126,6 +126,9 @@ func (o *restoreOptions) describeResult(result restore.Result) []string {
 	for _, branch := range result.DiscardedBranches {
 		lines = append(lines, fmt.Sprintf("Discarded %s of %s.", describeOffsets(branch.StartOffset, branch.EndOffset), branch.Source))
 	}
+	if result.LaterRevocationCount > 0 {
+		lines = append(lines, fmt.Sprintf("Kept %s from the discarded or damaged part of the log.", formatCount(result.LaterRevocationCount, "token revocation")))
+	}
 	for _, directory := range result.SkippedSources {
 		lines = append(lines, fmt.Sprintf("Skipped %s, which belongs to another cluster.", directory))
 	}

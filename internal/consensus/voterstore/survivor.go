@@ -51,5 +51,8 @@ func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err err
 		log.ClusterID = state.hardState.ClusterID
 	}
 	log.ClusterID = cmp.Or(log.ClusterID, restored.source)
+	syncedIndex, _ := readSyncedIndex(fileSystem, dataDirectory, &state) // An unreadable file proves nothing.
+	// These files outlast a lost end of the log.
+	log.SyncedIndex = max(log.SyncedIndex, syncedIndex, restored.tip.Index, findCheckpointIndex(fileSystem, dataDirectory, log.ClusterID, log.Last))
 	return &Survivor{Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term}, nil
 }

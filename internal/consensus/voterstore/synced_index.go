@@ -3,6 +3,7 @@ package voterstore
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -36,13 +37,23 @@ func (r syncedIndexRecord) encode() []byte {
 	return encoder.Buffer
 }
 
-func (s *Store) describeSyncedIndex(index event.Index) syncedIndexRecord {
-	return syncedIndexRecord{stateCounter: s.state.current.stateCounter, stateHash: hashState(&s.state.current.hardState), index: index}
+func (r *stateRecord) describeSyncedIndex(index event.Index) syncedIndexRecord {
+	return syncedIndexRecord{stateCounter: r.stateCounter, stateHash: hashState(&r.hardState), index: index}
 }
 
-// loadSyncedIndex returns 0 if the file is missing, damaged, outdated or of another version, because it then proves nothing.
+// loadSyncedIndex returns an index through which other files than the segments show that the log was durable.
 func (s *Store) loadSyncedIndex() (event.Index, error) {
-	payload, err := vfs.ReadChecksummedFile(s.config.FS, s.getPath(syncedIndexFileName))
+	index, err := readSyncedIndex(s.config.FS, s.config.DataDirectory, &s.state.current)
+	// Only a single voter has every committed batch on its own disk. It also has no peer that would reveal their loss.
+	if len(s.config.VoterNames) == 1 {
+		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.Tip()))
+	}
+	return index, err
+}
+
+// readSyncedIndex returns 0 if the file is missing, damaged, outdated or of another version, because it then proves nothing.
+func readSyncedIndex(fileSystem vfs.FS, dataDirectory string, state *stateRecord) (event.Index, error) {
+	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, syncedIndexFileName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		return 0, nil
 	} else if err != nil {
@@ -51,7 +62,7 @@ func (s *Store) loadSyncedIndex() (event.Index, error) {
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("synced index", syncedIndexVersion)
 	stateCounter, stateHash, index := decoder.ReadUint64(), decoder.ReadUint64(), event.Index(decoder.ReadUint64())
-	if decoder.Finish() != nil || s.describeSyncedIndex(index) != (syncedIndexRecord{stateCounter, stateHash, index}) {
+	if decoder.Finish() != nil || state.describeSyncedIndex(index) != (syncedIndexRecord{stateCounter, stateHash, index}) {
 		index = 0
 	}
 	return index, nil
@@ -61,7 +72,7 @@ func (s *Store) loadSyncedIndex() (event.Index, error) {
 // Calls must not overlap each other or Close. Apply does not wait for its write, and an error leaves the store usable.
 func (s *Store) RecordSyncedIndex() error {
 	s.writeMutex.Lock()
-	record := s.describeSyncedIndex(s.log.Tip().Index)
+	record := s.state.current.describeSyncedIndex(s.log.Tip().Index)
 	// While batches are lost, the stored record may be the only evidence of that.
 	isSkipped := s.failure != nil || s.hasLostBatches || record.index == 0 || record == s.state.syncedIndex
 	s.writeMutex.Unlock()

@@ -102,12 +102,28 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if isNewlyRestored && segments.ClusterID.IsZero() && segments.Tip != restored.tip {
 		addDamage(logDirectory, fmt.Sprintf("the log ends at batch %d, and was restored through batch %d", segments.Tip.Index, restored.tip.Index))
 	}
+	clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID)
+	expectedIndex, err := readSyncedIndex(fileSystem, dataDirectory, &state)
+	if err != nil {
+		return Report{}, err
+	}
+	// A voter that stops under load can checkpoint committed batches that it has not stored. It then records where its log ends.
+	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.Tip.Index) {
+		expectedIndex = max(expectedIndex, restored.tip.Index, findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
+	}
+	if expectedIndex > segments.Tip.Index {
+		segments.Damage = append(segments.Damage, segment.Damage{
+			File: logDirectory, Range: segment.Range{First: segments.Tip.Index + 1, Last: expectedIndex},
+			Detail: "the log ends before batches that other files of this directory record",
+		})
+	}
 	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
 		return Report{}, err
 	}
-	if clusterID := cmp.Or(state.hardState.ClusterID, segments.ClusterID); !clusterID.IsZero() || isNewlyRestored {
+	if !clusterID.IsZero() || isNewlyRestored {
 		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
 	}
+	verifyPrefixCoverage(fileSystem, dataDirectory, clusterID, state.logBase, addDamage)
 	for i := range copies {
 		switch {
 		case copies[i].isDamaged:
@@ -123,4 +139,17 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	report := newReport(service.RoleVoter, &segments)
 	report.Name = state.name
 	return report, nil
+}
+
+// verifyPrefixCoverage reports the checkpoints that do not cover the removed prefix of the log, which ends at base.
+// A missing one fails no checksum.
+func verifyPrefixCoverage(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, base event.Tip, addDamage func(path, detail string)) {
+	detail := fmt.Sprintf("it is missing or ends before offset %d, where the log starts; the voter rebuilds it", base.EndOffset)
+	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.Tip().Index < base.Index {
+		addDamage(filepath.Join(dataDirectory, logstate.CheckpointFileName), detail)
+	}
+	indexDirectory := filepath.Join(dataDirectory, dedup.DirectoryName)
+	if requestIDs, err := dedup.ReadCheckpoint(fileSystem, indexDirectory); err == nil && requestIDs.Tip.EndOffset < base.EndOffset {
+		addDamage(indexDirectory, detail)
+	}
 }

@@ -51,3 +51,15 @@ func TestSalvagerReportsAnUnreadableEnd(t *testing.T) {
 		t.Errorf("NewSalvager returned %+v and %v, expected batch 1 and one damaged block", damaged, err)
 	}
 }
+
+func TestVerifyReportsAnUnreadableLastSegment(t *testing.T) {
+	fileSystem := vfs.NewMemory()
+	log, _, err := OpenLog(LogConfig{FS: fileSystem, Directory: "/log", SegmentBytes: 16 * vfs.BlockBytes})
+	segmenttest.RequireNoError(t, err)
+	first := segmenttest.BuildBatch(event.Tip{}, 1, 0, []byte("first"))
+	segmenttest.RequireNoError(t, log.Append([]event.Batch{first}))
+	segmenttest.RequireNoError(t, log.Append([]event.Batch{segmenttest.BuildBatch(first.Tip(), 1, 0, make([]byte, vfs.BlockBytes))}))
+	if report, err := Verify(badSectorFS{FS: fileSystem, position: vfs.BlockBytes}, "/log", event.Tip{}, 0); err != nil || len(report.Damage) != 1 {
+		t.Errorf("Verify returned %+v and %v, expected one finding", report, err)
+	}
+}

@@ -25,7 +25,12 @@ func (l *Log) isFollowedByDamage(config LogConfig) (bool, error) {
 		return false, err
 	}
 	defer reader.close()
-	contents, err := reader.readRange(end.position, minRecordBytes)
+	return reader.hasDamagedRecord(end)
+}
+
+// hasDamagedRecord is isFollowedByDamage for end, which follows the last intact record.
+func (r *fileReader) hasDamagedRecord(end boundary) (bool, error) {
+	contents, err := r.readRange(end.position, minRecordBytes)
 	if err != nil || countNonZeroBytes(contents) < minRecordNonZeroBytes {
 		return false, err
 	}
@@ -34,7 +39,7 @@ func (l *Log) isFollowedByDamage(config LogConfig) (bool, error) {
 		length = minRecordBytes
 	}
 	sectorsEnd := (end.position + int64(length) + vfs.SectorBytes - 1) / vfs.SectorBytes * vfs.SectorBytes
-	if contents, err = reader.readRange(end.position, sectorsEnd-end.position); err != nil || len(contents) < length {
+	if contents, err = r.readRange(end.position, sectorsEnd-end.position); err != nil || len(contents) < length {
 		return false, err
 	}
 	for sectorBytes := vfs.SectorBytes - int(end.position%vfs.SectorBytes); len(contents) > 0; sectorBytes = vfs.SectorBytes {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -26,7 +27,7 @@ type Report struct {
 	Tip    event.Tip
 	Damage []Damage
 	// HasTornTail is true if a log ends with bytes that no record shows to have been synced and
-	// that fail verification. A crash leaves those, and so does damage to the last write.
+	// that fail verification, as a crash leaves them.
 	HasTornTail bool
 }
 
@@ -122,6 +123,22 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		v.addDamage(segment, Range{}, fmt.Sprintf("the bytes after batch %d fail verification; the follower ignores them", v.report.Tip.Index))
 	} else if hasTrailingBytes {
 		v.report.HasTornTail = true
+	}
+	if err != nil || v.isCache() {
+		return err
+	}
+	return v.checkTail(segment, reader, result.index.end)
+}
+
+// checkTail reports the damage to a log's last segment that its contents, after end, would show as a torn write or as unused space.
+func (v *verifier) checkTail(segment descriptor, reader *fileReader, end boundary) error {
+	if reader.unreadableEnd > 0 {
+		v.addDamage(segment, Range{}, fmt.Sprintf("the block at byte %d is unreadable, and may hold acknowledged batches", reader.unreadableEnd-vfs.BlockBytes))
+		return nil
+	}
+	isDamaged, err := reader.hasDamagedRecord(end)
+	if next := end.tip.Index + 1; isDamaged && !slices.ContainsFunc(v.report.Damage, func(damage Damage) bool { return damage.Range.Last >= next }) {
+		v.addDamage(segment, Range{First: next, Last: next}, "the batch was written completely, and fails verification")
 	}
 	return err
 }

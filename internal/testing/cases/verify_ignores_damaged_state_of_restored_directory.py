@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: `restore --archive` builds a directory, and one bit of its `logstate` changes before it is copied to the five voters.
 The operator runs `verify` on it, and starts the voters.
-Expected (docs/cli.md "verify", C32, C31): `verify` reports the damage, or the voters rebuild the state from the archive, which is intact, and serve.
+Expected (docs/cli.md "verify", C32, C31): `verify` reports the damage, and the voters rebuild the state from the archive, which is intact, and serve.
 CONTROL=1 changes no bit."""
 import shutil
 import signal
@@ -20,8 +20,8 @@ def check_damaged_state_is_reported_or_rebuilt():
         contents = bytearray(Path("restored/logstate").read_bytes())
         contents[len(contents) // 2] ^= 1
         Path("restored/logstate").write_bytes(contents)
-    if run_command(QUORLOG, "verify", "restored").returncode != 0 and not IS_CONTROL:
-        return "verify reported the damage"
+    exit_code = run_command(QUORLOG, "verify", "restored").returncode
+    expect(exit_code == (0 if IS_CONTROL else 1), f"verify exited with {exit_code}")
 
     for voter in cluster.voters:
         shutil.rmtree(voter.data_directory)
@@ -29,7 +29,7 @@ def check_damaged_state_is_reported_or_rebuilt():
         voter.replace_runtime_directory()
     start_members(cluster.voters)
     expect(poll_until(lambda: are_ready(cluster.voters) and cluster.voters[0].read_events(), 40),
-           f"verify exited with 0, and the voters serve no read after 40 s; their states are {list_states(cluster.voters)}, "
+           f"the voters serve no read after 40 s; their states are {list_states(cluster.voters)}, "
            f"and they warn: {list_warnings(cluster.voters)}")
     cluster.voters[0].expect_events(acknowledged, "after the restore")
     return "the restored cluster serves"

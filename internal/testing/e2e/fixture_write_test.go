@@ -38,6 +38,7 @@ func writeFixture(t *testing.T) (directory string) {
 	fixture := newFixture(t)
 	cluster := fixture.startCluster("--compression", "s2")
 	appendEveryKindOfData(t, cluster, "archived")
+	createRevokedToken(t, cluster, "archived-revoked")
 	requireNoError(t, cluster.Stop())
 
 	// Uncompressed zeros displace the local window, and keep the zip file small.
@@ -50,11 +51,16 @@ func writeFixture(t *testing.T) (directory string) {
 	}
 	cluster.waitForStatus(hasRemoved(receipts[0].Offset))
 	cluster.waitForStatus(hasArchived(receipts[len(receipts)-1].Offset + 1))
-	fixture.saveOutputs(cluster, archiveOutputs)
 	requireNoError(t, cluster.Stop())
 
 	fixture.suspendUploads()
 	cluster = fixture.startCluster("--compression", "zstd")
+	// A revocation is uploaded at once, so it is the only kind of data that the logs never have alone.
+	receipt, err := cluster.native.Append(t.Context(), "before-revocation", client.Event{})
+	requireNoError(t, err)
+	createRevokedToken(t, cluster, "local-revoked")
+	cluster.waitForStatus(hasArchived(receipt.Offset + 1))
+	fixture.saveOutputs(cluster, archiveOutputs)
 	appendEveryKindOfData(t, cluster, "local")
 	fixture.saveOutputs(cluster, clusterOutputs)
 	// After SIGKILL no checkpoint or index run covers the last batches, so opening them needs a replay.
@@ -65,6 +71,15 @@ func writeFixture(t *testing.T) (directory string) {
 		requireNoError(t, os.RemoveAll(filepath.Join(fixture.config.Directory, name)))
 	}
 	return fixture.config.Directory
+}
+
+func createReadToken(t *testing.T, cluster kafkaCluster, name string) {
+	cluster.runCommand("token", "create", "--name", name, "--scope", "read", "--output", filepath.Join(t.TempDir(), "token"))
+}
+
+func createRevokedToken(t *testing.T, cluster kafkaCluster, name string) {
+	createReadToken(t, cluster, name)
+	cluster.runCommand("token", "revoke", name)
 }
 
 func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
@@ -86,10 +101,7 @@ func appendEveryKindOfData(t *testing.T, cluster kafkaCluster, name string) {
 	}
 	requireNoError(t, cluster.native.DeleteCursor(ctx, name+"-deleted"))
 
-	for _, token := range []string{name + "-kept", name + "-revoked"} {
-		cluster.runCommand("token", "create", "--name", token, "--scope", "read", "--output", filepath.Join(t.TempDir(), "token"))
-	}
-	cluster.runCommand("token", "revoke", name+"-revoked")
+	createReadToken(t, cluster, name+"-kept")
 
 	kafka := cluster.newFranzClient(kgo.ConsumeTopics(event.WholeLogTopic), kgo.ConsumerGroup(name+"-group"), kgo.DisableAutoCommit())
 	requireNoError(t, kafka.ProduceSync(ctx, kgo.KeyStringRecord("key", "kafka")).FirstErr())

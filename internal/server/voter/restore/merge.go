@@ -162,7 +162,6 @@ func (m *merger) selectBranch(branches []branch) (branch, error) {
 
 func (m *merger) discardBranch(losers branch) {
 	for _, loser := range losers {
-		loser.stop()
 		if loser.last.EndOffset > m.tip.EndOffset {
 			m.discarded = append(m.discarded, DiscardedBranch{Source: loser.name, StartOffset: m.tip.EndOffset, EndOffset: loser.last.EndOffset})
 		}

@@ -3,10 +3,12 @@ package restore
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
 )
 
@@ -14,6 +16,8 @@ import (
 type output struct {
 	targets []*target
 	state   *logstate.Machine
+	// revocations has those of the sources that no added batch has.
+	revocations tokenstore.RevocationSet
 	// lastObject ends the start of the log that the archive has whole and intact.
 	lastObject archive.Reference
 	// isLocal is true once a batch after lastObject was not in an intact object.
@@ -23,7 +27,9 @@ type output struct {
 	pendingBytes int64
 }
 
-func newOutput() *output { return &output{state: logstate.NewMachine(event.Tip{})} }
+func newOutput(revocations tokenstore.RevocationSet) *output {
+	return &output{state: logstate.NewMachine(event.Tip{}), revocations: revocations}
+}
 
 func (o *output) openTargets(config Config) error {
 	for _, directory := range config.DataDirectories {
@@ -53,6 +59,7 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 	if err := o.state.Apply(batch); err != nil {
 		return err
 	}
+	o.revocations.RemoveBatch(batch)
 	for _, current := range o.targets {
 		if err := current.indexBatch(batch); err != nil {
 			return err
@@ -66,6 +73,22 @@ func (o *output) addBatch(batch event.Batch, object archive.Reference) error {
 		return o.writePending(segment.DefaultSegmentBytes)
 	}
 	return nil
+}
+
+// addRevocations appends the revocations that the restored batches lack, and returns their count. Like buildFirstBatch, it depends only on the copies.
+func (o *output) addRevocations() (int, error) {
+	writes := o.revocations.ListWrites(o.state)
+	for chunk := range slices.Chunk(writes, maxRevocationsPerBatch) {
+		tip := o.state.Tip()
+		var records []event.ControlRecord
+		for i, write := range chunk {
+			records = append(records, event.ControlRecord{Ticket: event.WriteTicket{Nonce: uint64(tip.Checksum) + uint64(i), BaseIndex: tip.Index}, StateWrite: write})
+		}
+		if err := o.addBatch(event.BuildControlBatch(tip, tip.Term, tip.Index, tip.Timestamp, records), archive.Reference{}); err != nil {
+			return 0, err
+		}
+	}
+	return len(writes), nil
 }
 
 func (o *output) writePending(segmentBytes int64) error {

@@ -11,10 +11,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
@@ -52,11 +54,13 @@ type Result struct {
 	DiscardedBranches []DiscardedBranch `json:"discarded_branches,omitempty"`
 	// SkippedSources are the directories of other clusters than Config.ClusterID.
 	SkippedSources []string `json:"skipped_sources,omitempty"`
+	// LaterRevocationCount counts the tokens that stay revoked although the restored batches do not revoke them.
+	LaterRevocationCount int `json:"later_revocation_count,omitempty"`
 }
 
 // Run restores a cluster. It writes nothing to the archive or to a source directory.
 func Run(ctx context.Context, config Config) (Result, error) {
-	var copies selection
+	copies := selection{revocations: tokenstore.RevocationSet{}}
 	defer copies.close()
 	reader := archive.NewReader(config.Store, readTimeout)
 	err := copies.addDirectories(config)
@@ -73,18 +77,25 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	built := newOutput()
+	built := newOutput(copies.revocations)
 	defer built.close()
 	if err := built.openTargets(config); err != nil {
 		return Result{}, err
 	}
-	merged := &merger{sources: copies.sources}
+	merged := &merger{sources: slices.Clone(copies.sources)}
 	provenEndOffset, err := copyBatches(ctx, config, merged, built)
 	if err != nil {
 		return Result{}, err
 	}
 	if merged.tip.Index == 0 || copies.clusterID.IsZero() {
 		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
+	}
+	if err := copies.readRemainder(ctx); err != nil {
+		return Result{}, err
+	}
+	revocationCount, err := built.addRevocations()
+	if err != nil {
+		return Result{}, err
 	}
 	var catalog archive.Catalog
 	if built.lastObject.Number > 0 {
@@ -95,7 +106,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return Result{
 		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
 		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
-		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped,
+		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped, LaterRevocationCount: revocationCount,
 	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.tip, relatedIDs), catalog)
 }
 

@@ -90,7 +90,7 @@ func TestDirectoryExtendsAndRepairsTheArchive(t *testing.T) {
 	// The archive's later objects still fill the directory.
 	damageBatch(t, store.String(), log[17])
 	damageBatch(t, directory, log[26])
-	requireFailure(t, Config{Store: store}, "damaged or missing archive object", "--end-offset 15")
+	requireFailure(t, Config{Store: store}, "damaged or missing archive object", "--end-offset 17")
 	if result := requireRestoredLog(t, config, log); result.ArchivedEndOffset != 15 {
 		t.Errorf("ArchivedEndOffset is %d, expected 15", result.ArchivedEndOffset)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -27,6 +29,8 @@ type selection struct {
 	// listings has every cluster in the archive, and catalog is the selected history there, if any.
 	listings map[event.ClusterID]archive.Listing
 	catalog  archive.Catalog
+	// revocations has those of sources that the restored log lacks so far.
+	revocations tokenstore.RevocationSet
 }
 
 func (s *selection) close() {
@@ -55,13 +59,14 @@ func (s *selection) addDirectories(config Config) error {
 		if err != nil {
 			return fmt.Errorf("--source: %w", err)
 		}
-		added := newDirectorySource(directory, survivor)
+		added := newDirectorySource(directory, survivor, s.revocations)
 		s.opened, s.clusterID = append(s.opened, added), cmp.Or(s.clusterID, survivor.ClusterID)
 		if !survivor.ClusterID.IsZero() {
 			choices = append(choices, describeChoice(added.last, fmt.Sprintf("--cluster-id %s (%s)", survivor.ClusterID, directory)))
 		}
 		if survivor.ClusterID.IsZero() || survivor.ClusterID == s.clusterID {
 			s.sources = append(s.sources, added)
+			s.revocations.AddDirectory(directory, survivor.ClusterID)
 		} else {
 			s.skipped = append(s.skipped, directory)
 		}
@@ -105,9 +110,15 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 		return err
 	}
 	s.catalog = catalog
-	archived := newArchiveSource(ctx, reader, catalog)
+	var newer []archive.Reference
+	end := catalog.GetLast().End
+	// Among several histories, an object without an index could belong to any.
+	if len(histories.Catalogs) <= 1 && histories.Damage != nil {
+		newer, end.Term = histories.DamagedObjects, math.MaxUint64
+	}
+	archived := newArchiveSource(ctx, reader, catalog, newer, s.revocations)
 	// A directory that reaches beyond the move either has the same history, or forks from it.
-	if term, hasMoved := listing.FindLastMove(archived.last); hasMoved && branch(s.sources).getLast().Term <= term {
+	if term, hasMoved := listing.FindLastMove(end); hasMoved && branch(s.sources).getLast().Term <= term {
 		archived.moveTerm = &term
 	}
 	if histories.Damage != nil {
@@ -184,6 +195,18 @@ func (s *selection) markPreferred(names []string) error {
 			return fmt.Errorf("--prefer is %q, which is neither a --source nor a history in the archive; run without it to list the forks", name)
 		}
 		s.sources[i].isPreferred = true
+	}
+	return nil
+}
+
+// readRemainder reads the batches that the restored log omits, for their revocations.
+func (s *selection) readRemainder(ctx context.Context) error {
+	for _, current := range s.sources {
+		for err := current.skipThrough(0); err != nil || current.head != nil; err = current.skipThrough(current.head.Index()) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return fmt.Errorf("search %s for token revocations: %w", current.name, err)
+			}
+		}
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -36,6 +37,8 @@ type source struct {
 	isExhausted bool
 	readNext    func() (event.Batch, error, bool)
 	stop        func()
+	// revocations is shared by all sources, and gets those of every batch that is read.
+	revocations tokenstore.RevocationSet
 
 	// moveTerm, unless nil, is a term after which this history of the archive may be that of a copy of the cluster.
 	moveTerm *event.Term
@@ -45,8 +48,8 @@ type source struct {
 	damage, endDamage error
 }
 
-func newDirectorySource(directory string, survivor *voterstore.Survivor) *source {
-	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex}
+func newDirectorySource(directory string, survivor *voterstore.Survivor, revocations tokenstore.RevocationSet) *source {
+	s := &source{name: directory, survivor: survivor, last: survivor.Last, commitIndex: survivor.CommitIndex, syncedIndex: survivor.SyncedIndex, revocations: revocations}
 	record, _ := archive.DecodeRecord(logstate.ListCheckpointEntries(vfs.OS, directory, survivor.ClusterID, archive.StateKey)) // An unreadable record covers nothing.
 	// The record outlasts lost segments.
 	s.recorded, s.syncedIndex = record.Catalog, max(s.syncedIndex, record.GetLast().End.Index)
@@ -57,9 +60,9 @@ func newDirectorySource(directory string, survivor *voterstore.Survivor) *source
 // getHistoryName returns the file name of the last object.
 func getHistoryName(catalog archive.Catalog) string { return path.Base(catalog.GetLast().GetKey()) }
 
-func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archive.Catalog) *source {
+func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archive.Catalog, newer []archive.Reference, revocations tokenstore.RevocationSet) *source {
 	last := catalog.GetLast().End
-	s := &source{name: getHistoryName(catalog), last: last, commitIndex: last.Index, syncedIndex: last.Index}
+	s := &source{name: getHistoryName(catalog), last: last, commitIndex: last.Index, syncedIndex: last.Index, revocations: revocations}
 	ctx, cancel := context.WithCancel(ctx)
 	objects := make(chan archive.ScannedObject)
 	var scanError error
@@ -72,22 +75,22 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-		})
+		}, newer...)
 	}()
 	var remaining []event.Batch
 	s.stop, s.readNext = cancel, func() (event.Batch, error, bool) {
-		for s.damage = nil; len(remaining) == 0; {
-			s.damage = cmp.Or(s.damage, s.object.Damage)
+		for s.damage = s.object.Damage; len(remaining) == 0; s.damage = cmp.Or(s.damage, s.object.Damage) {
 			var isOpen bool
-			if s.object, isOpen = <-objects; !isOpen && errors.Is(scanError, archive.ErrDamaged) {
-				s.endDamage = scanError
-				return nil, nil, false
-			} else if !isOpen {
+			if s.object, isOpen = <-objects; !isOpen {
 				return nil, scanError, false
 			}
 			remaining = s.object.Batches
 		}
 		batch := remaining[0]
+		// The batches of newer extend the catalog, and are committed too.
+		if batch.Index() > s.last.Index {
+			s.last, s.commitIndex = batch.Tip(), batch.Index()
+		}
 		remaining = remaining[1:]
 		return batch, nil, true
 	}
@@ -107,7 +110,9 @@ func (s *source) checkMove(batch event.Batch) error {
 func (s *source) skipThrough(index event.Index) (err error) {
 	for !s.isExhausted && err == nil && (s.head == nil || s.head.Index() <= index) {
 		s.head, err, _ = s.readNext()
-		s.isExhausted = s.head == nil
+		if s.isExhausted = s.head == nil; !s.isExhausted {
+			s.revocations.AddBatch(s.head)
+		}
 	}
 	return err
 }

@@ -1,0 +1,147 @@
+package restore
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/state/logstate"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func findObjectPath(t *testing.T, store objectstore.Store, number int) string {
+	paths, err := filepath.Glob(filepath.Join(store.String(), "*", "objects", "*", fmt.Sprintf("%09d-*", number)))
+	if len(paths) != 1 {
+		t.Fatalf("object %d has the paths %q and the error %v", number, paths, err)
+	}
+	return paths[0]
+}
+
+func TestLostObjectsHideNoIntactOne(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(50), newStore(t)
+	uploadLog(t, store, log, 1)
+	// Only these objects refer to the first four.
+	for number := 5; number <= 20; number++ {
+		segmenttest.RequireNoError(t, os.Remove(findObjectPath(t, store, number)))
+	}
+	for _, number := range []int{21, 32} {
+		segmenttest.RequireNoError(t, os.Truncate(findObjectPath(t, store, number), 2))
+	}
+	requireFailure(t, Config{Store: store}, "--end-offset 4")
+	requireRestoredLog(t, Config{Store: store, EndOffset: new(event.Offset(4))}, log[:4])
+	requireFailure(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log[:25])}}, "--end-offset 31")
+	if result := requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log[:33])}}, log); result.ArchivedEndOffset != 4 {
+		t.Errorf("ArchivedEndOffset is %d, expected 4", result.ArchivedEndOffset)
+	}
+}
+
+func TestIntactBatchesOfADamagedObjectAreUsed(t *testing.T) {
+	t.Parallel()
+	data := make([]byte, 20<<10)
+	for i, random := 0, segmenttest.NewRandom(1); i < len(data); i++ {
+		data[i] = byte(random.Uint32())
+	}
+	log, store := extendLog(nil, 1, 20, 20, string(data)), newStore(t)
+	uploadLog(t, store, log, 20)
+	damageBatch(t, store.String(), log[5])
+	requireFailure(t, Config{Store: store}, "--end-offset 5")
+	requireRestoredLog(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", log[:6])}}, log)
+}
+
+func TestBatchesAfterADamagedIndexAreUsed(t *testing.T) {
+	t.Parallel()
+	for number := 1; number <= 3; number++ {
+		log, store := buildLog(15), newStore(t)
+		uploadLog(t, store, log, 5)
+		path := findObjectPath(t, store, number)
+		contents := segmenttest.ReadFile(t, vfs.OS, path)
+		contents[10]++
+		segmenttest.RequireNoError(t, os.WriteFile(path, contents, 0o600))
+		if result := requireRestoredLog(t, Config{Store: store}, log); result.ObjectCount != uint64(number-1) {
+			t.Errorf("ObjectCount is %d, although object %d is damaged", result.ObjectCount, number)
+		}
+	}
+}
+
+func TestSourceWithoutItsLastSegmentIsAGap(t *testing.T) {
+	t.Parallel()
+	log := buildLog(40)
+	directory := writeVoter(t, "a", log)
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, directory, testClusterID, logstate.NewMachine(segmenttest.GetTip(log))))
+	paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
+	segmenttest.RequireNoError(t, os.Remove(paths[len(paths)-1]))
+	requireFailure(t, Config{SourceDirectories: []string{directory}}, "the log continued", directory)
+	requireRestoredLog(t, Config{SourceDirectories: []string{directory, writeVoter(t, "b", log)}}, log)
+}
+
+func TestVerifyReportsMissingFilesOfARestoredDirectory(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	uploadLog(t, store, buildLog(10), 5)
+	_, directory, err := runRestore(t, Config{Store: store})
+	segmenttest.RequireNoError(t, err)
+	for expectedCount, name := range []string{"none", logstate.CheckpointFileName, dedup.DirectoryName} {
+		segmenttest.RequireNoError(t, os.RemoveAll(filepath.Join(directory, name)))
+		if report, err := voterstore.Verify(vfs.OS, directory); err != nil || len(report.Damage) != expectedCount {
+			t.Errorf("without %s, Verify returned %+v and %v", name, report, err)
+		}
+	}
+}
+
+func buildTokenWrite(id byte, isRevoked bool) event.StateWrite {
+	claims := auth.Claims{ID: auth.TokenID{id}, Name: "contractor", Scopes: []auth.Scope{auth.ScopeAdmin}}
+	encoder := wire.Encoder{Buffer: []byte{byte(claims.GetVersion())}}
+	encoder.PutBool(isRevoked)
+	claims.Encode(&encoder)
+	return event.StateWrite{Key: logstate.TokenPrefix + claims.ID.String(), Value: encoder.Buffer}
+}
+
+func appendStateWrite(log []event.Batch, write event.StateWrite) []event.Batch {
+	tip := segmenttest.GetTip(log)
+	record := event.ControlRecord{Ticket: event.WriteTicket{Nonce: uint64(tip.Index), BaseIndex: tip.Index}, StateWrite: write}
+	return append(log, event.BuildControlBatch(tip, 1, tip.Index, tip.Timestamp, []event.ControlRecord{record}))
+}
+
+func TestRevocationsBeyondTheEndAreKept(t *testing.T) {
+	t.Parallel()
+	// Token 1 stays valid, 2 is revoked beyond the end, 3 is also created there, and the record of 4 is deleted as obsolete.
+	log := buildLog(1)
+	for _, write := range []event.StateWrite{buildTokenWrite(1, false), buildTokenWrite(2, false), buildTokenWrite(4, true), {Key: buildTokenWrite(4, true).Key}} {
+		log = appendStateWrite(log, write)
+	}
+	shortLog := extendLog(log, 1, 1, 99, "later")
+	log = appendStateWrite(appendStateWrite(slices.Clone(shortLog), buildTokenWrite(2, true)), buildTokenWrite(3, true))
+
+	store, checkpointed, machine := newStore(t), writeVoter(t, "a", shortLog), logstate.NewMachine(event.Tip{})
+	uploadLog(t, store, log, 1)
+	segmenttest.RequireNoError(t, os.Remove(findObjectPath(t, store, len(shortLog))))
+	for _, batch := range log {
+		segmenttest.RequireNoError(t, machine.Apply(batch))
+	}
+	segmenttest.RequireNoError(t, logstate.WriteCheckpoint(vfs.OS, checkpointed, testClusterID, machine))
+	for name, config := range map[string]Config{
+		"archive": {Store: store}, "directory": {SourceDirectories: []string{writeVoter(t, "a", log)}}, "checkpoint": {SourceDirectories: []string{checkpointed}},
+	} {
+		config.EndOffset = new(event.Offset(1))
+		_, directory, err := runRestore(t, config)
+		segmenttest.RequireNoError(t, err)
+		entries := logstate.ListCheckpointEntries(vfs.OS, directory, event.ClusterID{}, logstate.TokenPrefix)
+		expected := []event.StateWrite{buildTokenWrite(1, false), buildTokenWrite(2, true), buildTokenWrite(3, true)}
+		if !slices.EqualFunc(entries, expected, func(entry service.StateEntry, write event.StateWrite) bool {
+			return slices.Equal(entry.Value, write.Value)
+		}) {
+			t.Errorf("%s: the tokens are %v, expected %v", name, entries, expected)
+		}
+	}
+}
