@@ -81,6 +81,8 @@ type testCluster struct {
 	clusterID event.ClusterID
 	// versions applies to the members that start afterwards too.
 	versions wire.VersionRange
+	// startsCutOff is the initial isCutOff of the members that start afterwards.
+	startsCutOff bool
 	// replicas are the voters that receive every commit.
 	replicas []*testMember
 
@@ -127,6 +129,7 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 	requireNoError(c.tb, identity.AdoptClusterID(c.clusterID))
 	m := &testMember{Endpoint: service.Endpoint{Name: name, Address: listener.Addr().String()}, role: role, store: &memoryStore{}}
 	m.leaderHash.Store(firstLeaderHash)
+	m.isCutOff.Store(c.startsCutOff)
 	config := Config{
 		Scheduler: new(background.Scheduler),
 		Role:      role, TailBytes: c.tailBytes, Dialer: transport.Dialer{Identity: identity}, Confirmer: testConfirmer{c, m},

@@ -80,6 +80,8 @@ type Log struct {
 	changed chan struct{}
 	// confirmTime is when the leader last answered a confirmation, and confirmStartTime when that one began.
 	confirmTime, confirmStartTime clock.Instant
+	// refreshFailureTime is when the confirmation before a gateway's follower read last failed.
+	refreshFailureTime clock.Instant
 	// isSubscribed is true while followParents runs.
 	isSubscribed bool
 	// waiterCount counts the readers that wait for new batches; the last one left at waiterExitTime.

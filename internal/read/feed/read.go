@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -56,15 +57,20 @@ func (l *Log) beginRead(ctx context.Context, request service.ReadRequest) *pendi
 		read.Start = feedplan.AtTimestamp(event.Timestamp(request.Since.UnixNano()))
 	}
 	// The tip of an unsubscribed gateway advances only by confirmations. Without this one,
-	// its follower reads would return the same short page indefinitely.
+	// its follower reads would return the same short page, and an old EndOffset with a full page.
 	l.mutex.Lock()
 	isReceiving, endOffset := l.isReceivingLocked(), l.view.Tip().EndOffset
+	isTipOld := clock.Now().Sub(max(l.confirmTime, l.refreshFailureTime)) >= feedplan.ConfirmInterval
 	l.mutex.Unlock()
 	hasFullPage := request.Since.IsZero() && endOffset >= max(request.From+event.Offset(request.Limit), request.MinEndOffset)
 	needsNewEnd := request.OmitsEvents && request.MinEndOffset == 0
-	if !isReceiving && (!hasFullPage || needsNewEnd) && !read.IsLeaderRead {
+	if !isReceiving && (!hasFullPage || needsNewEnd || isTipOld) && !read.IsLeaderRead {
 		if tip, err := l.confirmCommitBy(ctx, now.Add(refreshTimeout)); err == nil {
 			read.Confirmed = &tip
+		} else if ctx.Err() == nil {
+			l.mutex.Lock()
+			l.refreshFailureTime = clock.Now()
+			l.mutex.Unlock()
 		}
 	}
 	return read

@@ -13,17 +13,33 @@ import (
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
 
-// Run keeps the Log current until ctx ends. A follower always follows the log. A voter or a
-// gateway does no background work unless a reader waits for new events.
+// Run keeps the Log current until ctx ends. A follower always follows the log, and a voter or a gateway
+// while a reader waits for new events. Otherwise a voter confirms the end of the log once, and a gateway
+// every idleConfirmInterval, so that both have a recent tip for follower reads when the quorum is lost.
 func (l *Log) Run(ctx context.Context) {
 	defer l.fetcher.pool.closeIdle()
 	for ctx.Err() == nil {
-		if l.mustFollow() {
+		switch {
+		case l.mustFollow():
 			l.followLog(ctx)
-			continue
+		case !l.hasConfirmed():
+			if _, err := l.confirmCommitBy(ctx, time.Now().Add(service.DefaultTimeout)); err != nil {
+				notify.Sleep(ctx, minConfirmInterval)
+			}
+		case l.config.Role == service.RoleVoter:
+			notify.Wait(ctx, l.confirmSignal)
+		default:
+			if notify.WaitWithTimeout(ctx, l.confirmSignal, idleConfirmInterval); !l.mustFollow() {
+				_, _ = l.confirmCommitBy(ctx, time.Now().Add(feedplan.ConfirmInterval)) // A failure keeps the previous tip.
+			}
 		}
-		notify.Wait(ctx, l.confirmSignal)
 	}
+}
+
+func (l *Log) hasConfirmed() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.confirmTime != 0
 }
 
 // followLog confirms the end of the log periodically, which reveals a lagging parent, a partition from

@@ -18,6 +18,9 @@ var forkBatchCounts = map[string]int{"shorter fork": 60, "longer fork": 160}
 
 // startFork starts a voter that has the first sharedCount committed batches, and others up to batchCount.
 func (c *testCluster) startFork(name string, sharedCount, batchCount int) *testMember {
+	// A fork that reaches this cluster's leader disables itself, so its peers would have nothing to detect.
+	c.startsCutOff = true
+	defer func() { c.startsCutOff = false }()
 	fork := c.startMember(service.RoleVoter, name)
 	requireNoError(c.tb, fork.installBatches(c.listCommitted()[:sharedCount]))
 	for int(fork.Tip().Index) < batchCount {
@@ -68,6 +71,7 @@ func TestForkAloneSuppliesNothing(t *testing.T) {
 
 func TestForkServesNoRead(t *testing.T) {
 	runWithForks(t, func(_ *testing.T, c *testCluster, fork *testMember) {
+		fork.isCutOff.Store(false)
 		// A shorter log waits for the confirmed position, and a longer one contradicts it.
 		expected := problem.Lagging
 		if fork.Tip().Index > ownBatchCount {

@@ -23,6 +23,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// minConfirmInterval bounds the rate of background confirmations.
 	minConfirmInterval = 200 * time.Millisecond
+	// idleConfirmInterval bounds the age that the tip of a gateway without readers has when the quorum is lost.
+	idleConfirmInterval = 3 * time.Second
 	// lingerDuration keeps a gateway subscribed between the requests of a long-polling reader.
 	lingerDuration = 2 * time.Second
 )

@@ -32,6 +32,8 @@ func (l manualLeader) AppendInChain(_ event.Append, _ chain.Position, _ time.Tim
 
 func (l manualLeader) ListVoters() []service.Endpoint { return []service.Endpoint{l.self} }
 
+func (manualLeader) ConfirmCommit(context.Context) (event.Tip, error) { return event.Tip{}, nil }
+
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
