@@ -38,7 +38,10 @@ type Page struct {
 func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	request.Limit = cmp.Or(request.Limit, DefaultReadLimit)
 	request, err := request.Normalize()
-	if err = cmp.Or(err, request.CheckSince(time.Now())); err != nil {
+	if err == nil {
+		err = c.checkSince(ctx, request)
+	}
+	if err != nil {
 		return Page{}, err
 	}
 	received, err := c.readPage(ctx, request)
@@ -51,6 +54,19 @@ func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	page, err := decodePage(received)
 	page.RepeatSince = request.MustRepeatSince(received)
 	return page, err
+}
+
+// checkSince accepts a Since that the log has reached, because this host's clock may be behind.
+func (c *Client) checkSince(ctx context.Context, request ReadRequest) error {
+	refusal := request.CheckSince(time.Now())
+	if refusal == nil {
+		return nil
+	}
+	page, err := c.readPage(ctx, ReadRequest{Since: request.Since, Limit: 1, Consistency: ConsistencyFollower})
+	if err != nil || page.From < page.NextOffset {
+		return err
+	}
+	return refusal
 }
 
 // FindOffset returns the offset of the first event whose timestamp is not before since. If there is

@@ -484,6 +484,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next_offset: {type: integer, format: int64, description: The from of the next request}
         end_offset: {type: integer, format: int64, description: The offset after the last committed event. Only a leader read has it.}
+        end_unconfirmed: {type: boolean, description: "The page ends where this member's log does, and other members may have more events."}
         until_reached: {type: boolean, description: No more events precede until.}
         repeat_since: {type: boolean, description: No event has reached since yet. Repeat the same request.}
     Receipt:

@@ -15,7 +15,12 @@ import (
 // needsEndConfirmation reports whether page may be shorter than what its reader got from another
 // member. A reader that sets consistency or min_end_offset has chosen its own bound on the lag.
 func needsEndConfirmation(query url.Values, request service.ReadRequest, page service.Page) bool {
-	if page.IsLeaderRead || page.IsUntilReached || hasLagBound(query) {
+	return !hasLagBound(query) && isEndUnconfirmed(request, page)
+}
+
+// isEndUnconfirmed reports whether page ends early because this member has no more events.
+func isEndUnconfirmed(request service.ReadRequest, page service.Page) bool {
+	if page.IsLeaderRead || page.IsUntilReached {
 		return false
 	}
 	// The Reader itself confirms a page that covers no offset.

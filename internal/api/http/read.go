@@ -45,10 +45,35 @@ func (h *handler) readPage(ctx context.Context, pages *readbudget.Reader, respon
 	return page, cmp.Or(h.checkHistory(response, query, readerOffset), err)
 }
 
+// checkSince refuses a read only by the log's time, because this member's clock may be behind.
+func (h *handler) checkSince(ctx context.Context, read service.ReadRequest) error {
+	if read.CheckSince(time.Now()) == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
+	defer cancel()
+	probe := service.ReadRequest{Since: read.Since, Limit: 1, Consistency: service.ConsistencyFollower, OmitsEvents: true}
+	page, err := h.backend.Read(ctx, probe)
+	getRefusal := func() error { return read.CheckSince(time.Unix(0, int64(page.EndTimestamp))) }
+	// The time of an idle log is that of its last batch.
+	if support := h.backend.ReadSupport; err == nil && getRefusal() != nil && support != nil && support.AdvanceLogTime != nil {
+		if err = support.AdvanceLogTime(ctx); err == nil {
+			page, err = h.backend.Read(ctx, probe)
+		}
+	}
+	if err != nil {
+		return problem.Errorf(problem.Lagging, "this member cannot compare since with the log's time (%s); retry, or use another member", problem.Convert(err, problem.Lagging).Detail)
+	}
+	return getRefusal()
+}
+
 func (h *handler) servePage(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	read, err := parseReadRequest(query)
 	encoding, encodingErr := parseEncoding(query)
-	if err = cmp.Or(err, encodingErr, read.CheckSince(time.Now())); err != nil {
+	if err = cmp.Or(err, encodingErr); err != nil {
+		return err
+	}
+	if err = h.checkSince(request.Context(), read); err != nil {
 		return err
 	}
 	pages := h.newPageReader(request.Context(), jsonFormat)
@@ -72,6 +97,9 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
 		if page.IsLeaderRead {
 			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)
+		}
+		if hasLagBound(query) && isEndUnconfirmed(read, page) {
+			writer.buffer = append(writer.buffer, `,"end_unconfirmed":true`...)
 		}
 		if page.IsUntilReached {
 			writer.buffer = append(writer.buffer, `,"until_reached":true`...)
