@@ -105,7 +105,11 @@ func serveInOrder[Body kmsg.Request](serve func(*connection, context.Context, *r
 			if err := body.ReadFrom(received.body); err != nil {
 				return nil, fmt.Errorf("decode %s: %w", received.key.Name(), err)
 			}
-			return serve(c, auth.WithGrant(ctx, received.grant), received, body.(Body)), nil
+			response := serve(c, auth.WithGrant(ctx, received.grant), received, body.(Body))
+			if received.fatalError != nil {
+				return nil, received.fatalError
+			}
+			return response, nil
 		}, nil
 	}
 }

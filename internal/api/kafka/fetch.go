@@ -54,6 +54,7 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 				opened.redirectTime, result.PreferredReadReplica, query.wait = now, FollowerNodeID, 0
 			} else {
 				isSequential := opened.seekTo(event.Offset(requested.FetchOffset), int(min(body.MaxBytes, requested.PartitionMaxBytes)))
+				opened.acceptsGap, query.hasSeek = acceptsEmptyBatch(body.Version, requested), query.hasSeek || !isSequential
 				query.streams, query.isSequential, servedResults = append(query.streams, opened), query.isSequential || isSequential, append(servedResults, result)
 			}
 		}
@@ -68,6 +69,13 @@ func (c *connection) serveFetch(ctx context.Context, received *request, body *km
 		c.answerFetch(ctx, received, query, servedResults)
 	}
 	return response
+}
+
+// acceptsEmptyBatch excludes segmentio/kafka-go, which returns to offset 1 after such a batch. The other clients
+// of its version send a leader epoch, or -1 as the log start offset.
+func acceptsEmptyBatch(version int16, requested kmsg.FetchRequestTopicPartition) bool {
+	isKafkaGo := version == kafkaGoFetchVersion && requested.CurrentLeaderEpoch < 0 && requested.LogStartOffset == 0
+	return version >= minEmptyBatchVersion && !isKafkaGo
 }
 
 func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
@@ -91,8 +99,10 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 		}
 		if len(current.batches) == 0 {
 			// An empty batch moves the consumer past a long gap, which no member then scans again.
-			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset && received.version >= minEmptyBatchVersion {
-				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch)
+			if nextOffset := min(current.scanOffset, getMinEndOffset(topic, c.fetcher.endOffset)); nextOffset > current.fetchOffset && current.acceptsGap {
+				// librdkafka takes an empty batch for a truncated response unless it is a control batch. aiokafka, which
+				// names no software, requires a record in a control batch.
+				result.RecordBatches = kafkarecord.EncodeGap(nextOffset, query.leaderEpoch, c.softwareName != "")
 			}
 		} else if first := current.batches[0]; responseBytes == 0 || responseBytes+len(first.Bytes) <= query.maxBytes {
 			result.RecordBatches, responseBytes = current.takeBatch(), responseBytes+len(first.Bytes)
@@ -104,16 +114,37 @@ func (c *connection) answerFetch(ctx context.Context, received *request, query f
 	c.fetcher.prepareNextFetch(ctx, query)
 }
 
-// findHighWatermark equals the consumer's position only if the partition has no further record.
+// findHighWatermark equals the consumer's position only if the partition has no further record before a confirmed end of the log.
 func (c *connection) findHighWatermark(ctx context.Context, current *stream) event.Offset {
-	position, logEnd := max(current.fetchOffset, current.sentOffset), c.fetcher.endOffset
+	position := max(current.fetchOffset, current.sentOffset)
+	if endOffset := c.boundEndOffset(ctx, current, position); endOffset > position {
+		return endOffset
+	} else if !c.fetcher.isEndConfirmed {
+		return position + 1
+	}
+	return position
+}
+
+// boundEndOffset exceeds position if the partition may have a record from there to the fetcher's endOffset.
+func (c *connection) boundEndOffset(ctx context.Context, current *stream, position event.Offset) event.Offset {
+	logEnd := c.fetcher.endOffset
 	if current.getNextOffset() >= logEnd {
-		return max(position, getMinEndOffset(current.partition.topic, logEnd))
+		return getMinEndOffset(current.partition.topic, logEnd)
 	}
 	if endOffset := c.partitionEnds.getRecentEndOffset(current.partition); endOffset > position {
 		return endOffset
 	}
-	return max(position, c.findEndOffset(ctx, current.partition, logEnd))
+	if time.Since(c.fetcher.searchFailureTime) <= maxHighWatermarkAge {
+		return logEnd
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
+	defer cancel()
+	endOffset, err := c.findEndOffset(ctx, current.partition, logEnd)
+	if err != nil {
+		c.fetcher.searchFailureTime = time.Now()
+		return logEnd
+	}
+	return endOffset
 }
 
 // failFetch replaces a follower's transient error, after which franz-go would stay with that follower, with a redirect to the gateway.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type fetchQuery struct {
 	wait        time.Duration
 	// isSequential is true if a stream continues from its last answer.
 	isSequential bool
+	// hasSeek is true if a stream does not.
+	hasSeek bool
 }
 
 // fetcher fills the streams of one connection. One scan of the log serves all partitions at nearby offsets.
@@ -37,7 +40,12 @@ type fetcher struct {
 	streams map[partition]*stream
 	// endOffset is the highest end of the log that a scan has seen.
 	endOffset event.Offset
-	scanCount int
+	// confirmTime is when the leader was last asked for the end of the log, and isEndConfirmed whether it answered.
+	confirmTime    time.Time
+	isEndConfirmed bool
+	// searchFailureTime is when a search for a high watermark last failed.
+	searchFailureTime time.Time
+	scanCount         int
 	// bytesPerEvent is what the last scan encoded for each event of its page.
 	bytesPerEvent float64
 	// readAhead, unless nil, delivers a scan.
@@ -74,6 +82,9 @@ func (f *fetcher) closeUnusedStreams(now time.Time) {
 // fillStreams scans until one of the query's streams has an answer, or its wait ends.
 func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 	waitEnd, scanEnd := time.Now().Add(query.wait), time.Now().Add(max(query.wait, minScanDuration))
+	if query.hasSeek || time.Since(f.confirmTime) > maxHighWatermarkAge {
+		f.confirmEndOffset(ctx)
+	}
 	hasAnswer := func() bool { return slices.ContainsFunc(query.streams, (*stream).hasAnswer) }
 	for !hasAnswer() {
 		if f.countBufferedBytes() > maxPageBytes {
@@ -88,6 +99,9 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 			return scan.err
 		}
 		f.applyScan(scan)
+		if isCurrent && scan.nextOffset == scan.from {
+			f.confirmTime, f.isEndConfirmed = time.Now(), true // The Reader confirms an empty page.
+		}
 		deadline := scanEnd
 		if f.selectScanOffset(query.streams) == f.endOffset {
 			deadline = waitEnd
@@ -98,6 +112,14 @@ func (f *fetcher) fillStreams(ctx context.Context, query fetchQuery) error {
 		}
 	}
 	return f.updateEndOffset(ctx)
+}
+
+// confirmEndOffset raises endOffset to the end of the leader's log. Records are also served if it fails.
+func (f *fetcher) confirmEndOffset(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxEndConfirmationDuration)
+	defer cancel()
+	page, err := readFromLeader(ctx, f.reader.Read, service.ReadRequest{From: math.MaxInt64, Limit: 1})
+	f.endOffset, f.confirmTime, f.isEndConfirmed = max(f.endOffset, page.EndOffset), time.Now(), err == nil
 }
 
 // updateEndOffset keeps an answer from an earlier scan from telling the consumer that it is at the end.

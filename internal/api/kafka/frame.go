@@ -42,6 +42,8 @@ type request struct {
 	// authorizationError is why the grant lacks the scope of the request, or nil.
 	authorizationError error
 	firstErrorCode     int16
+	// fatalError closes the connection in place of a response that has no field for it.
+	fatalError error
 	// hasAwaitedCommit lets the batches of a Produce share one wait in checkOverlap.
 	hasAwaitedCommit bool
 }

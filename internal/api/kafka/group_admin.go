@@ -26,9 +26,13 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
 	}
 	cursors, err := c.Backend.ListCursors(ctx, "")
-	response, statesByName := &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}, c.coordinator.ListGroupStates()
+	holdersByGroup, claimsError := c.Store.ListCoordinatorNames(ctx)
+	if err = cmp.Or(err, claimsError); err != nil {
+		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}
+	}
+	response, statesByName := &kmsg.ListGroupsResponse{}, c.coordinator.ListGroupStates()
 	for _, current := range cursors {
-		if name := kafkastate.ParseCursorName(current.Name).Group; statesByName[name] == "" && slices.Index(c.topology.listCoordinatorNames(name), c.Name) == 0 {
+		if name := kafkastate.ParseCursorName(current.Name).Group; statesByName[name] == "" && c.coordinator.SelectCoordinator(name, holdersByGroup[name]) == c.Name {
 			statesByName[name] = kafkagroup.EmptyStateName
 		}
 	}

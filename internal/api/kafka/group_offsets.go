@@ -3,8 +3,10 @@ package kafkaapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -12,6 +14,7 @@ import (
 	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -23,15 +26,25 @@ type cursorChange struct {
 
 func (c *connection) serveOffsetCommit(ctx context.Context, received *request, body *kmsg.OffsetCommitRequest) kmsg.Response {
 	var changes []*cursorChange
-	filter := c.newPartitionFilter(received)
+	filter, getLogEnd := c.newPartitionFilter(received), sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
+	searchCtx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
+	defer cancel()
 	fence, groupError := c.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
-			// A negative offset converts to one beyond the end of the log, which is refused.
 			write := service.CursorWrite{Name: kafkastate.FormatCursorName(body.Group, topic.Topic, committed.Partition), NextOffset: event.Offset(committed.Offset), Fence: fence}
-			_, err := filter.admitPartition(ctx, topic.Topic, committed.Partition)
+			selected, err := filter.admitPartition(ctx, topic.Topic, committed.Partition)
 			if err == nil && service.ValidateCursorName(write.Name) != nil {
 				err = kerr.InvalidGroupID
+			}
+			// kafkajs, which names no software, seeks to either end by committing -2 or -1. To other clients -1 can mean
+			// no offset. Any other negative offset converts to one beyond the end of the log, which is refused.
+			switch {
+			case err != nil || groupError != nil:
+			case committed.Offset == earliestTimestamp:
+				write.NextOffset = selected.topic.FirstOffset
+			case committed.Offset == latestTimestamp && c.softwareName == "":
+				write.NextOffset, err = c.findLatestOffset(searchCtx, selected, getLogEnd)
 			}
 			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
 		}
@@ -71,7 +84,7 @@ func (s *server) writeCursors(ctx context.Context, changes []*cursorChange) {
 
 func (c *connection) serveOffsetFetch(ctx context.Context, received *request, body *kmsg.OffsetFetchRequest) kmsg.Response {
 	const minGroupListVersion = 8
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
 	defer cancel()
 	if body.Version < minGroupListVersion {
 		return c.fetchGroupOffsets(ctx, received, body.Group, body.Topics)
@@ -101,6 +114,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 	if requested == nil {
 		requested = listCommittedPartitions(received, groupName, cursors)
 	}
+	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return s.fetchLogEnd(ctx) })
 	response := &kmsg.OffsetFetchResponse{ErrorCode: received.reportError(groupErrors, err)}
 	for _, topic := range requested {
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
@@ -110,12 +124,38 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 				return strings.Compare(other.Name, name)
 			})
 			if exists && errorCode == 0 {
-				result.Offset = int64(cursors[position].NextOffset)
+				if offset, err := s.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset, getLogEnd); err == nil {
+					result.Offset = int64(offset)
+				} else {
+					// Java retries only after an error of the whole group.
+					result.ErrorCode = received.reportError(groupErrors, err)
+					response.ErrorCode = result.ErrorCode
+				}
 			}
 			return result
 		})})
 	}
 	return response
+}
+
+// clampCursor returns an offset from the partition's earliest to its latest, from which the same records follow as from nextOffset.
+// sarama silently replaces any other offset with its default. Such a cursor comes from another API.
+func (s *server) clampCursor(ctx context.Context, topicName string, index int32, nextOffset event.Offset, getLogEnd func() (event.Offset, error)) (event.Offset, error) {
+	topic, err := s.Backend.GetTopic(ctx, topicName)
+	switch {
+	case errors.Is(err, problem.NotFound), errors.Is(err, problem.InvalidRequest):
+		return nextOffset, nil
+	case err != nil:
+		return 0, err
+	case index < 0 || int(index) >= topic.PartitionCount:
+		return nextOffset, nil
+	}
+	logEnd, err := getLogEnd()
+	if err != nil || nextOffset <= getMinEndOffset(topic, logEnd) {
+		return max(nextOffset, topic.FirstOffset), err
+	}
+	latest, err := s.findEndOffset(ctx, partition{topic, event.Partition(index)}, logEnd)
+	return min(nextOffset, latest), err
 }
 
 func listCommittedPartitions(received *request, groupName string, cursors []service.CursorStatus) (topics []kmsg.OffsetFetchRequestTopic) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -21,6 +20,8 @@ const (
 )
 
 func (c *connection) serveListOffsets(ctx context.Context, received *request, body *kmsg.ListOffsetsRequest) kmsg.Response {
+	ctx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
+	defer cancel()
 	response, filter, searchesByTime := kmsg.NewPtrListOffsetsResponse(), c.newPartitionFilter(received), map[int64]*timeSearch{}
 	getLogEnd := sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
 	for _, topic := range body.Topics {
@@ -37,9 +38,9 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 			case unixMilli == earliestTimestamp:
 				result.Offset = int64(selected.topic.FirstOffset)
 			case unixMilli == latestTimestamp:
-				var logEnd event.Offset
-				if logEnd, err = getLogEnd(); err == nil {
-					result.Offset = int64(c.findEndOffset(ctx, selected, logEnd))
+				var latest event.Offset
+				if latest, err = c.findLatestOffset(ctx, selected, getLogEnd); err == nil {
+					result.Offset = int64(latest)
 				}
 			case unixMilli < 0:
 				err = kerr.UnsupportedVersion
@@ -52,16 +53,25 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
 	var err error
-	deadline := time.Now().Add(maxSearchDuration)
 	for _, search := range searchesByTime {
 		if err == nil {
-			err = c.searchByTime(ctx, search, deadline)
+			err = c.searchByTime(ctx, search)
 		}
 		for _, result := range search.results {
-			result.ErrorCode = received.reportError(readErrors, err)
+			if result.Offset < 0 {
+				result.ErrorCode = received.reportError(readErrors, err)
+			}
 		}
 	}
 	return response
+}
+
+func (s *server) findLatestOffset(ctx context.Context, selected partition, getLogEnd func() (event.Offset, error)) (event.Offset, error) {
+	logEnd, err := getLogEnd()
+	if err != nil {
+		return 0, err
+	}
+	return s.findEndOffset(ctx, selected, logEnd)
 }
 
 // fetchLogEnd covers every append that was acknowledged before the call.

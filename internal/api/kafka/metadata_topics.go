@@ -63,10 +63,12 @@ func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, na
 	return requestedTopic{Topic: found, id: getTopicID(name)}
 }
 
-// listTopics returns those that the token may use. Without a quorum it repeats its last list,
-// because the response has no field for an error, and its brokers are what moves the client.
+// listTopics returns those that the token may use. Without a quorum it closes the connection, after which clients
+// ask another broker. The response has no field for an error, and clients take a topic that it omits for deleted.
 func (s *server) listTopics(ctx context.Context, received *request) (topics []requestedTopic) {
-	_ = s.topicList.refreshTopics(ctx)
+	if received.fatalError = s.topicList.refreshTopics(ctx); received.fatalError != nil {
+		return nil
+	}
 	for id, listed := range s.topicList.getTopicsByID() {
 		if received.grant.PermitsTopic(listed.Name) {
 			topics = append(topics, requestedTopic{Topic: listed, id: id})

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -23,27 +25,31 @@ func getMinEndOffset(topic service.Topic, logEnd event.Offset) event.Offset {
 type partitionEnds struct{ byTopic sync.Map }
 
 type topicEnds struct {
-	mutex sync.Mutex
-	// endOffsets has the partitions' end offsets in the log that ends at logEnd.
+	// lock guards the other fields, and is held during a search.
+	lock *semaphore.Weighted
+	// endOffsets has the partitions' end offsets in the log that ends at logEnd, or those of later records.
 	endOffsets []event.Offset
 	logEnd     event.Offset
 	searchTime time.Time
+	// endOffsets also covers the records in [scannedFrom, scannedEnd), which an incomplete search has scanned.
+	scannedFrom, scannedEnd event.Offset
 }
 
-func (p *partitionEnds) lockTopic(topic service.Topic) *topicEnds {
+func (p *partitionEnds) getTopicEnds(topic service.Topic) *topicEnds {
 	found, exists := p.byTopic.Load(topic.Name)
 	if !exists {
-		found, _ = p.byTopic.LoadOrStore(topic.Name, &topicEnds{endOffsets: slices.Repeat([]event.Offset{topic.FirstOffset}, topic.PartitionCount)})
+		found, _ = p.byTopic.LoadOrStore(topic.Name, &topicEnds{lock: semaphore.NewWeighted(1), endOffsets: slices.Repeat([]event.Offset{topic.FirstOffset}, topic.PartitionCount)})
 	}
-	ends := found.(*topicEnds)
-	ends.mutex.Lock()
-	return ends
+	return found.(*topicEnds)
 }
 
-// getRecentEndOffset returns 0 unless there was a search within maxHighWatermarkAge.
+// getRecentEndOffset returns 0 unless a search was completed within maxHighWatermarkAge, and none is in progress.
 func (p *partitionEnds) getRecentEndOffset(selected partition) event.Offset {
-	ends := p.lockTopic(selected.topic)
-	defer ends.mutex.Unlock()
+	ends := p.getTopicEnds(selected.topic)
+	if !ends.lock.TryAcquire(1) {
+		return 0
+	}
+	defer ends.lock.Release(1)
 	if time.Since(ends.searchTime) > maxHighWatermarkAge {
 		return 0
 	}
@@ -51,38 +57,49 @@ func (p *partitionEnds) getRecentEndOffset(selected partition) event.Offset {
 }
 
 // findEndOffset returns a committed offset that exceeds those of the partition's records before logEnd.
-func (s *server) findEndOffset(ctx context.Context, selected partition, logEnd event.Offset) event.Offset {
+// After an error, the next call continues the search.
+func (s *server) findEndOffset(ctx context.Context, selected partition, logEnd event.Offset) (event.Offset, error) {
 	if selected.topic.Name == event.WholeLogTopic {
-		return logEnd
+		return logEnd, nil
 	}
-	ends := s.partitionEnds.lockTopic(selected.topic)
-	defer ends.mutex.Unlock()
-	if logEnd > ends.logEnd {
-		s.searchEndOffsets(ctx, selected.topic, ends, logEnd)
+	ends := s.partitionEnds.getTopicEnds(selected.topic)
+	if err := ends.lock.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer ends.lock.Release(1)
+	if logEnd = max(logEnd, ends.scannedEnd); logEnd > ends.logEnd {
+		if err := s.searchEndOffsets(ctx, selected.topic, ends, logEnd); err != nil {
+			return 0, err
+		}
 		ends.logEnd, ends.searchTime = logEnd, time.Now()
 	}
-	return ends.endOffsets[selected.index]
+	return ends.endOffsets[selected.index], nil
 }
 
 // searchEndOffsets scans backwards in growing steps, until it has found a record of each partition.
-// If a step fails or takes too long, the remaining partitions end where the scanned part begins.
-func (s *server) searchEndOffsets(ctx context.Context, topic service.Topic, ends *topicEnds, logEnd event.Offset) {
-	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
-	defer cancel()
+func (s *server) searchEndOffsets(ctx context.Context, topic service.Topic, ends *topicEnds, logEnd event.Offset) error {
 	minEndOffset := getMinEndOffset(topic, logEnd)
 	start := max(minEndOffset, ends.logEnd)
-	for stepEnd, stepEvents := logEnd, event.Offset(firstEndSearchEvents); stepEnd > max(start, slices.Min(ends.endOffsets)); stepEvents *= searchGrowthFactor {
+	for stepEnd, stepEvents := logEnd, event.Offset(firstEndSearchEvents); stepEnd > max(start, slices.Min(ends.endOffsets)); {
+		if ends.scannedFrom < stepEnd && stepEnd <= ends.scannedEnd {
+			stepEnd = ends.scannedFrom
+			continue
+		}
 		stepStart := stepEnd - min(stepEvents, stepEnd-start)
 		if err := s.scanRecords(ctx, stepStart, stepEnd, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
 			index := record.GetPartition(topic.PartitionCount)
 			ends.endOffsets[index] = max(ends.endOffsets[index], record.Offset+1)
 		}); err != nil {
-			minEndOffset = stepEnd
-			break
+			// A search that fails before it reaches the saved range keeps that range, unless no later search needs it.
+			if stepEnd <= ends.scannedEnd || ends.scannedEnd <= start {
+				ends.scannedFrom, ends.scannedEnd = stepEnd, logEnd
+			}
+			return err
 		}
-		stepEnd = stepStart
+		stepEnd, stepEvents = stepStart, min(stepEvents*searchGrowthFactor, replayPageEvents)
 	}
 	for i, endOffset := range ends.endOffsets {
 		ends.endOffsets[i] = max(endOffset, minEndOffset)
 	}
+	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/api/metrics"
@@ -33,16 +35,18 @@ type Config struct {
 
 type server struct {
 	Config
-	topology        topologyCache
-	coordinator     *kafkagroup.Coordinator
-	partitionEnds   partitionEnds
-	metrics         *metrics.Kafka
-	connectionCount atomic.Uint32
-	topicList       *topicList
+	topology          topologyCache
+	coordinator       *kafkagroup.Coordinator
+	partitionEnds     partitionEnds
+	metrics           *metrics.Kafka
+	connectionCount   atomic.Uint32
+	topicList         *topicList
+	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
 }
 
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
+	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
 	s.topology.followsOtherVoters = config.FollowsOtherVoters
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)

@@ -21,6 +21,8 @@ type stream struct {
 	maxBatchBytes int
 	requestTime   time.Time
 	isOutOfRange  bool
+	// acceptsGap is true if the consumer handles a batch without records.
+	acceptsGap bool
 
 	redirectTime time.Time
 	// scanNumber counts the connection's scans through the last that served this stream.

@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -22,11 +23,26 @@ type timeSearch struct {
 	// results have the offset -1 until a record is found, and keep it if there is none.
 	results    []*offsetResult
 	foundCount int
+	// partitions has an element for each of results.
+	partitions []partition
+}
+
+type timeSearchKey struct {
+	partition partition
+	unixMilli int64
+}
+
+// timeSearchProgress is what an interrupted search has learned about one partition.
+type timeSearchProgress struct {
+	// offset is that of the result if isFound. Otherwise no earlier record matches.
+	offset    event.Offset
+	timestamp int64
+	isFound   bool
 }
 
 func (t *timeSearch) addPartition(added partition, result *offsetResult) {
 	t.router.addPartition(added, result)
-	t.results = append(t.results, result)
+	t.results, t.partitions = append(t.results, result), append(t.partitions, added)
 }
 
 func (t *timeSearch) inspectRecord(result *offsetResult, record *event.RecordView) (needsMore bool) {
@@ -36,32 +52,57 @@ func (t *timeSearch) inspectRecord(result *offsetResult, record *event.RecordVie
 	return t.foundCount < len(t.results)
 }
 
-// searchByTime gives the remaining partitions the offset that it has reached when it exceeds maxSearchBytes
-// or deadline. A consumer that starts there gets older records too, and misses none.
-func (s *server) searchByTime(ctx context.Context, search *timeSearch, deadline time.Time) error {
+// searchByTime scans until each partition has a result, or to the confirmed end of the log.
+// After an error, the next search for the same time continues where this one stopped.
+func (s *server) searchByTime(ctx context.Context, search *timeSearch) error {
+	from := s.loadTimeSearch(search)
+	if search.foundCount == len(search.results) {
+		return nil
+	}
 	query := service.ReadRequest{Since: time.UnixMilli(search.unixMilli).Add(-kafkarecord.MaxTimestampLead), Limit: searchGrowthFactor}
 	ctx, read, stop := s.startScan(ctx)
 	defer stop()
 	page, err := readFromLeader(ctx, read, query)
-	scanCtx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	for endOffset, scannedBytes := page.EndOffset, 0; err == nil; {
-		if err = search.router.routePage(page, search.inspectRecord); err != nil || search.foundCount == len(search.results) || page.NextOffset >= endOffset {
+	for endOffset := page.EndOffset; err == nil; {
+		if err = search.router.routePage(page, search.inspectRecord); err != nil {
 			break
 		}
-		limit := min(query.Limit*searchGrowthFactor, service.MaxPageEvents)
-		query = service.ReadRequest{From: page.NextOffset, Limit: limit, Consistency: service.ConsistencyFollower, MinEndOffset: endOffset}
-		if scannedBytes += page.CountUncompressedBytes(); scannedBytes < maxSearchBytes {
-			page, err = read(scanCtx, query)
-		}
-		if scannedBytes >= maxSearchBytes || scanCtx.Err() != nil && ctx.Err() == nil {
-			for _, result := range search.results {
-				if result.Offset < 0 {
-					result.Offset, result.Timestamp = int64(query.From), search.unixMilli
-				}
-			}
+		if from = max(from, page.NextOffset); search.foundCount == len(search.results) || from >= endOffset {
 			return nil
 		}
+		limit := min(query.Limit*searchGrowthFactor, service.MaxPageEvents)
+		if from > page.NextOffset {
+			limit = service.MaxPageEvents
+		}
+		query = service.ReadRequest{From: from, Limit: limit, Consistency: service.ConsistencyFollower, MinEndOffset: endOffset}
+		if err = ctx.Err(); err == nil {
+			page, err = read(ctx, query)
+		}
 	}
+	s.saveTimeSearch(search, from)
 	return err
+}
+
+// loadTimeSearch fills in the results that interrupted searches have found. No record before from matches for another partition.
+func (s *server) loadTimeSearch(search *timeSearch) (from event.Offset) {
+	from = math.MaxInt64
+	for i, selected := range search.partitions {
+		progress, _ := s.savedTimeSearches.Get(timeSearchKey{selected, search.unixMilli})
+		if progress.isFound {
+			search.results[i].Offset, search.results[i].Timestamp, search.foundCount = int64(progress.offset), progress.timestamp, search.foundCount+1
+		} else {
+			from = min(from, max(progress.offset, selected.topic.FirstOffset))
+		}
+	}
+	return from
+}
+
+func (s *server) saveTimeSearch(search *timeSearch, scanOffset event.Offset) {
+	for i, result := range search.results {
+		progress := timeSearchProgress{offset: scanOffset}
+		if result.Offset >= 0 {
+			progress = timeSearchProgress{offset: event.Offset(result.Offset), timestamp: result.Timestamp, isFound: true}
+		}
+		s.savedTimeSearches.Add(timeSearchKey{search.partitions[i], search.unixMilli}, progress)
+	}
 }

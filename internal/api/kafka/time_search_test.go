@@ -66,19 +66,23 @@ func (r *countingReader) Read(ctx context.Context, request service.ReadRequest) 
 }
 
 func TestSearchByTimeReadsABoundedPartOfTheLog(t *testing.T) {
-	const eventBytes, eventCount = 512 << 10, maxSearchBytes/(512<<10) + 100
-	lateLog := servicetest.NewLog()
-	for index := range eventCount {
-		request, err := event.NewAppend(fmt.Sprint(index), "", event.Event{Data: make([]byte, eventBytes), ProducerTime: event.NewProducerTime(1)})
-		requireNoError(t, err)
-		lateLog.CommitBatch(request)
+	log, target := servicetest.FillLog(t, 1000, 1, 1), servicetest.StartTime.Add(10*time.Second).UnixMilli()
+	config, reader := newConfig(log), &countingReader{Reader: log}
+	config.Backend.Reader = reader
+	if offset := dialNewServer(t, config).listOffsets(event.WholeLogTopic, 1, target)[0].Offset; offset != 10 || reader.eventCount.Load() > searchGrowthFactor {
+		t.Errorf("got offset %d after %d events, expected 10 after at most %d", offset, reader.eventCount.Load(), searchGrowthFactor)
 	}
-	target := servicetest.StartTime.Add(10 * time.Second).UnixMilli()
-	for log, maxEventCount := range map[*servicetest.Log]int64{servicetest.FillLog(t, 1000, 1, 1): searchGrowthFactor, lateLog: eventCount - 90} {
-		config, reader := newConfig(log), &countingReader{Reader: log}
-		config.Backend.Reader = reader
-		if offset := dialNewServer(t, config).listOffsets(event.WholeLogTopic, 1, target)[0].Offset; offset < 10 || reader.eventCount.Load() > maxEventCount {
-			t.Errorf("got offset %d after %d events, expected at least 10 after at most %d", offset, reader.eventCount.Load(), maxEventCount)
-		}
+}
+
+func TestSearchByTimeIsExactAfterAnyNumberOfBytes(t *testing.T) {
+	const eventBytes, eventCount = 512 << 10, 612
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	for range eventCount {
+		commitEvents(t, log, "payments", 0, 1, eventBytes)
+	}
+	commitEvents(t, log, "scans", 0, 1, 1)
+	if results := conn.listOffsets("scans", 2, 0); results[0].Offset != eventCount || results[1].Offset != -1 {
+		t.Errorf("got %+v, expected the offsets %d and -1", results, eventCount)
 	}
 }

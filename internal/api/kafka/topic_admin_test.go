@@ -35,8 +35,9 @@ func TestMetadataWithoutAQuorumListsBrokersAndDeniesNoTopic(t *testing.T) {
 	conn := dialNewServer(t, config)
 	requireCode(t, conn.describeTopic(kmsg.MetadataRequestTopic{Topic: new("scans")}, true).ErrorCode, kerr.LeaderNotAvailable)
 	conn.sendBatch(testBatch{topic: "scans"}, "a").expectProduceError(kerr.NotLeaderForPartition)
-	if response, leader := conn.fetchMetadata(); leader != response.Brokers[0].NodeID {
-		t.Errorf("the list of all topics is %+v", response)
+	response := conn.roundTrip(&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new(event.WholeLogTopic)}}}).(*kmsg.MetadataResponse)
+	if response.Topics[0].Partitions[0].Leader != response.Brokers[0].NodeID {
+		t.Errorf("the metadata of the whole log is %+v", response)
 	}
 }
 

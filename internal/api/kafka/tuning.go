@@ -67,12 +67,18 @@ const (
 	endWindowEvents = 1 << 16
 	// firstEndSearchEvents usually has a record for each partition of a busy topic.
 	firstEndSearchEvents = 256
-	// maxHighWatermarkAge bounds how stale the high watermark of a consumer that lags may be.
+	// maxHighWatermarkAge bounds how stale a high watermark may be.
 	maxHighWatermarkAge = time.Second
 
-	// maxSearchBytes and maxSearchDuration bound the scan of one search. The bytes are uncompressed.
-	maxSearchBytes    = 256 << 20
+	// maxEndConfirmationDuration bounds how long a Fetch waits for the leader before it serves records without a confirmed end.
+	maxEndConfirmationDuration = 500 * time.Millisecond
+
+	// maxSearchDuration bounds the searches of a Fetch, whose records wait for them.
 	maxSearchDuration = 3 * time.Second
+	// offsetQueryTimeout bounds the searches of other requests. It is below the 30 s after which most clients give up a request.
+	offsetQueryTimeout = 20 * time.Second
+	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.
+	maxSavedTimeSearches = 4096
 	// searchGrowthFactor multiplies the event count from each step of a search to the next.
 	searchGrowthFactor = 8
 )
@@ -94,6 +100,8 @@ const (
 	topologyLifetime = 100 * time.Millisecond
 	// minEmptyBatchVersion excludes old clients such as kafka-python 2.0.2, which crashes on a batch without records.
 	minEmptyBatchVersion = 10
+	// kafkaGoFetchVersion is the highest Fetch of segmentio/kafka-go's Reader.
+	kafkaGoFetchVersion = 10
 	// minTopicIDVersion is the first Fetch that names topics by their IDs. @platformatic/kafka sends IDs in any version.
 	minTopicIDVersion = 13
 	// redirectInterval is how long a gateway itself serves a consumer that has returned from its follower. Its

@@ -57,13 +57,21 @@ func (c *Coordinator) FindCoordinator(ctx context.Context, groupName string) (na
 	if claim, err = c.config.Store.GetClaim(ctx, groupName); err != nil {
 		return "", claim, err
 	}
+	if name = c.SelectCoordinator(groupName, claim.CoordinatorName); name == "" {
+		return "", claim, kerr.CoordinatorNotAvailable
+	}
+	return name, claim, nil
+}
+
+// SelectCoordinator is FindCoordinator for a group whose claim holderName has. It returns "" if there is no candidate.
+func (c *Coordinator) SelectCoordinator(groupName, holderName string) string {
 	switch candidates := c.config.ListCandidates(groupName); {
 	case len(candidates) == 0:
-		return "", claim, kerr.CoordinatorNotAvailable
-	case slices.Contains(candidates, claim.CoordinatorName):
-		return claim.CoordinatorName, claim, nil
+		return ""
+	case slices.Contains(candidates, holderName):
+		return holderName
 	default:
-		return candidates[0], claim, nil
+		return candidates[0]
 	}
 }
 

@@ -80,9 +80,13 @@ func (e *Encoder) sealBatch() {
 }
 
 // EncodeGap returns a batch without records, like those that Kafka's compaction leaves. It moves a consumer to nextOffset.
-func EncodeGap(nextOffset event.Offset, leaderEpoch int32) []byte {
-	encoded := make([]byte, HeaderBytes)
-	writeHeader(encoded, new(newBatchHeader(nextOffset-1, leaderEpoch, -1)))
+func EncodeGap(nextOffset event.Offset, leaderEpoch int32, isControlBatch bool) []byte {
+	const controlAttribute = 0x20
+	encoded, header := make([]byte, HeaderBytes), newBatchHeader(nextOffset-1, leaderEpoch, -1)
+	if isControlBatch {
+		header.Attributes = controlAttribute
+	}
+	writeHeader(encoded, &header)
 	return encoded
 }
 

@@ -2,6 +2,7 @@ package kafkastate
 
 import (
 	"context"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/wire"
@@ -23,6 +24,21 @@ func (s Store) GetClaim(ctx context.Context, groupName string) (GroupClaim, erro
 	}
 	coordinatorName, err := decodeClaim(entry.Value)
 	return GroupClaim{CoordinatorName: coordinatorName, Fence: newCondition(entry)}, err
+}
+
+// ListCoordinatorNames returns the holder of each claim, by the group's name.
+func (s Store) ListCoordinatorNames(ctx context.Context) (map[string]string, error) {
+	entries, err := s.State.ListState(ctx, groupPrefix)
+	if err != nil {
+		return nil, err
+	}
+	namesByGroup := make(map[string]string, len(entries))
+	for _, entry := range entries {
+		if namesByGroup[strings.TrimPrefix(entry.Key, groupPrefix)], err = decodeClaim(entry.Value); err != nil {
+			return nil, err
+		}
+	}
+	return namesByGroup, nil
 }
 
 // ReplaceClaim returns problem.VersionConflict unless previous is current.

@@ -1,0 +1,211 @@
+package kafkaapi
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+// staleTipReader serves follower reads from stale until a leader read succeeds, as a gateway does.
+type staleTipReader struct {
+	service.Reader
+	stale                    service.Reader
+	isPartitioned, isCurrent atomic.Bool
+}
+
+func (r *staleTipReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Consistency == service.ConsistencyLeader {
+		if r.isPartitioned.Load() {
+			return service.Page{}, problem.NoQuorum
+		}
+		r.isCurrent.Store(true)
+	}
+	if r.isCurrent.Load() {
+		return r.Reader.Read(ctx, request)
+	}
+	return r.stale.Read(ctx, request)
+}
+
+func TestHighWatermarkMarksOnlyAConfirmedEnd(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		log, stale := servicetest.NewLog(), servicetest.NewLog()
+		config, reader := newConfig(log), &staleTipReader{Reader: log, stale: stale}
+		commitEvents(t, stale, "scans", 0, 5, 1)
+		commitEvents(t, log, "scans", 0, 5, 1)
+		commitEvents(t, log, "scans", 1, 5, 1)
+		reader.isPartitioned.Store(isPartitioned)
+		config.Backend.Reader = reader
+		first, second := &testPosition{topic: "scans"}, &testPosition{topic: "scans", index: 1}
+		dialNewServer(t, config).fetchPartitions(1<<20, first, second)
+		if len(first.recordOffsets) != 5 || second.offset < 10 && second.highWatermark <= second.offset {
+			t.Errorf("isPartitioned=%t: got %+v and %+v, expected 5 records and no end before offset 10", isPartitioned, first, second)
+		}
+	}
+}
+
+// interruptingReader fails every period-th read.
+type interruptingReader struct {
+	service.Reader
+	period    int64
+	readCount atomic.Int64
+}
+
+func (r *interruptingReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if r.readCount.Add(1)%r.period == 0 {
+		return service.Page{}, problem.Lagging
+	}
+	return r.Reader.Read(ctx, request)
+}
+
+func TestInterruptedSearchFailsAndItsRetriesContinueIt(t *testing.T) {
+	const gapEvents, maxAttemptCount = 50_000, 20
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	commitEvents(t, log, "scans", 0, 10, 1)
+	commitEvents(t, log, "payments", 0, gapEvents, 0)
+	commitEvents(t, log, "scans", 1, 1, 1)
+	for timestamp, expected := range map[int64][]int64{latestTimestamp: {10, gapEvents + 11}, 0: {0, gapEvents + 10}} {
+		config.Backend.Reader = &interruptingReader{Reader: log, period: 4}
+		conn, requested := dialNewServer(t, config), []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp}, {Partition: 1, Timestamp: timestamp}}
+		for attemptCount, isComplete := 1, false; !isComplete; attemptCount++ {
+			response := conn.roundTrip(&kmsg.ListOffsetsRequest{Topics: []kmsg.ListOffsetsRequestTopic{{Topic: "scans", Partitions: requested}}})
+			isComplete = true
+			for i, result := range response.(*kmsg.ListOffsetsResponse).Topics[0].Partitions {
+				if result.ErrorCode == kerr.NotLeaderForPartition.Code && attemptCount < maxAttemptCount {
+					isComplete = false
+				} else if result.ErrorCode != 0 || result.Offset != expected[i] {
+					t.Fatalf("attempt %d for timestamp %d got %+v, expected offset %d", attemptCount, timestamp, result, expected[i])
+				}
+			}
+		}
+	}
+}
+
+type leaderlessRegistry struct{ service.TopicRegistry }
+
+func (leaderlessRegistry) ListTopics(context.Context) ([]service.Topic, error) {
+	return nil, problem.NoQuorum
+}
+
+func TestMetadataForAllTopicsNeedsACurrentList(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Backend.TopicRegistry = leaderlessRegistry{config.Backend.TopicRegistry}
+	conn := dialNewServer(t, config)
+	named := conn.roundTrip(&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("scans")}}}).(*kmsg.MetadataResponse)
+	requireCode(t, named.Topics[0].ErrorCode, nil)
+	conn.sendRequest(&kmsg.MetadataRequest{})
+	if byteCount, _ := io.ReadFull(conn, make([]byte, 1)); byteCount > 0 {
+		t.Error("got a list of topics, expected a closed connection")
+	}
+}
+
+// memoryCursors has at most one cursor.
+type memoryCursors struct {
+	service.CursorStore
+	mutex  sync.Mutex
+	cursor service.Cursor
+}
+
+func (m *memoryCursors) ListCursors(_ context.Context, prefix string) ([]service.CursorStatus, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cursor.Name == "" || !strings.HasPrefix(m.cursor.Name, prefix) {
+		return nil, nil
+	}
+	return []service.CursorStatus{{Cursor: m.cursor}}, nil
+}
+
+func (m *memoryCursors) WriteCursor(_ context.Context, write service.CursorWrite) (service.Cursor, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cursor = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	return m.cursor, nil
+}
+
+func TestCommittedOffsetIsFromTheEarliestToTheLatest(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	config.Backend.CursorStore = &memoryCursors{}
+	commitEvents(t, log, "scans", 0, 5, 1)
+	_, _, err := config.Backend.CreateTopic(t.Context(), service.Topic{Name: "refunds", PartitionCount: 1})
+	requireNoError(t, err)
+	commitEvents(t, log, "refunds", 0, 10, 1)
+	commitEvents(t, log, "scans", 0, 5, 1)
+	conn := dialNewServer(t, config)
+	conn.version = 5
+	for committed, expected := range map[int64]int64{0: 5, 5: 5, 7: 7, 15: 15, 20: 15, earliestTimestamp: 5, latestTimestamp: 15} {
+		commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+			{Topic: "refunds", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: committed}}},
+		}}).(*kmsg.OffsetCommitResponse)
+		requireCode(t, commit.Topics[0].Partitions[0].ErrorCode, nil)
+		fetched := conn.roundTrip(&kmsg.OffsetFetchRequest{Group: "billing"}).(*kmsg.OffsetFetchResponse)
+		if result := fetched.Topics[0].Partitions[0]; result.Offset != expected || result.ErrorCode != 0 {
+			t.Errorf("after a commit of %d the group has %+v, expected offset %d", committed, result, expected)
+		}
+	}
+}
+
+func TestOnlyItsCoordinatorListsAGroup(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	members := listMembers(service.RoleGateway, coordinatorCount)
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
+	config.Backend.CursorStore = &memoryCursors{cursor: service.Cursor{Name: "billing"}}
+	for _, holder := range members {
+		claim, err := config.Store.GetClaim(t.Context(), "billing")
+		requireNoError(t, err)
+		_, err = config.Store.ReplaceClaim(t.Context(), claim, holder.Name)
+		requireNoError(t, err)
+		for _, member := range members {
+			config.Name = member.Name
+			groups := dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{}).(*kmsg.ListGroupsResponse).Groups
+			if (len(groups) > 0) != (member.Name == holder.Name) {
+				t.Errorf("%s lists %+v, and %s has the claim", member.Name, groups, holder.Name)
+			}
+		}
+	}
+}
+
+func TestEmptyBatchSuitsEachClient(t *testing.T) {
+	const controlAttribute = 0x20
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	commitEvents(t, log, "payments", 0, 2*endWindowEvents, 0)
+	for _, test := range []struct {
+		client, softwareName string
+		version              int16
+		leaderEpoch          int32
+		logStartOffset       int64
+		expectedAttributes   []int16
+	}{
+		{"kafka-go", "", 10, -1, 0, nil},
+		{"sarama for Kafka 2.1", "", 10, 0, 0, []int16{0}},
+		{"Java 2.1", "", 10, -1, -1, []int16{0}},
+		{"aiokafka", "", 11, -1, -1, []int16{0}},
+		{"librdkafka", "librdkafka", 11, -1, -1, []int16{controlAttribute}},
+	} {
+		conn := dialNewServer(t, config)
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: test.softwareName})
+		conn.version = test.version
+		response := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{{Topic: "scans", Partitions: []kmsg.FetchRequestTopicPartition{
+			{FetchOffset: endWindowEvents - 1, PartitionMaxBytes: 1 << 20, CurrentLeaderEpoch: test.leaderEpoch, LogStartOffset: test.logStartOffset},
+		}}}})
+		var attributes []int16
+		if batch := new(kmsg.RecordBatch); batch.ReadFrom(response.(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches) == nil {
+			attributes = append(attributes, batch.Attributes)
+		}
+		if !slices.Equal(attributes, test.expectedAttributes) {
+			t.Errorf("%s got batches with the attributes %v, expected %v", test.client, attributes, test.expectedAttributes)
+		}
+	}
+}
