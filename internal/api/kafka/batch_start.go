@@ -25,6 +25,10 @@ type pendingBatch struct {
 	batch       *kafkarecord.Batch
 	recordCount int
 	run         *producerRun
+	// omitsAnswer means that the request has acks=0.
+	omitsAnswer bool
+	// hasAwaitedMemory means that the memory of the appends was reserved before their conversion.
+	hasAwaitedMemory bool
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
@@ -109,7 +113,7 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 		return
 	}
 	pending.outcome, pending.receipts, pending.isFirstOfRun = make(chan error, 1), make([]event.Receipt, len(pending.appends)), run.position.Sequence == 0
-	if !pending.isSplit {
+	if !pending.isSplit && run.isIdempotent() {
 		chain.Append(c.Backend.Appender, pending.appends[0], run.takePosition(), received.arrivalTime.Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
 			pending.recordResult(0, receipt, err)
 		})
@@ -120,6 +124,7 @@ func (c *connection) startBatch(ctx context.Context, received *request, pending 
 
 // startSplitAppends blocks while the connection's window is full. Admission would otherwise refuse the
 // last appends of a large batch, and its producer would send the whole batch again, with the same result.
+// It also takes the whole batches of a producer without idempotence, which a refusal would reorder or lose.
 func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatch) error {
 	for i, current := range pending.appends {
 		weight := int64(min(current.Size()+appendOverheadBytes, splitWindowBytes))
@@ -131,11 +136,16 @@ func (c *connection) startSplitAppends(ctx context.Context, pending *pendingBatc
 			return *err
 		}
 		position := pending.run.takePosition()
-		position.SkipsConflict = true
-		chain.Append(c.Backend.Appender, current, position, time.Now().Add(service.DefaultTimeout), func(receipt event.Receipt, err error) {
+		position.SkipsConflict = pending.isSplit
+		callback := func(receipt event.Receipt, err error) {
 			pending.recordResult(i, receipt, err)
 			c.splitWindow.Release(weight)
-		})
+		}
+		if pending.omitsAnswer && !pending.run.isIdempotent() {
+			(&retryingAppend{connection: c, request: current, position: position, deadline: time.Now().Add(overloadTimeout), callback: callback}).startAttempt()
+		} else {
+			chain.Append(c.Backend.Appender, current, position, time.Now().Add(service.DefaultTimeout), callback)
+		}
 	}
 	return nil
 }
@@ -188,8 +198,11 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		return err
 	}
 	// The appends replace the encoded batch, and are larger if that was compressed.
-	if err := received.reserveMemory(&c.memory, max(appendBytes-len(pending.encoded), 0)); err != nil {
-		return err
+	if addedBytes := appendBytes - len(pending.encoded); addedBytes > 0 && !pending.hasAwaitedMemory {
+		if err := c.memory.resizeReservation(addedBytes); err != nil {
+			return c.prepareAppendsAfterWait(ctx, received, pending, addedBytes)
+		}
+		received.reservedBytes += addedBytes
 	}
 	if !pending.isFenced {
 		run.lastBatchTime = received.arrivalTime

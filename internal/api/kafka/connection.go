@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -24,8 +25,14 @@ type connection struct {
 	closeMode  closeMode
 	clientHost string
 	memory     connectionMemory
-	// splitWindow counts the bytes of the unanswered appends of split batches.
+	// splitWindow counts the bytes of the unanswered appends of split batches, and of producers without idempotence.
 	splitWindow *semaphore.Weighted
+	// serving ends when the server does. Unlike the receiver's context, it outlasts the client's close.
+	serving context.Context
+	// hasAbandonedAppend means that a retryingAppend has failed. Its successors would retry until their deadlines.
+	hasAbandonedAppend atomic.Bool
+	// queue leads from the receiver to the responder.
+	queue chan pendingResponse
 
 	// These fields belong to the receiver.
 	reader       *bufio.Reader
@@ -60,33 +67,37 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	c := &connection{server: s, socket: socket, closeMode: enableReset(socket), reader: bufio.NewReader(socket), splitWindow: semaphore.NewWeighted(splitWindowBytes)}
 	c.id, c.producerRuns = 1<<31|s.connectionCount.Add(1), map[runKey]*producerRun{}
 	c.lastArrivalTime = time.Now()
-	serving := ctx
-	defer func() { c.closeMode.prepareClose(serving.Err() != nil && !c.isSetUp) }()
+	c.serving, c.queue = ctx, make(chan pendingResponse, maxPipelinedRequests)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	abortAndCancel := func() {
+		c.abort()
+		cancel()
+	}
+	defer func() { c.closeMode.prepareClose(c.serving.Err() != nil && !c.isSetUp) }()
 	c.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.login = login{authenticator: s.Backend.Authenticator, deadline: time.Now().Add(loginTimeout), closeConnection: c.abort}
-	c.memory.reservation = s.Backend.Resources.ClientMemory.NewReservation(c.abort)
+	c.memory.ctx, c.memory.reservation = ctx, s.Backend.Resources.ClientMemory.NewReservation(abortAndCancel)
+	c.memory.reservation.IsPinned, c.memory.headroomBytes = c.memory.isPinned, s.Backend.Resources.ClientMemory.Limit/headroomDivisor
 	c.fetcher.initialize(s, c.abort)
 	defer c.login.close()
 	defer c.memory.reservation.Release()
 	defer c.fetcher.releaseMemory()
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	defer context.AfterFunc(ctx, func() {
 		_ = socket.SetReadDeadline(time.Now()) // Both fail only on a closed socket.
 		_ = socket.SetWriteDeadline(time.Now().Add(service.GetDrainLimits(ctx).Timeout))
 	})()
-	queue := make(chan pendingResponse, maxPipelinedRequests)
 	var receiveError, sendError error
 	go func() {
-		defer close(queue)
+		defer close(c.queue)
 		defer cancel()
-		receiveError = c.receiveRequests(ctx, queue)
+		receiveError = c.receiveRequests(ctx)
 	}()
-	for pending := range queue {
+	for pending := range c.queue {
 		if sendError == nil {
 			if sendError = c.sendResponse(ctx, pending); sendError != nil {
-				c.abort()
+				abortAndCancel()
 			}
 		}
 	}
@@ -99,20 +110,28 @@ func (c *connection) abort() {
 	go c.socket.Close()
 }
 
-func (c *connection) receiveRequests(ctx context.Context, queue chan<- pendingResponse) error {
+func (c *connection) receiveRequests(ctx context.Context) error {
 	for {
 		received, err := c.readRequest(ctx)
+		if err == nil && received.produce != nil && received.produce.unreadBatches != nil {
+			err = c.receiveParts(ctx, received)
+		}
 		if err != nil {
 			return err
 		}
-		respond, err := c.dispatchRequest(ctx, received)
-		if err != nil {
+		if err := c.submitRequest(ctx, received); err != nil {
 			return err
-		}
-		if queue <- (pendingResponse{received, respond}); c.login.failure != nil {
-			return c.login.failure
 		}
 	}
+}
+
+func (c *connection) submitRequest(ctx context.Context, received *request) error {
+	respond, err := c.dispatchRequest(ctx, received)
+	if err != nil {
+		return err
+	}
+	c.queue <- pendingResponse{received, respond}
+	return c.login.failure
 }
 
 func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {

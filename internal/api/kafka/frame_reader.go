@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"bufio"
 	"io"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 )
@@ -12,6 +13,8 @@ type frameReader struct {
 	source         *bufio.Reader
 	remainingBytes int
 	err            error
+	// recordProgress, unless nil, follows each maxPartBytes of readBytes.
+	recordProgress func()
 }
 
 // readFields consumes what decode reads, which must fit the buffer of source and must not alias it.
@@ -31,7 +34,14 @@ func (f *frameReader) readFields(decode func(*kbin.Reader)) {
 func (f *frameReader) readBytes(byteCount int) (content []byte) {
 	if f.takeBytes(byteCount) {
 		content = make([]byte, byteCount)
-		_, f.err = io.ReadFull(f.source, content)
+		for chunk := range slices.Chunk(content, maxPartBytes) {
+			if _, f.err = io.ReadFull(f.source, chunk); f.err != nil {
+				break
+			}
+			if f.recordProgress != nil {
+				f.recordProgress()
+			}
+		}
 	}
 	return content
 }

@@ -43,9 +43,13 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		return nil, err
 	}
 	acks, batches := body.acks, make([]*pendingBatch, len(body.batches))
+	if acks == 0 {
+		c.memory.pin()
+		defer c.memory.unpin()
+	}
 	var unlocated []*pendingBatch
 	for i, produced := range body.batches {
-		pending := &pendingBatch{producedBatch: produced}
+		pending := &pendingBatch{producedBatch: produced, omitsAnswer: acks == 0}
 		_, err := filter.admitPartition(ctx, produced.topic, produced.partition)
 		// A refused batch joins its run too, so that its successors are refused.
 		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
@@ -64,6 +68,10 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		pending.encoded, pending.batch = nil, nil
 	}
 	return func(ctx context.Context) (kmsg.Response, error) {
+		if acks == 0 {
+			c.memory.pin()
+			defer c.memory.unpin()
+		}
 		response, failure := c.finishProduce(ctx, received, batches)
 		if acks == 0 {
 			return nil, failure // A closed connection is the only error that such a producer can see.

@@ -14,6 +14,8 @@ type produceRequest struct {
 	transactionalID *string
 	acks            int16
 	batches         []producedBatch
+	// unreadBatches is set with acks=0, for which decodeRequest reads only the fields before the topics.
+	unreadBatches *produceDecoder
 }
 
 type producedBatch struct {
@@ -32,27 +34,40 @@ type producedBatch struct {
 // Counts and lengths are i32, and there are no tags, until a flexible version has them as uvarints plus 1.
 type produceDecoder struct {
 	*frameReader
-	received *request
-	memory   *connectionMemory
-	body     produceRequest
+	received   *request
+	memory     *connectionMemory
+	body       produceRequest
+	topicCount int
+	// submitPart takes the decoded batches of a request with acks=0, which needs no response and may exceed the memory.
+	submitPart func(part produceRequest) error
+	// restartTimeout follows each reservation for such a request, so that transferTimeout excludes the member's waits.
+	restartTimeout func() error
 }
 
 func (d *produceDecoder) decodeRequest() *produceRequest {
-	var topicCount, entryCount int
 	d.readFields(func(fields *kbin.Reader) {
 		if d.received.version >= 3 {
 			d.body.transactionalID = new(d.readString(fields))
 		}
-		d.body.acks, _, topicCount = fields.Int16(), fields.Int32(), d.readLength(fields)
+		d.body.acks, _, d.topicCount = fields.Int16(), fields.Int32(), d.readLength(fields)
 	})
-	for ; topicCount > 0 && d.err == nil; topicCount-- {
+	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 {
+		d.body.unreadBatches = d
+	} else {
+		d.decodeBatches()
+	}
+	return &d.body
+}
+
+func (d *produceDecoder) decodeBatches() {
+	for entryCount := 0; d.topicCount > 0 && d.err == nil; d.topicCount-- {
 		var topic string
 		var partitionCount int
 		d.readFields(func(fields *kbin.Reader) { topic, partitionCount = d.readString(fields), d.readLength(fields) })
 		if entryCount += 1 + partitionCount; entryCount > maxProduceEntries {
 			d.err = fmt.Errorf("the Produce has over %d topics and partitions", maxProduceEntries)
 		} else if d.err == nil {
-			d.err = d.received.reserveMemory(d.memory, len(topic)+partitionCount*appendOverheadBytes)
+			d.err = d.reserveMemory(len(topic) + partitionCount*appendOverheadBytes)
 		}
 		for ; partitionCount > 0 && d.err == nil; partitionCount-- {
 			d.decodeBatch(topic)
@@ -60,15 +75,17 @@ func (d *produceDecoder) decodeRequest() *produceRequest {
 		d.skipTags()
 	}
 	d.discardBytes(d.remainingBytes)
-	return &d.body
 }
 
 func (d *produceDecoder) decodeBatch(topic string) {
 	batch, length := producedBatch{topic: topic}, 0
 	d.readFields(func(fields *kbin.Reader) { batch.partition, length = fields.Int32(), d.readLength(fields) })
 	keptLength := min(length, kafkarecord.HeaderBytes)
-	if length <= kafkarecord.MaxBatchBytes {
-		if batch.memoryError = d.received.reserveMemory(d.memory, length); batch.memoryError == nil {
+	if d.err == nil && d.body.acks == 0 && len(d.body.batches) > 0 && d.received.reservedBytes+length > maxPartBytes {
+		d.err, d.body.batches = d.submitPart(d.body), nil
+	}
+	if d.err == nil && length <= kafkarecord.MaxBatchBytes {
+		if batch.memoryError = d.reserveMemory(length); batch.memoryError == nil {
 			keptLength = length
 		}
 	}
@@ -76,6 +93,17 @@ func (d *produceDecoder) decodeBatch(topic string) {
 	d.discardBytes(length - keptLength)
 	d.skipTags()
 	d.body.batches = append(d.body.batches, batch)
+}
+
+func (d *produceDecoder) reserveMemory(byteCount int) error {
+	if d.body.acks != 0 {
+		return d.received.reserveMemory(d.memory, byteCount)
+	}
+	if err := d.memory.reserveWithHeadroom(byteCount); err != nil {
+		return err
+	}
+	d.received.reservedBytes += byteCount
+	return d.restartTimeout()
 }
 
 // readLength returns 0 for null.

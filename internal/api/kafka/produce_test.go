@@ -11,6 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
@@ -156,7 +157,7 @@ func TestInvalidBatchDoesNotMakeAnEarlierFailureFinal(t *testing.T) {
 			callbacks = append(callbacks, callback)
 		})
 		config.Registry = metrics.NewRegistry()
-		c := &connection{server: newServer(config), producerRuns: map[runKey]*producerRun{}}
+		c := &connection{server: newServer(config), producerRuns: map[runKey]*producerRun{}, splitWindow: semaphore.NewWeighted(splitWindowBytes)}
 		c.memory.reservation = config.Backend.Resources.ClientMemory.NewReservation(nil)
 		t.Cleanup(c.memory.reservation.Release)
 		var responders []respondFunc
@@ -219,11 +220,20 @@ func FuzzDecodeProduce(f *testing.F) {
 			reference.Version++
 		}
 		frame := &frameReader{source: bufio.NewReaderSize(bytes.NewReader(encoded), len(encoded)), remainingBytes: len(encoded)}
-		decoded := (&produceDecoder{frameReader: frame, received: &request{version: reference.Version, isFlexible: isFlexible}, memory: memory}).decodeRequest()
+		decoder := produceDecoder{frameReader: frame, received: &request{version: reference.Version, isFlexible: isFlexible}, memory: memory, restartTimeout: func() error { return nil }}
+		var submitted []producedBatch
+		decoder.submitPart = func(part produceRequest) error {
+			submitted = append(submitted, part.batches...)
+			return nil
+		}
+		decoded := decoder.decodeRequest()
+		if decoded.unreadBatches != nil {
+			decoder.decodeBatches()
+		}
 		if frame.err != nil || reference.ReadFrom(encoded) != nil {
 			return
 		}
-		remaining := decoded.batches
+		remaining := append(submitted, decoded.batches...)
 		for _, topic := range reference.Topics {
 			for _, expected := range topic.Partitions {
 				if batch := remaining[0]; batch.topic != topic.Topic || batch.partition != expected.Partition || !bytes.Equal(batch.encoded, expected.Records) {

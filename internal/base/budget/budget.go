@@ -83,7 +83,8 @@ type entry struct {
 	blocks     []*heldBlock
 	changeTime time.Time
 	// evict is nil for a grant that its holder has not used yet, and can lose without harm.
-	evict func()
+	evict    func()
+	isPinned func() bool
 	// element is in Budget.waiters while granted is not nil, and then in Budget.entries.
 	element   *list.Element
 	granted   chan struct{}
@@ -206,7 +207,7 @@ func (b *Budget) evictUntilWithinLimits(class Class, excluded *entry) bool {
 		if time.Since(oldest.changeTime) < b.EvictionAge {
 			return false
 		}
-		if element = element.Next(); oldest != excluded && b.isOverLimit(class, oldest.class) {
+		if element = element.Next(); oldest != excluded && b.isOverLimit(class, oldest.class) && (oldest.isPinned == nil || !oldest.isPinned()) {
 			b.entries.Remove(oldest.element)
 			b.removeCharge(oldest)
 			if oldest.isEvicted = true; oldest.evict != nil {

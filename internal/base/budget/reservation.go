@@ -4,6 +4,9 @@ import "time"
 
 // Reservation is one holder's share of a Budget. One goroutine at a time may use it.
 type Reservation struct {
+	// IsPinned, unless nil, prevents eviction while it returns true. It runs on any goroutine, and must not block.
+	IsPinned func() bool
+
 	budget *Budget
 	evict  func()
 	// entry is nil while the reservation is empty. Its class, size and blocks may be read without the mutex.
@@ -46,7 +49,7 @@ func (r *Reservation) Replace(class Class, size int, blocks []Block) bool {
 			return false
 		}
 	}
-	next, previousTotal := &entry{class: class, size: size, blocks: b.resolveBlocks(blocks), evict: r.evict}, b.getUsedTotal()
+	next, previousTotal := &entry{class: class, size: size, blocks: b.resolveBlocks(blocks), evict: r.evict, isPinned: r.IsPinned}, b.getUsedTotal()
 	if b.addCharge(next); previous != nil {
 		b.removeCharge(previous)
 	}
