@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
@@ -74,10 +77,19 @@ func (c *Client) inspectServer(ctx context.Context, address string, inspect func
 	}
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	current, err := c.servers.connectToFirst(ctx, candidates, c.servers.dialServer)
-	if err != nil {
-		return err
+	// A member that has no list of tokens refuses with ErrNoQuorum, and another may have one.
+	var refusal error
+	for len(candidates) > 0 {
+		current, err := c.servers.connectToFirst(ctx, candidates, c.servers.dialServer)
+		if err != nil {
+			return cmp.Or(refusal, err)
+		}
+		err = inspect(ctx, current)
+		current.close()
+		if !errors.Is(err, ErrNoQuorum) {
+			return err
+		}
+		refusal, candidates = err, slices.DeleteFunc(candidates, func(candidate server) bool { return candidate.address == current.address })
 	}
-	defer current.close()
-	return inspect(ctx, current)
+	return refusal
 }

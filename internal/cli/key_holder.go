@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quorlog/quorlog/client"
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 )
 
@@ -26,6 +28,23 @@ func (f *connectionFlags) bindInspectionClient(action clientAction) func(*cobra.
 		}
 		return run(command, arguments)
 	}
+}
+
+// attestToVoter repeats with auth.ScopeKeyHolder an attestation whose token the voter cannot check for revocation.
+func (f *connectionFlags) attestToVoter(ctx context.Context, cluster *client.Client, address string, attestation service.Attestation) error {
+	err := cluster.Attest(ctx, address, attestation)
+	if !errors.Is(err, client.ErrNoQuorum) {
+		return err
+	}
+	keyHolder := *f
+	if keyHolder.keyHolderToken = f.signKeyHolderToken(); keyHolder.keyHolderToken == "" {
+		return err
+	}
+	if cluster, err = keyHolder.newClient(service.RoleVoter); err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return cluster.Attest(ctx, address, attestation)
 }
 
 // signKeyHolderToken returns "" unless the signing key is beside the token file.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -65,21 +66,39 @@ func (o *recoverOptions) run(command *cobra.Command, cluster *client.Client, _ [
 		if len(voters) == 0 {
 			return errors.New("no reachable voter waits for --attest-not-restored; nothing was sent")
 		}
-		return sendAttestation(ctx, output, cluster, service.AttestNotRestored, voters)
+		return o.sendAttestation(ctx, output, cluster, service.AttestNotRestored, voters)
 	case command.Flags().Changed("take-over"):
 		voters := slices.DeleteFunc(listAcceptingVoters(report, service.AttestTakeover), func(voter voterReport) bool { return voter.Name != o.takeOverName })
-		// The report has only one process for each name, so one that waits beside a running voter is named by --servers.
-		if named := (voterReport{Name: o.takeOverName}); len(voters) == 0 {
-			named.fetchStatus(ctx, cluster)
-			voters = listAcceptingVoters(clusterReport{Voters: []voterReport{named}}, service.AttestTakeover)
+		// The report has only one process for each name, so --servers selects among several.
+		named, err := o.listNamedProcesses(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		if len(named) == 1 {
+			voters = named
 		}
 		if len(voters) == 0 {
 			return fmt.Errorf("--take-over is %q, but no reachable voter of that name waits for a takeover; nothing was sent", o.takeOverName)
 		}
-		return sendAttestation(ctx, output, cluster, service.AttestTakeover, voters)
+		return o.sendAttestation(ctx, output, cluster, service.AttestTakeover, voters)
 	}
 	printRemedies(output, report)
 	return nil
+}
+
+// listNamedProcesses returns the processes in --servers that have the name of --take-over and wait for it.
+func (o *recoverOptions) listNamedProcesses(ctx context.Context, cluster *client.Client) ([]voterReport, error) {
+	addresses, err := o.connection.listServers(service.RoleVoter)
+	ctx, cancel := context.WithTimeout(ctx, voterStatusTimeout)
+	defer cancel()
+	processes := make([]voterReport, len(addresses))
+	var group sync.WaitGroup
+	for index, address := range addresses {
+		processes[index] = voterReport{Name: o.takeOverName, Address: address}
+		group.Go(func() { processes[index].fetchStatus(ctx, cluster) })
+	}
+	group.Wait()
+	return listAcceptingVoters(clusterReport{Voters: processes}, service.AttestTakeover), err
 }
 
 func listAcceptingVoters(report clusterReport, attestation service.Attestation) []voterReport {
@@ -105,10 +124,10 @@ func printRemedies(output io.Writer, report clusterReport) {
 	}
 }
 
-func sendAttestation(ctx context.Context, output io.Writer, cluster *client.Client, attestation service.Attestation, voters []voterReport) error {
+func (o *recoverOptions) sendAttestation(ctx context.Context, output io.Writer, cluster *client.Client, attestation service.Attestation, voters []voterReport) error {
 	fmt.Fprintf(output, "%s\n\n", attestationRisks[attestation])
 	for index, voter := range voters {
-		switch err := cluster.Attest(ctx, voter.Address, attestation); {
+		switch err := o.connection.attestToVoter(ctx, cluster, voter.Address, attestation); {
 		case err == nil:
 			fmt.Fprintf(output, "%s accepted the attestation.\n", escapeText(voter.Name))
 		// The earlier attestations can form the majority that this voter waited for.

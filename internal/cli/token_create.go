@@ -124,6 +124,8 @@ func newTokenRenewCommand() *cobra.Command {
 			record, err := session.findRecord(ctx, arguments[0])
 			switch {
 			case err != nil:
+			case record.Name == "" && !record.IsRevoked:
+				err = fmt.Errorf("no token has the ID %s; use an ID from `quorlog token list`", record.ID)
 			case record.IsRevoked:
 				// A script that renews every listed token must not undo a revocation.
 				err = fmt.Errorf("the token with ID %s is revoked; use `quorlog token create`", record.ID)

@@ -42,16 +42,20 @@ func runTokenSession(ctx context.Context, connection *connectionFlags, run func(
 	if err != nil {
 		return err
 	}
-	session.VoterAddresses = members.listLiveVoterAddresses()
-	for _, listed := range members.listed {
-		if listed.State == service.Alive || listed.State == service.Suspect {
-			session.memberAddresses = append(session.memberAddresses, listed.Address)
-		}
-	}
+	session.VoterAddresses = members.listVoterAddresses()
 	// `quorlog init` signs the admin token before the cluster exists, so it enters the list here.
 	// A full list must not prevent a revocation.
 	if err := session.PutRecord(ctx, tokenstore.Record{Claims: session.ownClaims}); err != nil && !errors.Is(err, problem.TooLarge) {
 		return err
+	}
+	// The first server may be cut off, and the voter that has just answered is not.
+	if listed, err := cluster.ListMembers(ctx, session.VoterAddresses[0]); err == nil {
+		members.listed = listed
+	}
+	for _, listed := range members.listed {
+		if listed.State == service.Alive || listed.State == service.Suspect {
+			session.memberAddresses = append(session.memberAddresses, listed.Address)
+		}
 	}
 	return run(ctx, session)
 }

@@ -36,20 +36,24 @@ func (m clusterMembers) listGossipedVoters() (voters []service.Endpoint) {
 	return voters
 }
 
-// listLiveVoterAddresses omits the addresses that gossip has declared dead.
-func (m clusterMembers) listLiveVoterAddresses() (addresses []string) {
+// listVoterAddresses ends with the addresses that gossip has declared dead. They may be all that
+// have a quorum, if the member is cut off.
+func (m clusterMembers) listVoterAddresses() []string {
 	voters := m.voters
 	if len(voters) == 0 {
 		voters = m.listGossipedVoters()
 	}
+	var live, dead []string
 	for _, voter := range voters {
-		if !slices.ContainsFunc(m.listed, func(member service.Member) bool {
+		if slices.ContainsFunc(m.listed, func(member service.Member) bool {
 			return member.Name == voter.Name && member.Address == voter.Address && member.State == service.Dead
 		}) {
-			addresses = append(addresses, voter.Address)
+			dead = append(dead, voter.Address)
+		} else {
+			live = append(live, voter.Address)
 		}
 	}
-	return addresses
+	return append(live, dead...)
 }
 
 // isInCopy reports whether voter, which has answered, is at an address that the member does not use, and has other peers.

@@ -78,7 +78,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	switch request.Kind {
 	case clientproto.KindAppend:
 		c.startAppend(request.ID, request.Append, request.ChainPosition, arrivalTime.Add(request.Timeout))
-	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer,
+	case clientproto.KindRead, clientproto.KindTail, clientproto.KindFind, clientproto.KindElections, clientproto.KindTransfer, clientproto.KindAttest,
 		clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics,
 		clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		if c.queries == nil {
@@ -96,12 +96,6 @@ func (c *connection) handleFrame(frame transport.Frame) {
 		c.sendDocument(request.ID, backend.ListElectionEvents())
 	case clientproto.KindDiscover:
 		c.sendDocument(request.ID, c.server.discovery.getSample(backend.Inspector))
-	case clientproto.KindAttest:
-		if err := backend.Attest(request.Attestation); err != nil {
-			c.sendError(request.ID, err, problem.InvalidRequest)
-			return
-		}
-		c.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
 	case clientproto.KindPing:
 		c.answerPing(request.ID)
 	}

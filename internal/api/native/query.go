@@ -54,6 +54,8 @@ func (r *queryRunner) startQuery(request clientproto.Request) {
 		serve = r.serveElections
 	case clientproto.KindTransfer:
 		serve = r.serveTransfer
+	case clientproto.KindAttest:
+		serve = r.serveAttestation
 	case clientproto.KindTicket, clientproto.KindGetCursor, clientproto.KindListCursors, clientproto.KindWriteCursor:
 		group, serve = &r.finds, r.serveCursorRequest
 	case clientproto.KindCreateTopic, clientproto.KindGetTopic, clientproto.KindListTopics:
@@ -89,7 +91,21 @@ func (r *queryRunner) serveElections(request *clientproto.Request) error {
 	return nil
 }
 
+func (r *queryRunner) serveAttestation(request *clientproto.Request) error {
+	if err := r.conn.Grant().AuthorizeAttestation(); err != nil {
+		return err
+	}
+	if err := r.server.backend.Attest(request.Attestation); err != nil {
+		return problem.Convert(err, problem.InvalidRequest)
+	}
+	r.sendReply(&clientproto.Reply{Kind: clientproto.KindDone, ID: request.ID})
+	return nil
+}
+
 func (r *queryRunner) serveTransfer(request *clientproto.Request) error {
+	if err := r.conn.Grant().RequireLease(); err != nil {
+		return err
+	}
 	leader, err := r.server.backend.TransferLeadership(r.ctx, request.Successor)
 	if err == nil {
 		r.sendDocument(request.ID, leader)

@@ -149,3 +149,56 @@ func TestOnlyTheKeyHolderSeesTheStatusWithoutAList(t *testing.T) {
 		t.Errorf("a new token may have the scope %q", ScopeKeyHolder)
 	}
 }
+
+func TestWriteNeedsTheListingThatAuthorizeCouldNotCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authenticator := newUnconfirmedAuthenticator()
+		authenticator.AddRevocations(nil)
+		grant := requireGrant(t, authenticator, Claims{ID: TokenID{1}, Name: "ops", Scopes: []Scope{ScopeAdmin}})
+		if err := grant.Authorize(ScopeAdmin); err != nil {
+			t.Fatal(err)
+		}
+		authenticator.AddListedTokens(nil, true)
+		authenticator.RenewLease(Lease{StartTime: time.Now(), Duration: time.Hour})
+		if err := grant.RequireLease(); !errors.Is(err, problem.Unauthenticated) {
+			t.Errorf("error is %v, expected unauthenticated", err)
+		}
+	})
+}
+
+func TestGrantEndsWhenTheClockStepsPastItsExpiry(t *testing.T) {
+	for _, scope := range []Scope{ScopeAdmin, ScopeKeyHolder} {
+		grant := requireGrant(t, newConfirmedAuthenticator(), Claims{Scopes: []Scope{scope}, ExpiresAt: time.Now().Add(time.Hour)})
+		// A step changes the relation of ExpiresAt to the wall clock, and leaves the timer alone.
+		grant.claims.ExpiresAt = grant.claims.ExpiresAt.Add(-2 * time.Hour)
+		if err := grant.Authorize(ScopeAny); !errors.Is(err, problem.Unauthenticated) || grant.Context().Err() == nil {
+			t.Errorf("scope %s has error %v, expected unauthenticated and a cancelled context", scope, err)
+		}
+	}
+}
+
+func TestAttestationWithoutALeaseNeedsAMajorityOrTheKey(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		scope                 Scope
+		stored                StoredToken
+		lookupError, expected error
+	}{
+		{"ops", ScopeAdmin, StoredToken{IsListed: true}, nil, nil},
+		{"ops", ScopeAdmin, StoredToken{IsListed: true}, problem.NoQuorum, problem.NoQuorum},
+		{"ops", ScopeAdmin, StoredToken{IsListed: true, IsRevoked: true}, nil, problem.Forbidden},
+		{"ops", ScopeAdmin, StoredToken{}, nil, problem.Forbidden},
+		{"ops", ScopeMonitor, StoredToken{IsListed: true}, nil, problem.Forbidden},
+		{InitialTokenName, ScopeAdmin, StoredToken{}, nil, nil},
+		{InitialTokenName, ScopeAdmin, StoredToken{}, problem.NoQuorum, problem.NoQuorum},
+		{"key", ScopeKeyHolder, StoredToken{}, problem.NoQuorum, nil},
+	} {
+		authenticator := newUnconfirmedAuthenticator()
+		authenticator.AddRevocations(nil)
+		authenticator.EndStartup()
+		authenticator.SetMajorityLookup(func(TokenID) (StoredToken, error) { return test.stored, test.lookupError })
+		if err := requireGrant(t, authenticator, Claims{Name: test.name, Scopes: []Scope{test.scope}}).AuthorizeAttestation(); !errors.Is(err, test.expected) {
+			t.Errorf("%+v has error %v", test, err)
+		}
+	}
+}

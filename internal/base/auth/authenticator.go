@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -19,6 +20,8 @@ type Authenticator struct {
 	// grants maps the SHA-256 of each verified token to its *Grant, which saves a signature check
 	// on each HTTP request. Only the holder of the signing key can make it grow.
 	grants sync.Map
+	// findInMajority is nil on a member that is not a voter.
+	findInMajority atomic.Pointer[func(TokenID) (StoredToken, error)]
 
 	mutex       sync.Mutex
 	keysByID    map[string]ed25519.PublicKey
@@ -57,7 +60,7 @@ func (a *Authenticator) Authenticate(token string) (*Grant, error) {
 	}
 	digest := sha256.Sum256([]byte(token))
 	if cached, exists := a.grants.Load(digest); exists {
-		if grant := cached.(*Grant); grant.ctx.Err() == nil && !grant.needsListingCheck() {
+		if grant := cached.(*Grant); grant.checkValidity() == nil && !grant.needsListingCheck() {
 			return grant, nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -44,14 +45,28 @@ func (g *Grant) Authorize(required Scope) error {
 			cmp.Or(required, ScopeAdmin), g.claims.Name, g.claims.Scopes)
 	}
 	if g.claims.isKeyHolder() {
-		return context.Cause(g.ctx)
+		return g.checkValidity()
 	}
+	return g.checkList(required)
+}
+
+// checkList returns an error unless a list that is current enough for required admits the token.
+func (g *Grant) checkList(required Scope) error {
 	err := g.authenticator.revocations.waitForList(required)
 	if err == nil {
 		err = g.checkListing()
 	}
 	// A revocation is applied before the lease that confirms it, so this check comes last.
-	return cmp.Or(context.Cause(g.ctx), err)
+	return cmp.Or(g.checkValidity(), err)
+}
+
+// checkValidity returns the cause of the grant's end. It reads the wall clock, because the expiry
+// timer follows neither a clock step nor a suspension of the machine.
+func (g *Grant) checkValidity() error {
+	if !g.claims.ExpiresAt.IsZero() && g.claims.HasExpired(time.Now()) {
+		g.cancel(newExpiryError(g.claims))
+	}
+	return context.Cause(g.ctx)
 }
 
 // HasScope is the part of Authorize that depends only on the token. It never blocks.
@@ -75,13 +90,12 @@ func (g *Grant) AuthorizeEvents(endOffset event.Offset) error {
 }
 
 // RequireLease precedes a write that Authorize permitted. Without a quorum that may have used an
-// outdated list, and the quorum may have returned since.
+// outdated list or only revocations, and the quorum may have returned since.
 func (g *Grant) RequireLease() error {
 	if g == nil || g == MemberGrant {
 		return nil
 	}
-	err := g.authenticator.revocations.waitForList(ScopeAppend)
-	return cmp.Or(context.Cause(g.ctx), err)
+	return g.checkList(ScopeAppend)
 }
 
 type grantKey struct{}

@@ -32,7 +32,7 @@ func (a *Authenticator) AddListedTokens(ids []TokenID, isComplete bool) {
 
 func (g *Grant) needsListingCheck() bool {
 	state := &g.authenticator.revocations
-	return !g.isListed.Load() && state.hasListing.Load() && state.confirmed.isSet()
+	return !g.isListed.Load() && state.hasListing.Load() && state.lease.current.Load() != nil
 }
 
 // checkListing ends the grant if a lease that starts after this call does not list its token.

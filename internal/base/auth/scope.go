@@ -19,8 +19,8 @@ const (
 	ScopeMonitor Scope = "monitor"
 	// ScopeAdmin includes every other scope. A request that declares no scope needs it.
 	ScopeAdmin Scope = "admin"
-	// ScopeKeyHolder is ScopeMonitor without the need for a list of revoked tokens. Only the CLI signs
-	// it, for one command. A revocation would not restrict its holder, who has the signing key.
+	// ScopeKeyHolder is ScopeMonitor and attestations, without the need for a list of revoked tokens. Only
+	// the CLI signs it, for one command. A revocation would not restrict its holder, who has the signing key.
 	ScopeKeyHolder Scope = "key-holder"
 )
 

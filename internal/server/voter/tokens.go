@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/server/member"
@@ -16,7 +17,14 @@ func startTokenStore(host *member.Host, c *consensus, image raft.DiskImage) (han
 		Authenticator: host.Identity.Authenticator, Confirmer: host.Uplink, State: host.State, Replica: c.state,
 		GetFeatureLevel: host.Identity.FeatureLevel, DataDirectory: host.Config.DataDirectory, Logger: host.Config.Logger,
 		HasIntactLog: (image.Committed.Index > 0 || len(image.Tail) > 0) && !image.State.HasLostData,
+		Dialer:       host.Dialer, ListVoters: host.Uplink.ListVoters, VoterCount: len(c.names),
+		ListUncommittedBatches: func() (event.Index, []event.Batch) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return c.replica.ListUncommittedBatches()
+		},
 	}
+	server.Authenticator.SetMajorityLookup(server.FindInMajority)
 	server.LoadRevocations()
 	return server.ServeConn, member.StartComponent(server.Run)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -13,7 +14,8 @@ import (
 
 // Admin changes and lists the store. It needs a token with the admin scope, and a quorum.
 type Admin struct {
-	Dialer         transport.Dialer
+	Dialer transport.Dialer
+	// VoterAddresses is tried in order. Each call moves the voter that answered it to the front.
 	VoterAddresses []string
 }
 
@@ -28,17 +30,21 @@ func (a Admin) ListRecords(ctx context.Context) ([]Record, error) {
 	return a.callAnyVoter(ctx, kindList, nil)
 }
 
+// callAnyVoter retries until ctx ends.
 func (a Admin) callAnyVoter(ctx context.Context, kind transport.Kind, payload []byte) ([]Record, error) {
 	failure := errors.New("no voter is known")
-	for _, address := range a.VoterAddresses {
-		records, err := a.callVoter(ctx, address, kind, payload)
-		code, isAnswer := errors.AsType[problem.Code](err)
-		if err == nil || isAnswer && code != problem.NoQuorum && code != problem.OutcomeUnknown {
-			return records, err
-		}
-		// The answer of a voter explains more than a failed connection.
-		if _, hasAnswer := errors.AsType[problem.Code](failure); isAnswer || !hasAnswer {
-			failure = fmt.Errorf("voter at %s: %w", address, err)
+	for isRunning := len(a.VoterAddresses) > 0; isRunning; isRunning = notify.Sleep(ctx, retryBackoff.Max) {
+		for index, address := range a.VoterAddresses {
+			records, err := a.callVoter(ctx, address, kind, payload)
+			code, isAnswer := errors.AsType[problem.Code](err)
+			if err == nil || isAnswer && code != problem.NoQuorum && code != problem.OutcomeUnknown {
+				a.VoterAddresses[0], a.VoterAddresses[index] = address, a.VoterAddresses[0]
+				return records, err
+			}
+			// The answer of a voter explains more than a failed connection, and no later one makes an unknown outcome known.
+			if previous, hasAnswer := errors.AsType[problem.Code](failure); !hasAnswer || isAnswer && previous != problem.OutcomeUnknown {
+				failure = fmt.Errorf("voter at %s: %w", address, err)
+			}
 		}
 	}
 	return nil, failure

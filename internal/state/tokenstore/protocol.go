@@ -23,6 +23,7 @@ import (
 //	                      batch index uvarint | revoked token IDs bytes | other listed token IDs bytes
 //	kindPut record        kindRecords, empty
 //	kindList              kindRecords record...
+//	kindFindStored ID     kindRecords record..., committed or not. Between voters, from wire version 3.
 //
 // Any request may be answered with kindProblem.
 const (
@@ -34,6 +35,7 @@ const (
 	kindRecords
 	kindProblem
 	kindConfirmedList
+	kindFindStored
 )
 
 // Record is what the cluster stores about a token:
@@ -111,6 +113,15 @@ func decodeList(reply transport.Frame) (update listUpdate, err error) {
 
 // sendRequest returns a connection that is open until ctx ends.
 func sendRequest(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, payload []byte) (*transport.Conn, error) {
+	conn, err := openConn(ctx, dialer, address)
+	if err != nil {
+		return nil, err
+	}
+	return conn, conn.Send(kind, payload)
+}
+
+// openConn returns a connection that is open until ctx ends.
+func openConn(ctx context.Context, dialer transport.Dialer, address string) (*transport.Conn, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := dialer.Dial(dialContext, address, transport.ChannelTokens)
@@ -118,7 +129,7 @@ func sendRequest(ctx context.Context, dialer transport.Dialer, address string, k
 		return nil, err
 	}
 	context.AfterFunc(ctx, conn.Abort)
-	return conn, conn.Send(kind, payload)
+	return conn, nil
 }
 
 func receiveReply(conn *transport.Conn) (transport.Frame, error) {

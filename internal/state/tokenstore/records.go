@@ -44,8 +44,13 @@ func (s *Server) putRecord(ctx context.Context, encoded []byte) error {
 }
 
 // hasExceededRetention needs both times, because either may be ahead, and would then delete the revocation of a valid token.
+// Only a revocation is retained beyond the expiry: deleting another record permits nothing.
 func (r Record) hasExceededRetention(wallTime, logTime time.Time) bool {
-	return r.HasExpired(wallTime.Add(-expiredRetention)) && r.HasExpired(logTime.Add(-expiredRetention))
+	var retention time.Duration
+	if r.IsRevoked {
+		retention = expiredRetention
+	}
+	return r.HasExpired(wallTime.Add(-retention)) && r.HasExpired(logTime.Add(-retention))
 }
 
 // deleteObsoleteRecord removes the record of one token that no member accepts anyway. The
@@ -58,7 +63,12 @@ func (s *Server) deleteObsoleteRecord(ctx context.Context) error {
 	for _, entry := range entries {
 		record, err := decodeRecord(entry.Value)
 		if err == nil && (record.hasExceededRetention(time.Now(), tip.Timestamp.Time()) || record.KeyID != "" && !s.Authenticator.HasKey(record.KeyID)) {
-			return s.State.PutState(ctx, entry.Key, nil)
+			// The condition keeps a concurrent revocation. After a conflict the caller tries again.
+			_, err := s.State.WriteState(ctx, service.StateWrite{Key: entry.Key, Condition: event.StateCondition{Key: entry.Key, Version: entry.Version}})
+			if errors.Is(err, problem.VersionConflict) {
+				return nil
+			}
+			return err
 		}
 	}
 	return problem.Errorf(problem.TooLarge, "the list of tokens is full with %d entries; rotate the token key, which frees those of the old key", len(entries))

@@ -42,3 +42,11 @@ func TestListHoldsTwoLimitedTokensForEachOf9000Depots(t *testing.T) {
 		t.Errorf("the list has %d of %d tokens, with the error %v", len(machine.List(keyPrefix)), len(writes), err)
 	}
 }
+
+func TestUnrevokedRecordIsObsoleteAtItsExpiry(t *testing.T) {
+	expiry := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	record := Record{Claims: auth.Claims{ExpiresAt: expiry}}
+	if !record.hasExceededRetention(expiry, expiry) || record.hasExceededRetention(expiry, expiry.Add(-time.Second)) {
+		t.Error("expected the record to be obsolete exactly when both times have reached its expiry")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -23,6 +24,12 @@ type Server struct {
 	GetFeatureLevel func() wire.FeatureLevel
 	DataDirectory   string
 	Logger          *slog.Logger
+	Dialer          transport.Dialer
+	// ListVoters omits the voters whose address is unknown, and VoterCount includes them.
+	ListVoters func() []service.Endpoint
+	VoterCount int
+	// ListUncommittedBatches is raft.Replica.ListUncommittedBatches.
+	ListUncommittedBatches func() (event.Index, []event.Batch)
 	// HasIntactLog is false if the voter started with an empty log, or one that lost data. A list
 	// from that log would accept revoked tokens, so the voter neither uses nor sends one.
 	HasIntactLog bool
@@ -58,6 +65,9 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	if request.Kind == kindFetch && conn.Peer().Role != transport.RoleClient {
 		return s.sendRevocations(ctx, conn)
 	}
+	if request.Kind == kindFindStored && conn.Peer().Role == service.RoleVoter {
+		return s.sendStoredRecords(ctx, conn, request.Payload)
+	}
 	var reply []byte
 	err := conn.Grant().Authorize(auth.ScopeAdmin)
 	switch {
@@ -65,7 +75,9 @@ func (s *Server) serveRequest(ctx context.Context, conn *transport.Conn, request
 	case request.Kind == kindPut:
 		err = s.putRecord(ctx, request.Payload)
 	case request.Kind == kindList:
-		reply, err = s.listEncodedRecords(ctx, conn.Version())
+		if reply, err = s.listEncodedRecords(ctx, conn.Version()); err == nil {
+			err = conn.Grant().RequireLease()
+		}
 	default:
 		err = problem.Errorf(problem.InvalidRequest, "unknown token request of kind %d", request.Kind)
 	}
