@@ -81,6 +81,9 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		return written, err
 	}
 	if write.Ticket != (event.WriteTicket{}) {
+		if err := s.checkTicket(ctx, write.Ticket); err != nil {
+			return written, err
+		}
 		return s.writeWithTicket(ctx, write)
 	}
 	err = s.State.RunWithTicket(ctx, func(ctx context.Context, ticket event.WriteTicket) (err error) {
@@ -89,6 +92,19 @@ func (s Store) WriteCursor(ctx context.Context, write service.CursorWrite) (writ
 		return err
 	})
 	return written, err
+}
+
+// checkTicket refuses a client's ticket whose BaseIndex has not committed, which would outlast a
+// change of the owner after writeWithTicket has checked it. An admin needs no such check.
+func (s Store) checkTicket(ctx context.Context, ticket event.WriteTicket) error {
+	if auth.GetGrant(ctx).IsAdmin() {
+		return nil
+	}
+	commit, err := s.Log.ConfirmCommit(ctx)
+	if err == nil && ticket.BaseIndex > commit.Index {
+		return problem.Errorf(problem.InvalidRequest, "the ticket has base index %d, and the log ends at batch %d; use a ticket that this cluster issued", ticket.BaseIndex, commit.Index)
+	}
+	return err
 }
 
 // writeWithTicket checks the owner after write.Ticket was issued. The write is therefore refused as

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -53,6 +54,10 @@ func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context
 		ticket, err := c.IssueTicket(ctx)
 		if err != nil {
 			return err
+		}
+		// After a pause of the process, the timer of ctx may not have fired yet.
+		if deadline, _ := ctx.Deadline(); time.Now().After(deadline) {
+			return problem.Errorf(problem.NoQuorum, "the write's ticket arrived after its deadline; repeat the write")
 		}
 		if err := attempt(ctx, ticket); !errors.Is(err, problem.StaleTicket) {
 			return err

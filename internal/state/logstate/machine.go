@@ -97,7 +97,8 @@ func (m *Machine) Apply(batch event.Batch) error {
 //  3. A arrives and overwrites B.
 func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 	modificationIndex := m.deletionIndexes[hashKey(record.Key)]
-	if current, exists := m.entries[record.Key]; exists {
+	current, exists := m.entries[record.Key]
+	if exists {
 		modificationIndex = current.Version
 	}
 	switch {
@@ -105,7 +106,7 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 		return verdictConditionFailed
 	case modificationIndex > record.Ticket.BaseIndex:
 		return verdictSuperseded
-	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.tip.Index}):
+	case !m.storeEntry(service.StateEntry{Key: record.Key, Value: record.Value, Version: m.tip.Index}, !exists && record.Value != nil):
 		return verdictOverQuota
 	}
 	return verdictApplied
@@ -114,8 +115,8 @@ func (m *Machine) applyRecord(record event.ControlRecord) verdict {
 func hashKey(key string) uint8 { return uint8(xxh3.HashString(key)) }
 
 // storeEntry copies entry, or deletes its key if Value is nil, unless that exceeds the quota.
-func (m *Machine) storeEntry(entry service.StateEntry) (isStored bool) {
-	if !m.chargeQuota(entry.Key, m.entries[entry.Key].Value, entry.Value) {
+func (m *Machine) storeEntry(entry service.StateEntry, isCreation bool) (isStored bool) {
+	if !m.chargeQuota(entry.Key, m.entries[entry.Key].Value, entry.Value, isCreation) {
 		return false
 	}
 	if entry.Value != nil {

@@ -60,17 +60,25 @@ func (m *Machine) getQuota(namespace int) usage {
 	return defaultQuota
 }
 
-// chargeQuota accounts for replacing the value of key, unless that exceeds a quota.
-func (m *Machine) chargeQuota(key string, previous, value []byte) (isCharged bool) {
-	namespace := findNamespace(key)
+// existingCursorPercent is the share of a quota that existing cursors may grow to from feature level 3.
+// It has room for the longest offset and owner in each of them.
+const existingCursorPercent = 200
+
+// chargeQuota accounts for replacing the value of key, unless that exceeds a quota. isCreation is
+// false for an entry of a snapshot, which may have grown since its creation.
+func (m *Machine) chargeQuota(key string, previous, value []byte, isCreation bool) (isCharged bool) {
+	namespace, percent := findNamespace(key), 100
+	if !isCreation && m.featureLevel >= wire.FeatureLevel3 && strings.HasPrefix(key, CursorPrefix) {
+		percent = existingCursorPercent
+	}
 	changed := m.usages[namespace].add(-1, key, previous).add(1, key, value)
-	if changed.exceedsPercent(100, m.getQuota(namespace)) {
+	if changed.exceedsPercent(percent, m.getQuota(namespace)) {
 		return false
 	}
 	if name, isCursor := strings.CutPrefix(key, CursorPrefix); isCursor {
 		pattern := GetCursorPattern(name)
 		switch shared := m.patternUsages[pattern].add(-1, key, previous).add(1, key, value); {
-		case shared.exceedsPercent(100, defaultQuota):
+		case shared.exceedsPercent(percent, defaultQuota):
 			return false
 		case shared.keyCount == 0:
 			delete(m.patternUsages, pattern)

@@ -63,12 +63,39 @@ func TestAbandonedCursorsUseUpOnlyTheirOwnPattern(t *testing.T) {
 	m.commitRecords(problem.TooLarge, m.newRecord("cursor/audit", []byte{1}))
 }
 
+func TestExistingCursorGrowsBeyondAFullQuota(t *testing.T) {
+	const cursorCount, entryBytes = 32, MaxNamespaceBytes / 32
+	// The first prefix fills the quota of one pattern, and all four that of the cluster.
+	for _, prefixes := range []string{"a", "abcd"} {
+		m := newTestMachine(t)
+		m.featureLevel = wire.FeatureLevel2
+		const key = "cursor/a-00000000"
+		value := make([]byte, entryBytes-len(key)-entryOverheadBytes)
+		for _, prefix := range prefixes {
+			for index := range cursorCount {
+				m.commitRecords(nil, m.newRecord(fmt.Sprintf("cursor/%c-%08x", prefix, index), value))
+			}
+		}
+		longerValue := make([]byte, len(value)+1)
+		// Voters of v0.2.0 refuse this write, so all must at its level.
+		m.commitRecords(problem.TooLarge, m.newRecord(key, longerValue))
+		m.featureLevel = wire.FeatureLevel3
+		m.commitRecords(nil, m.newRecord(key, longerValue))
+		m.commitRecords(problem.TooLarge, m.newRecord("cursor/a-ffffffff", []byte{1}))
+		m.commitRecords(nil, m.newRecord("cursor/a-ffffffff", nil))
+		m.commitRecords(nil, m.newRecord(key, nil))
+	}
+}
+
 func TestFullStateFitsOneFrame(t *testing.T) {
-	for level, frameBytes := range map[wire.FeatureLevel]int{wire.FeatureLevel1: transport.MaxPayloadBytes, wire.FeatureLevel2: transport.MaxUplinkPayloadBytes} {
+	for level, frameBytes := range map[wire.FeatureLevel]int{wire.FeatureLevel1: transport.MaxPayloadBytes, wire.FeatureLevel2: transport.MaxUplinkPayloadBytes, wire.FeatureLevel3: transport.MaxUplinkPayloadBytes} {
 		const maxResultBytes, maxHeaderBytes = 20, 4 << 10
 		machine, byteCount := &Machine{featureLevel: level}, maxResults*maxResultBytes+maxHeaderBytes
 		for namespace := range namespaces {
 			byteCount += machine.getQuota(namespace).byteCount
+		}
+		if level >= wire.FeatureLevel3 {
+			byteCount += MaxCursorBytes * (existingCursorPercent - 100) / 100
 		}
 		if byteCount > frameBytes {
 			t.Errorf("a snapshot of level %d may have %d bytes, expected at most %d", level, byteCount, frameBytes)

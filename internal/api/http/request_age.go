@@ -1,0 +1,41 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/rawsocket"
+)
+
+// maxCursorWriteDelay is how long a cursor write without a condition may have waited in its socket.
+const maxCursorWriteDelay = time.Second
+
+// checkCursorWriteDelay refuses a write whose client may have timed out and written a later position
+// through another member. The kernel's receive time covers a pause of this process.
+func checkCursorWriteDelay(requestCtx context.Context) error {
+	conn, _ := requestCtx.Value(connKey{}).(net.Conn)
+	authorizationTime := service.DefaultTimeout - getTimeout(requestCtx)
+	if delay := getReceiveIdleTime(conn) - authorizationTime; delay > maxCursorWriteDelay {
+		return problem.Errorf(problem.Overloaded, "the write waited %s in this member and could overwrite a later one; repeat it, or add if_version", delay.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// getReceiveIdleTime returns 0 for a connection without a TCP socket.
+func getReceiveIdleTime(conn net.Conn) (idleTime time.Duration) {
+	switch conn := conn.(type) {
+	case *prefixedConn:
+		return getReceiveIdleTime(conn.Conn)
+	case interface{ NetConn() net.Conn }:
+		return getReceiveIdleTime(conn.NetConn())
+	case syscall.Conn:
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { idleTime = rawsocket.GetReceiveIdleTime(descriptor) }) // A closed socket has no waiting client.
+		}
+	}
+	return idleTime
+}
