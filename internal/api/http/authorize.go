@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -65,11 +66,12 @@ func (h *handler) authorizeHeader(authorization string, required auth.Scope) (*a
 	return grant, grant.Authorize(required)
 }
 
-// authorizeLines turns each line that grant forbids into a refused one.
+// authorizeLines turns each line that grant forbids into a refused one. It must follow the read of lines.
 func authorizeLines(grant *auth.Grant, lines []decodedLine) {
+	refusal := grant.Authorize(auth.ScopeAppend)
 	for index := range lines {
 		if line := &lines[index]; line.err == nil {
-			if err := grant.AuthorizeAppend(&line.request); err != nil {
+			if err := cmp.Or(refusal, grant.AuthorizeAppend(&line.request)); err != nil {
 				*line = decodedLine{err: err, statedIDs: []string{line.request.RequestID}}
 			}
 		}
@@ -85,7 +87,10 @@ func closeWithGrant(request *http.Request, grant *auth.Grant) (stop func() bool)
 // pause of the process, closeWithGrant alone would race with the data that waits in the socket.
 func attachGrant(request *http.Request, matched *route, grant *auth.Grant) *http.Request {
 	request = request.WithContext(auth.WithGrant(request.Context(), grant))
-	request.Body = authorizedBody{ReadCloser: request.Body, grant: grant, required: getRequiredScope(request, matched)}
+	// An upload uses authorizeLines instead, because each of its lines needs a result.
+	if matched != routes["/v1/appends"] {
+		request.Body = authorizedBody{ReadCloser: request.Body, grant: grant, required: getRequiredScope(request, matched)}
+	}
 	return request
 }
 
