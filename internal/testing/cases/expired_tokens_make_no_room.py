@@ -13,7 +13,7 @@ TOPICS = ",".join(letter * 249 for letter in "abcde")
 
 def check_expired_tokens_make_room():
     cluster = SecureCluster(gateway_count=0).start_until_ready()
-    wait_until(lambda: cluster.find_leader().get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: cluster.find_leader().get_status().get("feature_level", 0) >= 2, "feature level 2 or higher")
 
     def create_token(name):
         return cluster.run_admin_command("token", "create", "--name", name, "--scope", "append", "--topics", TOPICS, "--valid-for", "5s")

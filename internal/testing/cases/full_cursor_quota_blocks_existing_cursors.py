@@ -18,7 +18,7 @@ def check_existing_cursors_advance():
     cluster = Cluster()
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2 or higher")
     gateway.append_events("payment", 200)
     require(not create_cursors(gateway, "", BILLING_NAMES, 100), "the cursors of billing were refused")
     problems = create_cursors(gateway, "", [format_group_cursor_name(index) for index in range(43_000 if IS_CONTROL else 50_000)], 100)

@@ -26,7 +26,7 @@ def save_cursor_until(stop, member, token):
 def check_owner_changes():
     cluster = SecureCluster().start_until_ready()
     gateway = cluster.gateways[0]
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2 or higher")
     token = cluster.create_token("contractor", "--scope", "read")
 
     def get_owner():
