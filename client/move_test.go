@@ -161,10 +161,14 @@ func TestReadDoesNotMoveToALaggingServer(t *testing.T) {
 	lagging := startServer(t, servicetest.FillLog(t, 2, 1, 1).NewBackend())
 	link := startLateProxy(t, startServer(t, advertiseServer(servicetest.FillLog(t, 3, 1, 1).NewBackend(), lagging)).address)
 	cluster := newClient(t, moveConfig, link.address)
-	for _, delay := range []time.Duration{0, 500 * time.Millisecond} {
+	// The delay that starts a comparison is learned from the handshake, which takes longer on busy CPUs.
+	for _, delay := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second} {
 		link.replyDelay.Store(int64(delay))
 		if page, err := cluster.Read(t.Context(), client.ReadRequest{Consistency: client.ConsistencyFollower}); err != nil || page.NextOffset != 3 {
 			t.Fatalf("with a delay of %s the page ends at %d, expected 3, error %v", delay, page.NextOffset, err)
+		}
+		if delay > 0 && cluster.GetStatistics().DialCount > 1 {
+			break
 		}
 	}
 	if statistics := cluster.GetStatistics(); statistics.DialCount < 2 || statistics.MoveCount != 0 {

@@ -253,10 +253,13 @@ func TestClientDoesNotMoveToRunningFork(t *testing.T) {
 		pair.ownData = append(pair.ownData, data)
 		return err
 	}
+	// A new client has no history, so it would take the fork if its first server answered later than its hedge.
+	requireNoError(t, pair.other.Pause("gateway-1"))
 	requireNoError(t, appendAndRead("first"))
 	finder := connectClient(t, client.Config{Servers: servers, DisableDiscovery: true})
 	_, err := finder.Append(t.Context(), "first", client.Event{Data: []byte("first")})
-	requireNoError(t, err)
+	requireNoError(t, errors.Join(err, pair.other.Resume("gateway-1")))
+	pair.waitUntilBothDiscoverLeaders(t, "gateway-1")
 	requireNoError(t, pair.own.Terminate("gateway-1"))
 	requireNoError(t, appendAndRead("second"))
 	requireNoError(t, pair.own.Terminate("voter-1"))

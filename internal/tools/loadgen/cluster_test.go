@@ -57,7 +57,7 @@ func (c *fakeCluster) startServers(t testing.TB) Config {
 			Address: nativeListener.Addr().String(), HTTPURL: "http://" + httpListener.Addr().String(),
 		}}
 		c.members = append(c.members, member.self)
-		backend := service.Backend{Appender: member, Reader: member, Inspector: member, Resources: budget.NewResources(budget.Limits{})}
+		backend := service.Backend{Appender: member, Reader: member, RequestFinder: member, Inspector: member, Resources: budget.NewResources(budget.Limits{})}
 		handlers := transport.Handlers{transport.ChannelClient: nativeapi.NewServer(backend, logger).ServeConn}
 		identity := &transport.Identity{Name: member.self.Name}
 		if err := identity.AdoptClusterID(event.ClusterID{1}); err != nil {
@@ -74,7 +74,7 @@ func (c *fakeCluster) storeAppend(request event.Append) (event.Receipt, error) {
 	defer c.mutex.Unlock()
 	entry, isDuplicate := c.entries[request.RequestID]
 	if !isDuplicate {
-		entry = event.DirectoryEntry{Offset: c.tip.EndOffset, ContentHash: request.HashContent()}
+		entry = event.DirectoryEntry{Offset: c.tip.EndOffset, EventCount: request.EventCount, ContentHash: request.HashContent()}
 		batch := event.BuildBatch(c.tip, 1, c.tip.Index, event.Timestamp(time.Now().UnixNano()), []event.Append{request})
 		c.batches, c.tip, c.entries[request.RequestID] = append(c.batches, batch), batch.Tip(), entry
 	}
@@ -111,6 +111,17 @@ func (m fakeMember) Append(request event.Append, _ time.Time, callback service.A
 	} else {
 		callback(m.storeAppend(request))
 	}
+}
+
+// FindRequest serves a client that reconnects, and so checks its last append.
+func (m fakeMember) FindRequest(_ context.Context, requestID string) (event.Receipt, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	entry, exists := m.entries[requestID]
+	if !exists {
+		return event.Receipt{}, problem.Errorf(problem.NotFound, "request ID %q is not stored", requestID)
+	}
+	return event.Receipt{Offset: entry.Offset, Count: entry.EventCount, Duplicate: true}, nil
 }
 
 func (m fakeMember) Read(_ context.Context, request service.ReadRequest) (service.Page, error) {
