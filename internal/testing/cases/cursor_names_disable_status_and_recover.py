@@ -20,7 +20,7 @@ def format_cursor_name(index):
 def check_operator_commands():
     cluster = SecureCluster().start_until_ready()
     gateway, failures = cluster.gateways[0], []
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2")
     token = cluster.create_token("reader", "--scope", "read", "--topics", "scans", "--cursor-prefix", "reader/")
     problems = create_cursors(gateway, token, [format_cursor_name(index) for index in range(CURSOR_COUNT)])
 

@@ -26,7 +26,7 @@ def check_consumer_gets_all_events():
     gateway = cluster.add_member("gateway")
     gateway.flags += ["--memory-limit", "256MiB" if IS_CONTROL else "128MiB"]
     cluster.start_until_ready()
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2")
     status_code, body = gateway.send_request("/v1/appends", "\n".join(map(create_line, range(EVENT_COUNT))).encode())
     require(status_code == 200 and body.count(b'"offset"') == EVENT_COUNT, f"the upload got {status_code}: {body[-200:]}")
     with open("offsets", "w") as output:

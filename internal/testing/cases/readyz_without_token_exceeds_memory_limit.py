@@ -17,7 +17,7 @@ def create_cursors_without_credentials(cluster):
     for member in cluster.members:
         member.flags, member.tls_context = [], None
     gateway = cluster.start_until_ready().gateways[0]
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2")
     require(not create_cursors(gateway, "", [format_group_cursor_name(index) for index in range(CURSOR_COUNT)]), "a cursor was refused")
     stop_members(cluster.members, signal.SIGTERM)
     for member, flags in flags_by_member.items():

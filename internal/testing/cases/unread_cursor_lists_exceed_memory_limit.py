@@ -16,7 +16,7 @@ def check_memory_stays_within_limit():
     gateway = cluster.add_member("gateway")
     gateway.flags += ["--memory-limit", f"{LIMIT_MEBIBYTES}MiB"]
     cluster.start_until_ready()
-    wait_until(lambda: gateway.get_status().get("feature_level") == 2, "feature level 2")
+    wait_until(lambda: gateway.get_status().get("feature_level", 0) >= 2, "feature level 2")
     require(not create_cursors(gateway, "", [format_group_cursor_name(index) for index in range(CURSOR_COUNT)]), "a cursor was refused")
     initial_mebibytes, clients = read_memory_mebibytes(gateway), []
     for _ in range(CLIENT_COUNT):
