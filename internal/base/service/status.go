@@ -103,7 +103,7 @@ func (s *Status) SetLeadership(leadership Leadership) {
 // CommitBlocker is a voter that a stalled commit waits for.
 type CommitBlocker struct {
 	Name string `json:"name"`
-	// Cause is "unreachable", "disk_full", "disk_stalled" or "catching_up".
+	// Cause is "unreachable", "disk_full", "disk_stalled", "path_blocked" or "catching_up".
 	Cause string `json:"cause"`
 }
 

@@ -11,6 +11,8 @@ const (
 	BlockerDiskFull    BlockerCause = "disk_full"
 	BlockerCatchingUp  BlockerCause = "catching_up"
 	BlockerDiskStalled BlockerCause = "disk_stalled"
+	// BlockerPathBlocked means that heartbeats reach the voter, and batches cannot.
+	BlockerPathBlocked BlockerCause = "path_blocked"
 )
 
 // CommitBlocker is a voter that a stalled commit waits for.
@@ -78,6 +80,8 @@ func (r *Replica) getBlockerCause(id VoterID) BlockerCause {
 		return BlockerUnreachable // It does not hear the leader. An untrusted voter answers only after its fence.
 	case flags.Has(FlagBacklogged) || r.isResponsive(id) && r.leading.progress[id].acceptedIndex >= r.getAwaitedIndex():
 		return BlockerDiskStalled
+	case r.IsPathBlocked(id) && !r.leading.progress[id].isLagging:
+		return BlockerPathBlocked // A lagging voter pulls from other members.
 	}
 	return BlockerCatchingUp
 }

@@ -27,4 +27,6 @@ type Config struct {
 	Limits  Limits
 	// Random supplies nonces and jitter. It must be seeded differently in every process.
 	Random *rand.Rand
+	// IsPathBlocked, unless nil, reports whether the path to a voter cannot carry appends. It affects only who leads.
+	IsPathBlocked func(VoterID) bool
 }

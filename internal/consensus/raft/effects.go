@@ -44,6 +44,7 @@ const (
 	NoticeDiskStalled        NoticeKind = "disk_stalled"
 	NoticeUnfitToLead        NoticeKind = "unfit_to_lead"
 	NoticeLeaderSlow         NoticeKind = "leader_slow"
+	NoticePathsBlocked       NoticeKind = "paths_blocked"
 	NoticeTransferred        NoticeKind = "transferred"
 )
 

@@ -52,7 +52,7 @@ func (r *Replica) tickElection() {
 	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canLead() {
 		return
 	}
-	if !e.isPreVoting && r.now >= e.candidacyAt {
+	if !e.isPreVoting && r.now >= e.candidacyAt && (!r.IsBlockedFromMajority() || r.now.Sub(e.candidacyAt) >= blockedCandidacyDelay) {
 		e.isPreVoting, e.candidacyAt, e.resendAt = true, r.now, r.now
 		r.addNotice(NoticePreVoteStarted, NoVoter)
 	}

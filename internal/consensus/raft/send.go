@@ -14,7 +14,7 @@ func (r *Replica) setSenderFields(to VoterID, message Message) Message {
 		flagIf(r.isAnnouncedReported, FlagReportedIncarnation) |
 		flagIf(r.countsAsLost(), FlagLostData) |
 		flagIf(r.wasProvisional(), FlagProvisional) |
-		flagIf(r.canLead() && !r.health.IsStorageFull, FlagCanLead) |
+		flagIf(r.canLead() && !r.health.IsStorageFull && !r.IsBlockedFromMajority(), FlagCanLead) |
 		flagIf(r.isBacklogged(), FlagBacklogged) |
 		flagIf(r.health.IsStorageFull, FlagStorageFull)
 	return message

@@ -144,7 +144,8 @@ func (r *Replica) abandonDrain() {
 	}
 	t := &r.leading.transfer
 	if t.isActive && t.isSlowLeader && r.now.Sub(t.startedAt) >= maxSlowDrainDuration &&
-		r.canSucceed(t.successor) && r.leading.progress[t.successor].answeredRound >= t.round && r.countPeers(r.canSucceed) >= r.majority {
+		r.canSucceed(t.successor) && r.leading.progress[t.successor].answeredRound >= t.round &&
+		(r.countPeers(r.canSucceed) >= r.majority || r.IsBlockedFromMajority() && r.countPeers(r.canVote) >= r.majority) {
 		r.addNotice(NoticeTransferred, t.successor)
 		r.resignLeadership(NoVoter)
 	}

@@ -43,6 +43,8 @@ const (
 	preVoteLifetime = 250 * time.Millisecond
 	// maxCandidateDiskDelay keeps a voter with a stalled disk from starting a term that it cannot finish.
 	maxCandidateDiskDelay = 250 * time.Millisecond
+	// blockedCandidacyDelay gives the other voters several campaigns before one whose paths are blocked starts its own.
+	blockedCandidacyDelay = 2 * time.Second
 )
 
 // electionBackoff gives more time to a campaign after consecutive failures.

@@ -44,6 +44,7 @@ func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address st
 	m.updatePeerLane(id, laneControl, func(route *peerLane) {
 		route.statedAddress = address
 		m.consensus.features.observeVoter(id, conn.Version())
+		m.consensus.node.Paths.SetChecked(id, conn.Version() >= wire.Version3)
 	})
 	m.consensus.wallClocks.sendReading(conn)
 }

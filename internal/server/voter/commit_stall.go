@@ -13,6 +13,7 @@ var blockerDescriptions = map[raft.BlockerCause]string{
 	raft.BlockerDiskFull:    "has a full disk",
 	raft.BlockerCatchingUp:  "is catching up",
 	raft.BlockerDiskStalled: "is waiting for its disk",
+	raft.BlockerPathBlocked: "receives heartbeats but no batches",
 }
 
 // addCommitBlockersLocked explains a stalled commit in the leader's status.

@@ -54,6 +54,9 @@ func (m *mesh) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dial
 			}
 		}
 	}()
+	if lane == lanePathCheck {
+		go sendPathChecks(ctx, dialed.conn)
+	}
 	err := m.receiveMessages(dialed.conn, id)
 	if lane == laneControl && ctx.Err() == nil {
 		c.logger.Info("connection to a voter ended", "voter", c.names[id], "error", err)

@@ -35,6 +35,8 @@ type lane int
 const (
 	laneControl lane = iota
 	laneData
+	// lanePathCheck has its own connection, so that a dropped check delays no message.
+	lanePathCheck
 	laneCount
 )
 
@@ -185,6 +187,12 @@ func (m *mesh) receiveMessages(conn *transport.Conn, id raft.VoterID) error {
 		}
 		if frame.Kind == frameProbe {
 			if err := m.consensus.receiveProbe(id, frame.Payload); err != nil {
+				return err
+			}
+			continue
+		}
+		if frame.Kind == framePathCheck || frame.Kind == framePathCheckReply {
+			if err := m.consensus.receivePathCheck(conn, id, frame.Kind); err != nil {
 				return err
 			}
 			continue

@@ -19,6 +19,7 @@ var slowLeaderWaitReasons = map[slowleader.WaitReason]string{
 
 // addSlowVotersLocked warns only of a leader that stays slow, because a slow replica delays no append.
 func (c *consensus) addSlowVotersLocked(status *service.Status) {
+	c.addBlockedPathsLocked(status)
 	status.SlowVoters, status.TransferHoldDownSeconds = c.node.ListSlowVoters(), int64(math.Ceil(c.node.Policy.GetHoldDown().Seconds()))
 	if evidence, waitReason := c.node.Policy.FindWaitReason(); waitReason != slowleader.WaitReasonNone {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the leader is slow (%s), and stays because %s",

@@ -9,16 +9,18 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/detect/failover"
+	"github.com/quorlog/quorlog/internal/detect/pathcheck"
 	"github.com/quorlog/quorlog/internal/detect/slowleader"
 )
 
-// Consensus connects a voter's replica to its failover monitor and its slow leader policy. The driver gives inputs to
-// Consensus where it has a method for them, and otherwise to Replica, Monitor or Policy.
+// Consensus connects a voter's replica to its failover monitor, its slow leader policy and its path checks. The driver
+// gives inputs to Consensus where it has a method for them, and otherwise to Replica, Monitor, Policy or Paths.
 // It calls TakeEffects after each input.
 type Consensus struct {
 	Replica *raft.Replica
 	Monitor *failover.Monitor
 	Policy  *slowleader.Policy
+	Paths   *pathcheck.Monitor
 	// ReplacesPausedLeader is the switch of failover.Monitor. A hold-down suspends it.
 	ReplacesPausedLeader bool
 	// SlowTransfer is the evidence of this voter's latest raft.NoticeLeaderSlow.
@@ -58,8 +60,10 @@ type Effects struct {
 
 // NewConsensus starts a voter from what its disk holds. names is indexed by raft.VoterID.
 func NewConsensus(config raft.Config, names []string, now clock.Instant, image raft.DiskImage) *Consensus {
+	paths := pathcheck.NewMonitor(now)
+	config.IsPathBlocked = paths.IsBlocked
 	return &Consensus{
-		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(),
+		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(), Paths: paths,
 		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseTimeout),
 		Summary: raft.Summary{Leader: raft.NoVoter, Commit: image.Committed},
 		names:   names, self: config.Self, leaderProbeTarget: raft.NoVoter,
@@ -69,6 +73,11 @@ func NewConsensus(config raft.Config, names []string, now clock.Instant, image r
 // Tick advances time. The driver calls it every raft.TickInterval.
 func (c *Consensus) Tick(now clock.Instant, usage slowleader.CPUUsage) {
 	c.Replica.Tick(now)
+	c.Paths.Tick(now, c.Replica.IsInContact)
+	// The hold-down of slow leaders does not apply, because this leader serves no append at all.
+	if c.Paths.DecideTransfer(c.Replica.IsBlockedFromMajority()) && c.Replica.StartBlockedTransfer(now) {
+		c.Paths.RecordTransfer()
+	}
 	if c.Policy.Tick(now, usage) {
 		c.applyMeasurements(now)
 	}

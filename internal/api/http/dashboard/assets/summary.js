@@ -6,6 +6,7 @@ const remediesByBlockerCause = {
   catching_up: "is catching up. Wait; Replicas shows its progress.",
   disk_full: "has a full disk. Repair the archive if a warning names it, or else enlarge the disk. Never delete files in the data directory.",
   disk_stalled: "has a disk whose writes do not finish. Repair the disk.",
+  path_blocked: "receives heartbeats but no batches. Check the firewalls and the MTU between it and the leader.",
 };
 
 // setSummary takes the severity "healthy", "warning" or "error".
