@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -164,7 +165,7 @@ func TestOnlyItsCoordinatorListsAGroup(t *testing.T) {
 	for _, holder := range members {
 		claim, err := config.Store.GetClaim(t.Context(), "billing")
 		requireNoError(t, err)
-		_, err = config.Store.ReplaceClaim(t.Context(), claim, holder.Name)
+		_, err = config.Store.ReplaceClaim(t.Context(), claim, holder.Name, time.Minute)
 		requireNoError(t, err)
 		for _, member := range members {
 			config.Name = member.Name

@@ -79,7 +79,7 @@ func acceptsEmptyBatch(version int16, requested kmsg.FetchRequestTopicPartition)
 }
 
 func (c *connection) checkFetch(received *request, requested kmsg.FetchRequestTopicPartition) error {
-	if _, err := c.checkLeaderEpoch(requested.CurrentLeaderEpoch); err != nil {
+	if _, err := c.checkLeaderEpoch(c.getFetchEpoch(requested)); err != nil {
 		return err
 	}
 	if requested.FetchOffset < 0 {

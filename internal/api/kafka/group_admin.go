@@ -26,16 +26,13 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
 	}
 	cursors, err := c.Backend.ListCursors(ctx, "")
-	holdersByGroup, claimsError := c.Store.ListCoordinatorNames(ctx)
-	if err = cmp.Or(err, claimsError); err != nil {
+	statesByName, statesError := c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
+		return kafkastate.ParseCursorName(current.Name).Group
+	}))
+	if err = cmp.Or(err, statesError); err != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}
 	}
-	response, statesByName := &kmsg.ListGroupsResponse{}, c.coordinator.ListGroupStates()
-	for _, current := range cursors {
-		if name := kafkastate.ParseCursorName(current.Name).Group; statesByName[name] == "" && c.coordinator.SelectCoordinator(name, holdersByGroup[name]) == c.Name {
-			statesByName[name] = kafkagroup.EmptyStateName
-		}
-	}
+	response := &kmsg.ListGroupsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(statesByName)) {
 		if state := statesByName[name]; received.grant.PermitsCursorName(name) && passesFilter(state, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
 			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType, GroupState: state, GroupType: classicGroupType})
@@ -62,7 +59,7 @@ func (s *server) describeGroup(ctx context.Context, received *request, name stri
 	if err = received.authorizeGroup(name); err == nil {
 		described, err = s.coordinator.DescribeGroup(ctx, name)
 	}
-	if err != nil || len(described.Members) > 0 {
+	if err != nil || described.State != kafkagroup.EmptyStateName {
 		return described, nil, err
 	}
 	if cursors, err = s.listGroupCursors(ctx, received, name); len(cursors) == 0 {
@@ -84,7 +81,7 @@ func (s *server) deleteGroup(ctx context.Context, received *request, name string
 		return err
 	case described.State == kafkagroup.DeadStateName:
 		return kerr.GroupIDNotFound
-	case len(described.Members) > 0:
+	case described.State != kafkagroup.EmptyStateName:
 		return kerr.NonEmptyGroup
 	}
 	fence, err := s.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: name, Generation: -1})

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -36,5 +38,34 @@ func TestRunningConsumerDetectsARestoreThatLowersTheLeaderEpoch(t *testing.T) {
 	err = consumer.PollFetches(ctx).Err()
 	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](err); !isLoss || loss.ResetTo != 4 {
 		t.Errorf("the consumer got the error %v, expected the loss of the events from offset 4", err)
+	}
+}
+
+func TestRestoredClusterFencesEpochZeroOnlyForClientsThatTrackEpochs(t *testing.T) {
+	const topicNameFetchVersion = 11
+	clusterID := event.NewClusterID([16]byte{1}, event.Tip{Index: 2, EndOffset: 4})
+	config := newConfig(servicetest.FillLog(t, 1, 10, 1))
+	config.Backend.HistoryGuard = service.HistoryGuard{GetClusterID: func() event.ClusterID { return clusterID }}
+	for _, test := range []struct {
+		softwareName, clientID string
+		offset                 int64
+		expected               *kerr.Error
+	}{
+		{"librdkafka", "billing", 3, nil},
+		{"confluent-kafka-python", "billing", 5, kerr.PolicyViolation},
+		{"confluent-kafka-python", "billing-" + clusterID.String(), 5, nil},
+		{franzSoftwareName, "billing", 3, kerr.FencedLeaderEpoch},
+		{kafkaPythonSoftwareName, "billing", 3, kerr.FencedLeaderEpoch},
+		{"", "billing", 3, kerr.FencedLeaderEpoch},
+	} {
+		conn := dialNewServer(t, config)
+		conn.clientID, conn.version = test.clientID, topicNameFetchVersion
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: test.softwareName})
+		response := conn.roundTrip(&kmsg.FetchRequest{MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{{
+			Topic: event.WholeLogTopic, Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: 0, FetchOffset: test.offset, PartitionMaxBytes: 1 << 20}},
+		}}}).(*kmsg.FetchResponse)
+		if actual := kerr.TypedErrorForCode(response.Topics[0].Partitions[0].ErrorCode); actual != test.expected {
+			t.Errorf("%q with the client ID %q got the error %v at offset %d, expected %v", test.softwareName, test.clientID, actual, test.offset, test.expected)
+		}
 	}
 }

@@ -59,6 +59,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) {
 	defer s.coordinator.Close()
 	var connections sync.WaitGroup
 	defer connections.Wait()
+	expiryCtx, cancelExpiry := context.WithCancel(ctx)
+	defer cancelExpiry()
+	connections.Go(func() { s.coordinator.RunClaimExpiry(expiryCtx) })
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for {
 		socket, err := transport.AcceptConn(listener)

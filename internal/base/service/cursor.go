@@ -21,6 +21,8 @@ type Cursor struct {
 type CursorStatus struct {
 	Cursor
 	Lag uint64 `json:"lag"`
+	// HasConsumers means that the cursor's Kafka group has consumers, or waits for them to join again. Only ListCursors sets it.
+	HasConsumers bool `json:"has_consumers,omitempty"`
 }
 
 // CursorWrite saves or deletes a cursor.

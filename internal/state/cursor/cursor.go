@@ -60,7 +60,11 @@ func (s Store) ListCursors(ctx context.Context, prefix string) ([]service.Cursor
 		}
 	}
 	commit, err := s.Log.ConfirmCommit(ctx)
-	return DescribeEntries(entries, commit), err
+	if err != nil {
+		return nil, err
+	}
+	cursors := DescribeEntries(entries, commit)
+	return cursors, s.markGroupsWithConsumers(ctx, prefix, cursors)
 }
 
 // IssueTicket implements service.CursorStore.

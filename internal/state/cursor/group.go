@@ -1,10 +1,14 @@
 package cursor
 
 import (
+	"context"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
 var partitionCursorName = regexp.MustCompile(`^(.+)@([^@:]+):(0|[1-9][0-9]{0,8})$`)
@@ -24,4 +28,19 @@ func ParseName(name string) (group, topic string, partition int32) {
 func IsInGroup(name, group string) bool {
 	parsedGroup, _, _ := ParseName(name)
 	return name == group || parsedGroup == group
+}
+
+// markGroupsWithConsumers sets HasConsumers in cursors, whose names start with prefix.
+func (s Store) markGroupsWithConsumers(ctx context.Context, prefix string, cursors []service.CursorStatus) error {
+	groupPrefix, _, _ := strings.Cut(prefix, "@")
+	claims, err := s.State.ListState(ctx, logstate.KafkaGroupPrefix+groupPrefix)
+	isClaimed := make(map[string]bool, len(claims))
+	for _, claim := range claims {
+		isClaimed[strings.TrimPrefix(claim.Key, logstate.KafkaGroupPrefix)] = true
+	}
+	for index, current := range cursors {
+		group, _, _ := ParseName(current.Name)
+		cursors[index].HasConsumers = isClaimed[group] || isClaimed[current.Name]
+	}
+	return err
 }

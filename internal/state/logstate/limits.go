@@ -18,6 +18,9 @@ const (
 	TopicPrefix = "topic/"
 )
 
+// KafkaGroupPrefix and a name form a key that exists while that Kafka group may have consumers.
+const KafkaGroupPrefix = KafkaPrefix + "group/"
+
 // The limits. They decide which records take effect, so all voters must agree on them. They also
 // keep a snapshot within one transport frame.
 const (

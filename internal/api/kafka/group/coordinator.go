@@ -3,6 +3,7 @@
 // A group's consumers are only in its coordinator's memory. Each generation replaces the group's
 // claim in the replicated state, and each commit is conditional on that claim. Gossip therefore
 // decides only who should coordinate: if two members do, the commits of one of them fail.
+// A claim outlasts its coordinator, and the group is not empty until the claim has expired.
 //
 // A consumer belongs to the token name in the context of its JoinGroup, as a cursor does.
 //
@@ -33,7 +34,7 @@ type Config struct {
 	ListCandidates func(groupName string) []string
 }
 
-// Coordinator is safe for concurrent use. Without groups it has no goroutine or timer.
+// Coordinator is safe for concurrent use. Without groups it has no timer but that of RunClaimExpiry.
 type Coordinator struct {
 	config         Config
 	memory         budget.Budget
@@ -57,14 +58,14 @@ func (c *Coordinator) FindCoordinator(ctx context.Context, groupName string) (na
 	if claim, err = c.config.Store.GetClaim(ctx, groupName); err != nil {
 		return "", claim, err
 	}
-	if name = c.SelectCoordinator(groupName, claim.CoordinatorName); name == "" {
+	if name = c.selectCoordinator(groupName, claim.CoordinatorName); name == "" {
 		return "", claim, kerr.CoordinatorNotAvailable
 	}
 	return name, claim, nil
 }
 
-// SelectCoordinator is FindCoordinator for a group whose claim holderName has. It returns "" if there is no candidate.
-func (c *Coordinator) SelectCoordinator(groupName, holderName string) string {
+// selectCoordinator is FindCoordinator for a group whose claim holderName has. It returns "" if there is no candidate.
+func (c *Coordinator) selectCoordinator(groupName, holderName string) string {
 	switch candidates := c.config.ListCandidates(groupName); {
 	case len(candidates) == 0:
 		return ""
@@ -129,11 +130,21 @@ func (c *Coordinator) visitGroups(visit func(*group)) {
 	}
 }
 
-// ListGroupStates maps the groups that have consumers at this member to their states.
-func (c *Coordinator) ListGroupStates() map[string]string {
+// ListGroupStates maps this member's groups to their states. Besides those with consumers or a claim,
+// it has the ones among knownNames that this member should coordinate.
+func (c *Coordinator) ListGroupStates(ctx context.Context, knownNames []string) (map[string]string, error) {
+	claimsByGroup, err := c.config.Store.ListClaims(ctx)
+	if err != nil {
+		return nil, err
+	}
 	statesByName := map[string]string{}
+	for _, name := range slices.AppendSeq(slices.Clip(knownNames), maps.Keys(claimsByGroup)) {
+		if claim := claimsByGroup[name]; statesByName[name] == "" && c.selectCoordinator(name, claim.CoordinatorName) == c.config.Name {
+			statesByName[name] = string(getUnloadedState(claim))
+		}
+	}
 	c.visitGroups(func(current *group) { statesByName[current.name] = string(current.state) })
-	return statesByName
+	return statesByName, nil
 }
 
 // CountGroups counts the groups that have consumers at this member.

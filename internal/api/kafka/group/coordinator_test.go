@@ -32,7 +32,7 @@ func newFixture(t *testing.T, store kafkastate.Store, candidates ...string) fixt
 // runWithGroup starts with a stable group of one consumer at the member "a".
 func runWithGroup(t *testing.T, test func(f fixture, first Sender)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, kafkastate.Store{State: servicetest.NewState(10)}, "a")
+		f := newFixture(t, kafkastate.Store{State: servicetest.NewState(10), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, "a")
 		test(f, f.syncSender(<-f.startJoin(t.Context(), Sender{InstanceID: new("first")}, nil)))
 	})
 }
@@ -122,7 +122,7 @@ func TestSilentConsumerIsRemovedAndTheEmptyGroupAcceptsOutsideCommits(t *testing
 		time.Sleep(sessionTimeout + time.Second)
 		f.expectHeartbeat(first, kerr.UnknownMemberID)
 		f.expectError(f.admitCommit(outsider)(), nil)
-		if claim, _ := f.config.Store.GetClaim(f.t.Context(), "g"); claim.CoordinatorName != "" || len(f.ListGroupStates()) > 0 {
+		if claim, _ := f.config.Store.GetClaim(f.t.Context(), "g"); claim.CoordinatorName != "" || f.CountGroups() > 0 {
 			f.t.Errorf("the empty group has the claim %+v, or is still in memory", claim)
 		}
 	})

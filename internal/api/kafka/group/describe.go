@@ -9,13 +9,14 @@ import (
 // ConsumerProtocolType is the protocol type of ordinary consumer groups.
 const ConsumerProtocolType = "consumer"
 
-// DescribeGroup reports a group without consumers as empty.
+// DescribeGroup omits the consumers that have not joined at this member yet.
 func (c *Coordinator) DescribeGroup(ctx context.Context, name string) (kmsg.DescribeGroupsResponseGroup, error) {
 	described := kmsg.NewDescribeGroupsResponseGroup()
-	described.Group, described.State, described.ProtocolType = name, string(stateEmpty), ConsumerProtocolType
+	described.Group, described.ProtocolType = name, ConsumerProtocolType
 	current := c.lockGroup(name)
 	if current == nil {
-		_, err := c.getReplaceableClaim(ctx, name)
+		claim, err := c.getReplaceableClaim(ctx, name)
+		described.State = string(getUnloadedState(claim))
 		return described, err
 	}
 	defer current.mutex.Unlock()

@@ -43,7 +43,7 @@ func (g *group) advanceRebalance() {
 	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultTimeout)
 	defer cancel()
 	if len(g.consumers) == 0 {
-		_ = g.coordinator.config.Store.DeleteClaim(ctx, g.claim) // A claim that remains is replaced or evicted.
+		_ = g.coordinator.config.Store.DeleteClaim(ctx, g.claim) // A claim that remains expires.
 		g.unloadGroup()
 		return
 	}
@@ -66,7 +66,7 @@ func (g *group) beginRebalance() {
 // earlier one is therefore either visible to the partition's next owner, or never takes effect.
 func (g *group) startGeneration(ctx context.Context) {
 	config := &g.coordinator.config
-	claim, err := config.Store.ReplaceClaim(ctx, g.claim, config.Name)
+	claim, err := config.Store.ReplaceClaim(ctx, g.claim, config.Name, g.getRejoinTimeout())
 	if err != nil {
 		g.unloadGroup()
 		return

@@ -62,12 +62,14 @@ func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error 
 }
 
 // GetCommitFence returns the condition under which the sender may write the group's cursors. A
-// sender with a negative generation is outside the group, and may write only while it has no consumers.
+// sender with a negative generation is outside the group, and may write only while it is empty.
 func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender) (event.StateCondition, error) {
 	if sender.Generation < 0 {
 		claim, err := c.getReplaceableClaim(ctx, sender.GroupName)
 		if current := c.lockGroup(sender.GroupName); current != nil {
 			current.mutex.Unlock()
+			err = kerr.UnknownMemberID
+		} else if err == nil && getUnloadedState(claim) != stateEmpty {
 			err = kerr.UnknownMemberID
 		}
 		return claim.Fence, err

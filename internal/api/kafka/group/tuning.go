@@ -14,4 +14,8 @@ const (
 	maxProtocolCount = 16
 	// claimCheckTimeout keeps heartbeats within any session timeout while the cluster has no leader.
 	claimCheckTimeout = minSessionTimeout / 4
+	// claimExpiryInterval is the time between a coordinator's searches for claims whose consumers it does not have.
+	claimExpiryInterval = 5 * time.Second
+	// defaultRejoinTimeout applies to a claim without a RejoinTimeout.
+	defaultRejoinTimeout = maxSessionTimeout
 )

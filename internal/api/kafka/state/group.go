@@ -2,9 +2,12 @@ package kafkastate
 
 import (
 	"context"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
@@ -12,6 +15,9 @@ import (
 type GroupClaim struct {
 	// CoordinatorName is empty if no member has claimed the group.
 	CoordinatorName string
+	// RejoinTimeout bounds how long the generation's running consumers take to join again after their
+	// coordinator has lost them. It is 0 in a claim that was written below wire.FeatureLevel3.
+	RejoinTimeout time.Duration
 	// Fence holds until the claim is replaced or deleted.
 	Fence event.StateCondition
 }
@@ -22,29 +28,32 @@ func (s Store) GetClaim(ctx context.Context, groupName string) (GroupClaim, erro
 	if err != nil {
 		return GroupClaim{}, err
 	}
-	coordinatorName, err := decodeClaim(entry.Value)
-	return GroupClaim{CoordinatorName: coordinatorName, Fence: newCondition(entry)}, err
+	return decodeClaim(entry)
 }
 
-// ListCoordinatorNames returns the holder of each claim, by the group's name.
-func (s Store) ListCoordinatorNames(ctx context.Context) (map[string]string, error) {
+// ListClaims returns the claims by the group's name.
+func (s Store) ListClaims(ctx context.Context) (map[string]GroupClaim, error) {
 	entries, err := s.State.ListState(ctx, groupPrefix)
 	if err != nil {
 		return nil, err
 	}
-	namesByGroup := make(map[string]string, len(entries))
+	claimsByGroup := make(map[string]GroupClaim, len(entries))
 	for _, entry := range entries {
-		if namesByGroup[strings.TrimPrefix(entry.Key, groupPrefix)], err = decodeClaim(entry.Value); err != nil {
+		if claimsByGroup[strings.TrimPrefix(entry.Key, groupPrefix)], err = decodeClaim(entry); err != nil {
 			return nil, err
 		}
 	}
-	return namesByGroup, nil
+	return claimsByGroup, nil
 }
 
 // ReplaceClaim returns problem.VersionConflict unless previous is current.
-func (s Store) ReplaceClaim(ctx context.Context, previous GroupClaim, coordinatorName string) (GroupClaim, error) {
-	version, err := s.replaceEntry(ctx, previous.Fence, encodeClaim(coordinatorName))
-	return GroupClaim{CoordinatorName: coordinatorName, Fence: event.StateCondition{Key: previous.Fence.Key, Version: version}}, err
+func (s Store) ReplaceClaim(ctx context.Context, previous GroupClaim, coordinatorName string, rejoinTimeout time.Duration) (claim GroupClaim, err error) {
+	claim = GroupClaim{CoordinatorName: coordinatorName, Fence: previous.Fence}
+	if s.GetFeatureLevel() >= wire.FeatureLevel3 {
+		claim.RejoinTimeout = rejoinTimeout.Truncate(time.Millisecond)
+	}
+	claim.Fence.Version, err = s.replaceEntry(ctx, previous.Fence, encodeClaim(claim))
+	return claim, err
 }
 
 // DeleteClaim returns problem.VersionConflict unless claim is current.
@@ -53,20 +62,32 @@ func (s Store) DeleteClaim(ctx context.Context, claim GroupClaim) error {
 	return err
 }
 
-func encodeClaim(coordinatorName string) []byte {
+func encodeClaim(claim GroupClaim) []byte {
 	encoder := wire.Encoder{Buffer: []byte{formatVersion}}
-	encoder.PutString(coordinatorName)
+	encoder.PutString(claim.CoordinatorName)
+	if claim.RejoinTimeout > 0 {
+		encoder.Buffer[0] = extendedClaimVersion
+		encoder.PutUvarint(uint64(claim.RejoinTimeout.Milliseconds()))
+	}
 	return encoder.Buffer
 }
 
-func decodeClaim(value []byte) (coordinatorName string, err error) {
-	if value == nil {
-		return "", nil
+func decodeClaim(entry service.StateEntry) (GroupClaim, error) {
+	claim := GroupClaim{Fence: newCondition(entry)}
+	if entry.Value == nil {
+		return claim, nil
 	}
-	decoder := wire.NewDecoder(value)
-	if version := decoder.ReadUint8(); version != formatVersion {
-		decoder.Failf("a Kafka group's entry has version %d; this release reads version %d", version, formatVersion)
+	decoder := wire.NewDecoder(entry.Value)
+	version := decoder.ReadUint8()
+	if version != formatVersion && version != extendedClaimVersion {
+		decoder.Failf("a Kafka group's entry has version %d; this release reads versions up to %d", version, extendedClaimVersion)
 	}
-	coordinatorName = decoder.ReadString()
-	return coordinatorName, decoder.Finish()
+	if claim.CoordinatorName = decoder.ReadString(); version == extendedClaimVersion {
+		// The timeout is the sum of two that JoinGroup states as int32.
+		millis := decoder.ReadUvarint()
+		if claim.RejoinTimeout = time.Duration(millis) * time.Millisecond; millis == 0 || millis > math.MaxUint32 {
+			decoder.Failf("a Kafka group's entry has a rejoin timeout of %d ms, expected 1 to %d", millis, uint32(math.MaxUint32))
+		}
+	}
+	return claim, decoder.Finish()
 }

@@ -1,10 +1,11 @@
 // Package kafkastate keeps what Kafka clients need across members in the replicated state.
 //
 //	kafka/group/NAME               version u8 = 1 | coordinator name bytes
+//	                               version u8 = 2 | coordinator name bytes | rejoin timeout in milliseconds uvarint
 //	kafka/producer/ID[/PARTITION]  version u8 = 1 | epoch uvarint | sequence floor uvarint
 //	                               version u8 = 2 | epoch uvarint | sequence floor uvarint | reused end uvarint | maximum record count uvarint
 //
-// A group has an entry while it has consumers. ID is decimal.
+// A group has an entry while it may have consumers. ID is decimal.
 package kafkastate
 
 import (
@@ -20,10 +21,11 @@ import (
 
 const (
 	formatVersion = 1
-	// extendedProducerVersion needs wire.FeatureLevel3.
+	// extendedProducerVersion and extendedClaimVersion need wire.FeatureLevel3.
 	extendedProducerVersion = 2
+	extendedClaimVersion    = 2
 
-	groupPrefix    = logstate.KafkaPrefix + "group/"
+	groupPrefix    = logstate.KafkaGroupPrefix
 	producerPrefix = logstate.KafkaPrefix + "producer/"
 	// barrierKey never exists.
 	barrierKey = logstate.KafkaPrefix + "barrier"
@@ -39,7 +41,7 @@ type State interface {
 // Store reads and writes the entries. All its operations are linearizable.
 type Store struct {
 	State State
-	// GetFeatureLevel returns the cluster's level. Only the operations on producers call it.
+	// GetFeatureLevel returns the cluster's level.
 	GetFeatureLevel func() wire.FeatureLevel
 }
 

@@ -3,9 +3,11 @@ package kafkastate
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -26,13 +28,13 @@ func TestBatchesAndTheirRetriesUnwrapThroughManyWraps(t *testing.T) {
 }
 
 func TestFullNamespaceEvictsTheOldestGroupAndKeepsProducers(t *testing.T) {
-	store, ctx := Store{State: servicetest.NewState(3)}, t.Context()
+	store, ctx := Store{State: servicetest.NewState(3), GetFeatureLevel: servicetest.GetMaxFeatureLevel}, t.Context()
 	if _, err := store.LocateBatch(ctx, ProducerKey{ID: 7}, BatchHeader{Epoch: 1}); err != nil {
 		t.Fatal(err)
 	}
 	for index := range 3 {
 		absent, _ := store.GetClaim(ctx, fmt.Sprint(index))
-		if _, err := store.ReplaceClaim(ctx, absent, "gateway"); err != nil {
+		if _, err := store.ReplaceClaim(ctx, absent, "gateway", time.Minute); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -59,12 +61,12 @@ func TestEvictionKeepsTheFloorOfAnOldProducer(t *testing.T) {
 }
 
 func TestEntriesHaveTheReleasedFormat(t *testing.T) {
-	claim, producer := encodeClaim("g"), Producer{Epoch: 3, Floor: floorStep}.encode()
+	claim, producer := encodeClaim(GroupClaim{CoordinatorName: "g"}), Producer{Epoch: 3, Floor: floorStep}.encode()
 	if string(claim) != "\x01\x01g" || string(producer) != "\x01\x03\x80\x80\x80\x80\x02" {
 		t.Errorf("the claim is %x and the producer %x", claim, producer)
 	}
-	claim[0], producer[0] = formatVersion+1, extendedProducerVersion+1
-	_, claimError := decodeClaim(claim)
+	claim[0], producer[0] = extendedClaimVersion+1, extendedProducerVersion+1
+	_, claimError := decodeClaim(service.StateEntry{Value: claim})
 	if _, producerError := decodeProducer(producer); claimError == nil || producerError == nil {
 		t.Errorf("an unknown version gives the errors %v and %v", claimError, producerError)
 	}
@@ -81,11 +83,24 @@ func TestExtendedProducerEntryNeedsFeatureLevel3(t *testing.T) {
 	}
 }
 
+func TestRejoinTimeoutOfClaimNeedsFeatureLevel3(t *testing.T) {
+	for level, expected := range map[wire.FeatureLevel]string{wire.FeatureLevel2: "\x01\x01g", wire.FeatureLevel3: "\x02\x01g\xe8\x07"} {
+		store := Store{State: servicetest.NewState(1), GetFeatureLevel: func() wire.FeatureLevel { return level }}
+		absent, _ := store.GetClaim(t.Context(), "billing")
+		written, err := store.ReplaceClaim(t.Context(), absent, "g", time.Second)
+		stored, _ := store.GetClaim(t.Context(), "billing")
+		if entry, _ := store.getEntry(t.Context(), groupPrefix+"billing"); string(entry.Value) != expected || stored != written || err != nil {
+			t.Errorf("at level %d the claim %+v is stored as %x and read as %+v, with the error %v; expected %x", level, written, entry.Value, stored, err, expected)
+		}
+	}
+}
+
 func FuzzDecodeClaim(f *testing.F) {
-	f.Add(encodeClaim("gateway-1"))
+	f.Add(encodeClaim(GroupClaim{CoordinatorName: "gateway-1"}))
+	f.Add(encodeClaim(GroupClaim{CoordinatorName: "gateway-1", RejoinTimeout: time.Minute}))
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if name, err := decodeClaim(value); err == nil && value != nil && string(encodeClaim(name)) != string(value) {
-			t.Errorf("%x decodes to %q, which has another encoding", value, name)
+		if claim, err := decodeClaim(service.StateEntry{Value: value}); err == nil && value != nil && string(encodeClaim(claim)) != string(value) {
+			t.Errorf("%x decodes to %+v, which has another encoding", value, claim)
 		}
 	})
 }
