@@ -6,20 +6,26 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 )
 
-// writeLines writes whole lines to output. It returns context.Canceled if the write still blocks
-// outputGracePeriod after interrupted is closed; lines must then not be reused.
-func writeLines(interrupted <-chan struct{}, output io.Writer, lines []byte) error {
+var errLineCut = errors.New("the output blocked after a signal, so its last line may be incomplete")
+
+// writeLines writes chunks, each of which has whole lines. If they still block outputGracePeriod after interrupted is closed,
+// it returns context.Canceled between two chunks, or else errLineCut. chunks must then not be reused.
+func writeLines(interrupted <-chan struct{}, output io.Writer, chunks ...[]byte) error {
+	var mutex sync.Mutex
+	var pending []byte
+	var isStopped bool
+	startChunk := func(chunk []byte) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		pending = chunk
+		return !isStopped
+	}
 	result := make(chan error, 1)
-	go func() {
-		count, err := output.Write(lines)
-		if err != nil && count > 0 {
-			err = errors.Join(err, removePartialWrite(output, int64(count)))
-		}
-		result <- err
-	}()
+	go func() { result <- writeChunks(output, chunks, startChunk) }()
 	select {
 	case err := <-result:
 		return err
@@ -29,15 +35,40 @@ func writeLines(interrupted <-chan struct{}, output io.Writer, lines []byte) err
 	case err := <-result:
 		return err
 	case <-time.After(outputGracePeriod):
+	}
+	_, mode := inspectFile(output)
+	mutex.Lock()
+	isStopped = true
+	isAtomic := mode == os.ModeNamedPipe && len(pending) <= atomicWriteBytes
+	mutex.Unlock()
+	if isAtomic {
 		return context.Canceled
 	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(lineCompletionTimeout):
+		return errLineCut
+	}
+}
+
+func writeChunks(output io.Writer, chunks [][]byte, startChunk func([]byte) bool) error {
+	for _, chunk := range chunks {
+		if !startChunk(chunk) {
+			return context.Canceled
+		}
+		if count, err := output.Write(chunk); err != nil {
+			return errors.Join(err, removePartialWrite(output, int64(count)))
+		}
+	}
+	return nil
 }
 
 // removePartialWrite truncates the last byteCount bytes of a regular file, unless other bytes follow them.
 // The next run's first line would otherwise continue a partial one.
 func removePartialWrite(output io.Writer, byteCount int64) error {
 	file, mode := inspectFile(output)
-	if !mode.IsRegular() {
+	if !mode.IsRegular() || byteCount == 0 {
 		return nil
 	}
 	start, err := file.Seek(-byteCount, io.SeekCurrent)

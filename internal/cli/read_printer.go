@@ -13,7 +13,7 @@ const (
 	formatJSONLines = "jsonl"
 )
 
-// recordPrinter writes up to remainingCount records, with one write for each page.
+// recordPrinter writes up to remainingCount records.
 type recordPrinter struct {
 	output io.Writer
 	// interrupted is closed by a signal.
@@ -29,15 +29,23 @@ type recordPrinter struct {
 func (p *recordPrinter) printRecords(records []client.Record) error {
 	records = records[:min(uint64(len(records)), p.remainingCount)]
 	p.buffer = p.buffer[:0]
+	_, mode := inspectFile(p.output)
+	var chunks [][]byte
+	chunkStart := 0
 	for i := range records {
+		lineStart := len(p.buffer)
 		if p.format == formatRaw {
 			p.buffer = append(p.buffer, records[i].Data...)
 		} else {
 			p.buffer = p.encoder.AppendRecord(p.buffer, &records[i])
 		}
 		p.buffer = append(p.buffer, '\n')
+		// A signal can end the output between two chunks without cutting an event.
+		if !mode.IsRegular() && len(p.buffer)-chunkStart > atomicWriteBytes && lineStart > chunkStart {
+			chunks, chunkStart = append(chunks, p.buffer[chunkStart:lineStart]), lineStart
+		}
 	}
-	if err := writeLines(p.interrupted, p.output, p.buffer); err != nil {
+	if err := writeLines(p.interrupted, p.output, append(chunks, p.buffer[chunkStart:])...); err != nil {
 		return err
 	}
 	p.remainingCount -= uint64(len(records))

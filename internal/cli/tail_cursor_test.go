@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quorlog/quorlog/client"
 )
 
 func requireValue[T any](value T, err error) T {
@@ -62,16 +67,21 @@ func TestPartialWriteIsRemovedFromAFile(t *testing.T) {
 	}
 }
 
-func TestSignalEndsAWriteToAFullPipe(t *testing.T) {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reader.Close()
-	defer writer.Close()
+func TestSignalEndsAWriteToAFullPipeBetweenEventsOrSaysThatItDidNot(t *testing.T) {
 	interrupted := make(chan struct{})
 	close(interrupted)
-	if err := writeLines(interrupted, writer, make([]byte, 8<<20)); !errors.Is(err, context.Canceled) {
-		t.Errorf("error is %v, expected %v", err, context.Canceled)
+	for dataBytes, expected := range map[int]error{229: context.Canceled, 100_000: errLineCut} {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Close()
+		printer := recordPrinter{output: writer, interrupted: interrupted, format: formatRaw, remainingCount: math.MaxUint64}
+		err = printer.printRecords(slices.Repeat([]client.Record{{Event: client.Event{Data: make([]byte, dataBytes)}}}, 2_000_000/dataBytes))
+		writer.Close()
+		byteCount := len(requireValue(io.ReadAll(reader)))
+		if !errors.Is(err, expected) || errors.Is(err, context.Canceled) && byteCount%(dataBytes+1) != 0 {
+			t.Errorf("events of %d bytes left %d bytes in the pipe with error %v, expected whole lines or %v", dataBytes, byteCount, err, expected)
+		}
 	}
 }

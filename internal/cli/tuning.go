@@ -44,6 +44,10 @@ const (
 	cursorSaveInterval = time.Second
 	// outputGracePeriod is how long after a signal a write to the output may take to finish.
 	outputGracePeriod = 500 * time.Millisecond
+	// atomicWriteBytes is PIPE_BUF: a pipe takes such a write as a whole or not at all.
+	atomicWriteBytes = 4096
+	// lineCompletionTimeout is how much longer any other write may take, because abandoning it cuts a line.
+	lineCompletionTimeout = 5 * time.Second
 	// consumerExitDelay is how long the consumer may take to exit for the same signal.
 	consumerExitDelay = 100 * time.Millisecond
 	// maxQueuedBytes keeps a write within the capacity of an empty pipe, so that a signal leaves no
