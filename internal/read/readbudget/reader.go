@@ -98,7 +98,7 @@ func (r *Reader) Tail(ctx context.Context, request service.ReadRequest, deliver 
 }
 
 func (r *Reader) newPageSource(request service.ReadRequest) *pageSource {
-	return &pageSource{Reader: readfilter.NewSource(r.log, r.support, request), owner: r, isFiltered: !request.Filter.IsZero()}
+	return &pageSource{Reader: readfilter.NewSource(r.log, r.support, r.client.Budget, request), owner: r, isFiltered: !request.Filter.IsZero()}
 }
 
 // ReserveBytes replaces the charge for a page with byteCount, for an API that has copied the page.

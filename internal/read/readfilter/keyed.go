@@ -3,8 +3,8 @@ package readfilter
 import (
 	"context"
 	"slices"
-	"sync"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -14,6 +14,8 @@ type keyedReader struct {
 	log   service.Reader
 	index service.KeyIndex
 	key   []byte
+	// memory covers the parts of a page while they are read.
+	memory *budget.Budget
 	// candidates is the result of the last search, and is valid from the offset searchedFrom.
 	candidates   service.Candidates
 	searchedFrom event.Offset
@@ -99,18 +101,9 @@ func (r *keyedReader) selectSpans(searched service.OffsetSpan, limit int) (spans
 
 // readSpans sets page.Batches, and lowers page.NextOffset to the first candidate that they lack.
 func (r *keyedReader) readSpans(ctx context.Context, page *service.Page, spans []service.OffsetSpan) error {
-	parts, failures := make([]service.Page, len(spans)), make([]error, len(spans))
 	isSparse := r.isIndexed && !slices.ContainsFunc(spans, func(span service.OffsetSpan) bool { return span.End-span.From > 2*r.mergedGapEvents })
-	var reads sync.WaitGroup
-	for i, span := range spans {
-		reads.Go(func() {
-			request := service.ReadRequest{From: span.From, Limit: int(span.End - span.From), Consistency: service.ConsistencyFollower, MinEndOffset: span.End}
-			if parts[i], failures[i] = r.log.Read(ctx, request); failures[i] == nil && isSparse {
-				parts[i].KeyEvents, failures[i] = selectKeyEvents(parts[i], r.key)
-			}
-		})
-	}
-	reads.Wait()
+	parts, failures := r.readParts(ctx, spans, isSparse)
+	isSparse = isSparse && (len(parts) == 0 || parts[0].KeyEvents != nil)
 	if page.Batches = nil; isSparse {
 		page.KeyEvents = new(event.Selection)
 	}

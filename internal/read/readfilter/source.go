@@ -5,19 +5,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
 // NewSource returns the Reader to pass to Read or Tail with request. It ends at request.Until, and its
 // pages may omit batches that have no match of request.Filter. One goroutine at a time may use it.
-func NewSource(log service.Reader, support *service.ReadSupport, request service.ReadRequest) service.Reader {
+// The parallel reads of a lookup by key are charged to memory.
+func NewSource(log service.Reader, support *service.ReadSupport, memory *budget.Budget, request service.ReadRequest) service.Reader {
 	source := log
 	if !request.Filter.IsZero() {
 		source = coalescingReader{Reader: source, tailCount: &support.FilteredTailCount}
 	}
 	if request.Filter.Key != nil && support.KeyIndex != nil {
-		source = &keyedReader{log: source, index: support.KeyIndex, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
+		source = &keyedReader{log: source, index: support.KeyIndex, memory: memory, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
 	}
 	if request.Filter.HasTopic() && support.Topics != nil {
 		source = &topicStartReader{source: source, topics: support.Topics, name: request.Filter.Topic}

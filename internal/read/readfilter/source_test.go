@@ -14,6 +14,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
@@ -91,6 +92,7 @@ func TestReadsByKeyAndTimeEqualAScan(t *testing.T) {
 			Limit: rapid.SampledFrom([]int{1, 2, 1000}).Draw(draws, "limit"), Filter: event.Filter{Key: []byte("y")},
 		}
 		expected := slices.DeleteFunc(slices.Concat(matchesByBatch[:batchCount]...), func(offset event.Offset) bool { return offset < request.From })
+		memory := newMemory(rapid.SampledFrom([]int{0, 10_000, 3 * maxKeyedPageBytes, budget.DefaultClientBytes}).Draw(draws, "memory limit"))
 		var offsets []event.Offset
 		last := service.Page{NextOffset: request.From}
 		collectPage := func(page service.Page) error {
@@ -102,10 +104,10 @@ func TestReadsByKeyAndTimeEqualAScan(t *testing.T) {
 		}
 		var err error
 		if rapid.Bool().Draw(draws, "is tail") {
-			err = Tail(t.Context(), NewSource(log, support, request), request, collectPage)
+			err = Tail(t.Context(), NewSource(log, support, memory, request), request, collectPage)
 		} else {
 			for ; err == nil && !last.IsUntilReached; request.From = last.NextOffset {
-				page, readError := Read(t.Context(), NewSource(log, support, request), request)
+				page, readError := Read(t.Context(), NewSource(log, support, memory, request), request)
 				if err = errors.Join(readError, collectPage(page)); !page.IsLeaderRead || page.From == page.NextOffset && !page.IsUntilReached {
 					draws.Fatalf("the page from %d is no leader read, or makes no progress", page.From)
 				}
@@ -138,9 +140,29 @@ func TestReadByKeyReadsOnlyTheBatchesOfCandidates(t *testing.T) {
 		index.spans = append(index.spans, service.OffsetSpan{From: offset, End: offset + 1}, service.OffsetSpan{From: offset + 9, End: offset + 10})
 	}
 	request := service.ReadRequest{Limit: 1000, Filter: event.Filter{Key: []byte("y")}}
-	page, err := Read(t.Context(), NewSource(log, &service.ReadSupport{KeyIndex: index}, request), request)
+	page, err := Read(t.Context(), NewSource(log, &service.ReadSupport{KeyIndex: index}, newMemory(budget.DefaultClientBytes), request), request)
 	if expected := int64(len(index.spans) / 2); err != nil || page.NextOffset != index.end || log.batchCount.Load() != expected {
 		t.Fatalf("the read ends at %d after %d batches, expected %d after %d; error %v", page.NextOffset, log.batchCount.Load(), index.end, expected, err)
+	}
+}
+
+func newMemory(limitBytes int) *budget.Budget {
+	return &budget.Budget{Limit: limitBytes, Granularity: 1}
+}
+
+func TestLookupWithoutMemoryKeepsOnlyItsFirstSpan(t *testing.T) {
+	const batchCount, eventsPerBatch = 200, 100
+	log, index := servicetest.FillLog(t, batchCount, eventsPerBatch, 1), listIndex{end: batchCount * eventsPerBatch}
+	for offset := event.Offset(450); offset < index.end; offset += 500 {
+		index.spans = append(index.spans, service.OffsetSpan{From: offset, End: offset + 1})
+	}
+	request := service.ReadRequest{Limit: 1000, Filter: event.Filter{Key: []byte("y")}}
+	for limitBytes, expectedCount := range map[int]int{0: 1, budget.DefaultClientBytes: maxParallelSpans} {
+		memory := newMemory(limitBytes)
+		page, err := NewSource(log, &service.ReadSupport{KeyIndex: index}, memory, request).Read(t.Context(), request)
+		if err != nil || len(page.Batches) != expectedCount || page.NextOffset != index.spans[expectedCount].From || memory.CountHolders() != 0 {
+			t.Errorf("with %d bytes, got %d batches up to %d, %d reservations and error %v; expected %d batches", limitBytes, len(page.Batches), page.NextOffset, memory.CountHolders(), err, expectedCount)
+		}
 	}
 }
 
@@ -157,7 +179,7 @@ func TestOnlyTheLogsTimeEndsARead(t *testing.T) {
 				return nil
 			}}
 			request := service.ReadRequest{From: 1, Until: servicetest.StartTime.Add(3 * time.Second), Limit: 1, Wait: time.Minute}
-			page, err := Read(t.Context(), NewSource(log, support, request), request)
+			page, err := Read(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request)
 			// Each batch advances the log by a second, so the attempts at 3 and 4 s do not reach Until.
 			expectedDelay := map[bool]time.Duration{false: request.Wait, true: 5 * time.Second}[hasQuorum]
 			if delay := time.Since(servicetest.StartTime); err != nil || page.IsUntilReached != hasQuorum || delay != expectedDelay {
@@ -176,7 +198,7 @@ func TestManyLiveTailsScanSeveralBatchesAtOnce(t *testing.T) {
 			for range tailCount {
 				tails.Go(func() {
 					pageCount, matchCount := 0, 0
-					_ = Tail(t.Context(), NewSource(log, support, request), request, func(page service.Page) error {
+					_ = Tail(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request, func(page service.Page) error {
 						if pageCount, matchCount = pageCount+1, matchCount+len(listOffsets(t, page)); page.NextOffset < eventCount {
 							return nil
 						}
@@ -220,11 +242,11 @@ func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
 		return io.EOF
 	}
 	request := service.ReadRequest{Limit: 10, Filter: event.Filter{Topic: "scans"}}
-	page, readError := Read(t.Context(), NewSource(log, support, request), request)
+	page, readError := Read(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request)
 	if _ = checkPage(page); errors.Join(err, readError) != nil || log.batchCount.Load() != 1 {
 		t.Errorf("the read took %d batches, expected 1; error %v", log.batchCount.Load(), errors.Join(err, readError))
 	}
-	if err := Tail(t.Context(), NewSource(log, support, request), request, checkPage); !errors.Is(err, io.EOF) {
+	if err := Tail(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request, checkPage); !errors.Is(err, io.EOF) {
 		t.Error(err)
 	}
 }
