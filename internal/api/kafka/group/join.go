@@ -1,6 +1,7 @@
 package kafkagroup
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -28,6 +29,16 @@ func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kms
 	return result.joined, result.err
 }
 
+// copyJoinRequest omits what aliases the frame of request, whose padding no reservation covers.
+func copyJoinRequest(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRequest {
+	copied := *request
+	copied.UnknownTags, copied.Protocols = kmsg.Tags{}, make([]kmsg.JoinGroupRequestProtocol, len(request.Protocols))
+	for i, protocol := range request.Protocols {
+		copied.Protocols[i] = kmsg.JoinGroupRequestProtocol{Name: protocol.Name, Metadata: bytes.Clone(protocol.Metadata)}
+	}
+	return &copied
+}
+
 func (g *group) joinConsumer(ctx context.Context, client Client, request *kmsg.JoinGroupRequest, waiter chan outcome) error {
 	if err := g.authorizeSender(ctx, request.MemberID, request.InstanceID); err != nil {
 		return err
@@ -45,7 +56,7 @@ func (g *group) joinConsumer(ctx context.Context, client Client, request *kmsg.J
 	} else if err != nil {
 		return err
 	}
-	if joined.request = request; !joined.reserveMemory() {
+	if joined.request = copyJoinRequest(request); !joined.reserveMemory() {
 		g.removeConsumers(func(c *consumer) bool { return c == joined })
 		return kerr.CoordinatorNotAvailable
 	}
