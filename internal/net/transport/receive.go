@@ -39,6 +39,10 @@ func (c *Conn) SetReceiveBudget(memory *budget.Budget) {
 	c.receiver.memory = memory.NewReservation(c.Abort)
 }
 
+// SetReceiveLimit makes Receive fail at the header of a frame with more than payloadBytes. Only the
+// receiving goroutine may call it.
+func (c *Conn) SetReceiveLimit(payloadBytes int) { c.receiver.payloadLimit = payloadBytes }
+
 // CopyNextFrames gives each of the next frames its own allocation. Frames otherwise share that of their
 // read, so a request that waits would keep up to 256 KiB of refused ones in memory, which no queue counts.
 // A server calls it, from any goroutine, whenever it refuses a request.

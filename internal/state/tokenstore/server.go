@@ -41,6 +41,7 @@ type Server struct {
 
 // ServeConn is the handler of transport.ChannelTokens.
 func (s *Server) ServeConn(conn *transport.Conn) {
+	conn.SetReceiveLimit(maxRequestBytes)
 	conn.SetReceiveDeadline(time.Now().Add(2 * service.DefaultTimeout))
 	request, err := conn.Receive()
 	if err != nil {

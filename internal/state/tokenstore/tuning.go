@@ -36,6 +36,9 @@ var retryBackoff = backoff.Policy{Min: 5 * time.Millisecond, Max: 250 * time.Mil
 
 // Serving the list.
 const (
+	// maxRequestBytes covers the record of any token. It is below budget.UnreservedBytes, so this
+	// channel, which members also use, needs no share of the clients' memory.
+	maxRequestBytes = 4 * auth.MaxTokenBytes
 	// confirmationDelay is how long a fetch waits for a quorum before it gets the unconfirmed list,
 	// and the delay between attempts to reach one.
 	confirmationDelay = 100 * time.Millisecond
