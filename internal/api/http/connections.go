@@ -17,11 +17,11 @@ type connKey struct{}
 // if the client does not read.
 func closeRequestConn(requestCtx context.Context) { go requestCtx.Value(connKey{}).(net.Conn).Close() }
 
-// connectionTracker counts and limits open connections, and knows those that have not sent a request.
+// connectionTracker counts open connections, and knows those that have not sent a request.
 type connectionTracker struct {
 	open   sync.WaitGroup
 	unused sync.Map
-	// descriptors maps each connection to its *budget.Reservation.
+	// descriptors maps each connection to the *budget.Reservation that fastListener made for it.
 	descriptors sync.Map
 	// counter has counted each connection since fastListener accepted it.
 	counter *service.ConnectionCounter
@@ -32,11 +32,6 @@ func (t *connectionTracker) recordState(conn net.Conn, state http.ConnState) {
 	case http.StateNew:
 		t.open.Add(1)
 		t.unused.Store(conn, nil)
-		descriptor := budget.ClientDescriptors.NewReservation(nil)
-		if !descriptor.Resize(1) {
-			conn.Close()
-		}
-		t.descriptors.Store(conn, &descriptor)
 	case http.StateActive:
 		t.unused.Delete(conn)
 	case http.StateClosed:

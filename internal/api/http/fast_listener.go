@@ -13,8 +13,9 @@ import (
 // sent a request that needs net/http.
 type fastListener struct {
 	net.Listener
-	handler  *handler
-	accepted chan acceptResult
+	handler     *handler
+	connections *connectionTracker
+	accepted    chan acceptResult
 	// goroutines end after handler.serving has ended and the listener is closed.
 	goroutines sync.WaitGroup
 }
@@ -24,15 +25,15 @@ type acceptResult struct {
 	err  error
 }
 
-func startFastListener(listener net.Listener, h *handler) *fastListener {
-	l := &fastListener{Listener: listener, handler: h, accepted: make(chan acceptResult)}
+func startFastListener(listener net.Listener, h *handler, connections *connectionTracker) *fastListener {
+	l := &fastListener{Listener: listener, handler: h, connections: connections, accepted: make(chan acceptResult)}
 	l.goroutines.Go(func() {
 		for h.serving.Err() == nil {
 			// net/http would stop serving after errors such as ENOBUFS, and the member would exit.
 			if conn, err := transport.AcceptConn(listener); err != nil {
 				l.deliverResult(acceptResult{err: err})
 			} else {
-				l.goroutines.Go(func() { l.serveConn(conn) })
+				l.admitConn(conn)
 			}
 		}
 	})
@@ -57,15 +58,27 @@ func (l *fastListener) deliverResult(result acceptResult) (isDelivered bool) {
 	}
 }
 
-func (l *fastListener) serveConn(conn net.Conn) {
-	l.handler.backend.HTTPConnections.RecordAccept()
-	var unserved net.Conn
+// admitConn runs on the accepting goroutine, so at most one connection is open without a reservation.
+func (l *fastListener) admitConn(conn net.Conn) {
+	l.connections.counter.RecordAccept()
 	if descriptor := budget.ClientDescriptors.NewReservation(nil); descriptor.Resize(1) {
-		unserved = serveSimpleRequests(conn, l.handler)
-		descriptor.Release()
+		l.goroutines.Go(func() { l.serveConn(conn, &descriptor) })
+		return
 	}
-	if unserved == nil || !l.deliverResult(acceptResult{conn: unserved}) {
-		conn.Close()
-		l.handler.backend.HTTPConnections.RecordClose()
+	conn.Close()
+	l.connections.counter.RecordClose()
+}
+
+// serveConn passes descriptor to l.connections if net/http takes over the connection.
+func (l *fastListener) serveConn(conn net.Conn, descriptor *budget.Reservation) {
+	if unserved := serveSimpleRequests(conn, l.handler); unserved != nil {
+		l.connections.descriptors.Store(unserved, descriptor)
+		if l.deliverResult(acceptResult{conn: unserved}) {
+			return
+		}
+		l.connections.descriptors.Delete(unserved)
 	}
+	conn.Close()
+	descriptor.Release()
+	l.connections.counter.RecordClose()
 }

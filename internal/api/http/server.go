@@ -46,7 +46,7 @@ func Serve(ctx context.Context, listener net.Listener, backend service.Backend, 
 			_ = server.Close()
 		}
 	})
-	fast := startFastListener(listener, api)
+	fast := startFastListener(listener, api, &connections)
 	err := server.Serve(fast)
 	cancel()
 	connections.closeUnused()
