@@ -117,6 +117,7 @@ func (f *Forwarder[Token]) SubmitAfterLocalCopy(now clock.Instant, operation Ope
 // SubmitForPeer is Submit for a Request with IsIndirect. The operation goes only to the leader
 // itself, so that routes cannot form a cycle. Without such a route, the result is NotLeader.
 func (f *Forwarder[Token]) SubmitForPeer(now clock.Instant, operation Operation, deadline clock.Instant, token Token) {
+	chain.DetachIfDependent(&operation.Append, operation.ChainPosition)
 	f.admitAttempt(now, &attempt[Token]{operation: operation, deadline: deadline, token: token, isForPeer: true})
 }
 

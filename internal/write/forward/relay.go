@@ -6,6 +6,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/phi"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
 // A relay is a gateway that merges the appends of other gateways into its own uplink, so that the
@@ -101,6 +102,7 @@ func (f *Forwarder[Token]) closeDrainedRelay() {
 func (f *Forwarder[Token]) SubmitForGateway(now clock.Instant, gateway string, request Request, token Token) {
 	f.relayingUntil = now.Add(relayingDuration)
 	request.Origin = Origin{Gateway: gateway, Attempt: request.ID.Attempt}
+	chain.DetachIfDependent(&request.Append, request.ChainPosition)
 	f.admitAttempt(now, &attempt[Token]{operation: request.Operation, deadline: now.Add(request.Timeout), token: token})
 }
 

@@ -12,6 +12,7 @@ import (
 func (s *Sequencer) markHeld(current *attempt) {
 	if !current.isHeld {
 		current.isHeld = true
+		current.Append.Detach()
 		s.heldBytes += current.byteCount
 		s.heldCount++
 	}

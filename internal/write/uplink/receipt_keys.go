@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service/chain"
 	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
@@ -63,6 +64,7 @@ func (t *receiptKeyTable) prepareTagger(operation *forward.Operation) *outcomeTa
 	if !exists {
 		return nil
 	}
+	chain.DetachIfDependent(&operation.Append, operation.ChainPosition)
 	return &outcomeTagger{authenticator.(*sharedAuthenticator), operation.Origin.Attempt, operation.Append}
 }
 

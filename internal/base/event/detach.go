@@ -1,0 +1,17 @@
+package event
+
+import (
+	"slices"
+	"strings"
+)
+
+// maxDetachedBytes is the size of the largest socket read. A larger payload fills most of its allocation.
+const maxDetachedBytes = 256 << 10
+
+// Detach copies the fields that may alias a socket read. Queues count only the append's own bytes, so one
+// that waits longer than the others of its read would keep them in memory without a charge.
+func (a *Append) Detach() {
+	if len(a.Payload) < maxDetachedBytes {
+		a.Payload, a.Writer = slices.Clone(a.Payload), strings.Clone(a.Writer)
+	}
+}
