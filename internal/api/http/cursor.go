@@ -21,11 +21,10 @@ const cursorPathPrefix = "/v1/cursors/"
 func (h *handler) serveCursors(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
-	if err != nil {
-		return err
-	}
-	return writeDocument(response, map[string][]service.CursorStatus{"cursors": cursors})
+	return h.writeList(ctx, response, request, h.backend.Resources.ListSlots, func() (any, error) {
+		cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
+		return map[string][]service.CursorStatus{"cursors": cursors}, err
+	})
 }
 
 func (h *handler) serveCursor(response http.ResponseWriter, request *http.Request, _ url.Values) error {
@@ -35,7 +34,7 @@ func (h *handler) serveCursor(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	return writeDocument(response, cursor)
+	return h.writeDocument(response, request, cursor)
 }
 
 // serveCursorWrite serves PUT and DELETE.
@@ -63,7 +62,7 @@ func (h *handler) serveCursorWrite(response http.ResponseWriter, request *http.R
 		response.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return writeDocument(response, cursor)
+	return h.writeDocument(response, request, cursor)
 }
 
 // parseCursorWrite applies or rejects everything that states a condition, because a write that

@@ -59,7 +59,7 @@ func (h *handler) dispatchRequest(response http.ResponseWriter, request *http.Re
 	arrivalTime := time.Now()
 	grant, err := h.authorizeRequest(request, matched)
 	if errors.Is(err, problem.NoQuorum) {
-		return h.serveWithoutRevocationList(response, matched, err)
+		return h.serveWithoutRevocationList(response, request, matched, err)
 	} else if err != nil {
 		return err
 	}

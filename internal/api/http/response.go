@@ -2,8 +2,9 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/json"
+	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -76,12 +77,33 @@ func writeJSON(response http.ResponseWriter, statusCode int, body []byte) {
 	_, _ = response.Write(body) // A failed write closes the connection.
 }
 
-func writeDocument(response http.ResponseWriter, document any) error {
-	body, err := json.Marshal(document)
-	if err == nil {
-		writeJSON(response, http.StatusOK, append(body, '\n'))
+func (h *handler) writeDocument(response http.ResponseWriter, request *http.Request, document any) error {
+	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) { return h.backend.EncodeDocument(memory, document) })
+}
+
+// writeList is writeDocument for the result of buildList, which waits for a slot until ctx ends.
+func (h *handler) writeList(ctx context.Context, response http.ResponseWriter, request *http.Request, slots budget.DecoderSlots, buildList func() (any, error)) error {
+	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) {
+		return h.backend.EncodeList(ctx, slots, memory, buildList)
+	})
+}
+
+// writeEncodedDocument keeps the reservation that encode has made until the body is sent.
+func writeEncodedDocument(response http.ResponseWriter, request *http.Request, encode func(*budget.Reservation) ([]byte, error)) error {
+	memory := newMemoryReservation(request.Context())
+	defer memory.Release()
+	body, err := encode(&memory)
+	if err != nil {
+		return err
 	}
-	return err
+	response.Header()["Content-Type"] = jsonContentType
+	for chunk := range slices.Chunk(body, maxWriteBytes) {
+		if _, err := response.Write(chunk); err != nil {
+			break // A failed write closes the connection.
+		}
+		memory.Renew()
+	}
+	return nil
 }
 
 func extendWriteDeadline(response http.ResponseWriter) {

@@ -6,45 +6,48 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-func (h *handler) serveStatus(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, h.backend.GetStatus())
+func (h *handler) serveStatus(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) {
+		return h.backend.EncodeStatus(memory, h.backend.GetStatus())
+	})
 }
 
-func (h *handler) serveMembers(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, map[string][]service.Member{"members": h.backend.ListMembers()})
+func (h *handler) serveMembers(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	return h.writeDocument(response, request, map[string][]service.Member{"members": h.backend.ListMembers()})
 }
 
 // serveWithoutRevocationList lets /v1/status and /v1/members answer from start-up, and returns refusal for other routes.
 // The token has a valid signature but may be revoked, so the documents have nothing about the log, and no address.
-func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, matched *route, refusal error) error {
+func (h *handler) serveWithoutRevocationList(response http.ResponseWriter, request *http.Request, matched *route, refusal error) error {
 	if matched != routes["/v1/status"] && matched != routes["/v1/members"] {
 		return refusal
 	}
 	status := h.backend.GetStatus()
 	if matched == routes["/v1/members"] {
-		return writeDocument(response, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
+		return h.writeDocument(response, request, map[string][]service.Member{"members": {{Name: status.Name, Role: status.Role, State: service.Alive}}})
 	}
-	return writeDocument(response, service.Status{
+	return h.writeDocument(response, request, service.Status{
 		Name: status.Name, Role: status.Role, State: status.State, WaitingFor: status.WaitingFor, Warnings: []string{service.ReducedStatusWarning},
 	})
 }
 
-func (h *handler) serveElections(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, h.backend.ListElections())
+func (h *handler) serveElections(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	return h.writeDocument(response, request, h.backend.ListElections())
 }
 
-func (h *handler) serveHealth(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, map[string]bool{"alive": true})
+func (h *handler) serveHealth(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	return h.writeDocument(response, request, map[string]bool{"alive": true})
 }
 
-func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
+func (h *handler) serveReadiness(response http.ResponseWriter, request *http.Request, _ url.Values) error {
 	status := h.backend.GetStatus()
 	if status.IsReady {
-		return writeDocument(response, map[string]bool{"ready": true})
+		return h.writeDocument(response, request, map[string]bool{"ready": true})
 	}
 	if status.IsCommitStalled {
 		return problem.Errorf(problem.NoQuorum, "member %q is not ready: no majority of the voters can store appends; run `quorlog status` for the cause", status.Name)
@@ -59,6 +62,10 @@ func (h *handler) serveReadiness(response http.ResponseWriter, _ *http.Request, 
 	return problem.Errorf(code, "member %q is not ready: state is %s and has_quorum is %t; see /v1/status", status.Name, status.State, status.HasQuorum)
 }
 
-func (h *handler) serveReplicas(response http.ResponseWriter, _ *http.Request, _ url.Values) error {
-	return writeDocument(response, h.backend.ListReplicas())
+func (h *handler) serveReplicas(response http.ResponseWriter, request *http.Request, _ url.Values) error {
+	// Concurrent requests share one report, so only its encoding needs a slot.
+	report := h.backend.ListReplicas()
+	ctx, cancel := newBackendContext(request)
+	defer cancel()
+	return h.writeList(ctx, response, request, h.backend.Resources.StatusSlots, func() (any, error) { return report, nil })
 }

@@ -22,7 +22,7 @@ func (h *handler) serveTopics(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	return writeDocument(response, map[string][]service.Topic{"topics": topics})
+	return h.writeDocument(response, request, map[string][]service.Topic{"topics": topics})
 }
 
 func (h *handler) serveTopic(response http.ResponseWriter, request *http.Request, _ url.Values) error {
@@ -32,7 +32,7 @@ func (h *handler) serveTopic(response http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	return writeDocument(response, topic)
+	return h.writeDocument(response, request, topic)
 }
 
 func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http.Request, _ url.Values) error {
@@ -46,7 +46,7 @@ func (h *handler) serveTopicCreation(response http.ResponseWriter, request *http
 	if err != nil {
 		return err
 	} else if !isCreated {
-		return writeDocument(response, topic)
+		return h.writeDocument(response, request, topic)
 	}
 	body, err := json.Marshal(topic)
 	if err == nil {

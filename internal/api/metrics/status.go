@@ -20,7 +20,7 @@ func (r Registry) RegisterStatus(inspector service.Inspector) {
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
-	gaugeWriter(output).writeStatus(c.inspector.GetStatus())
+	gaugeWriter(output).writeStatus(service.GetStatusWithCursors(c.inspector))
 	gaugeWriter(output).writeMembers(c.inspector.ListMembers())
 }
 

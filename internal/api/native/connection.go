@@ -89,7 +89,7 @@ func (c *connection) handleFrame(frame transport.Frame) {
 	case clientproto.KindStatus:
 		status := backend.GetStatus()
 		status.AllowsUnpinnedReads = backend.HistoryGuard.AllowsUnpinnedReads
-		c.sendDocument(request.ID, status)
+		c.sendEncodedDocument(request.ID, func(memory *budget.Reservation) ([]byte, error) { return backend.EncodeStatus(memory, status) })
 	case clientproto.KindMembers:
 		c.sendDocument(request.ID, backend.ListMembers())
 	case clientproto.KindElectionEvents:
@@ -124,6 +124,7 @@ func (c *connection) startAppend(id clientproto.CorrelationID, request event.App
 	c.pendingAppendCount++
 	c.mutex.Unlock()
 	request.ConnectionID = c.id
+	chain.DetachIfDependent(&request, link)
 	chain.Append(c.server.backend.Appender, request, link, deadline, func(receipt event.Receipt, err error) {
 		c.finishAppend(id, receipt, err)
 	})

@@ -3,6 +3,7 @@ package nativeapi
 import (
 	"context"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -16,7 +17,10 @@ func (r *queryRunner) serveCursorRequest(request *clientproto.Request) (err erro
 	case clientproto.KindGetCursor:
 		document, err = cursors.GetCursor(ctx, request.Cursor.Name)
 	case clientproto.KindListCursors:
-		document, err = cursors.ListCursors(ctx, request.Cursor.Name)
+		r.sendEncodedDocument(request.ID, func(memory *budget.Reservation) ([]byte, error) {
+			return r.server.backend.EncodeList(ctx, r.server.backend.Resources.ListSlots, memory, func() (any, error) { return cursors.ListCursors(ctx, request.Cursor.Name) })
+		})
+		return nil
 	case clientproto.KindWriteCursor:
 		document, err = cursors.WriteCursor(ctx, *request.Cursor)
 	}

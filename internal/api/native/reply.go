@@ -1,11 +1,14 @@
 package nativeapi
 
 import (
-	"encoding/json"
+	"bytes"
+	"encoding/binary"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 func (c *connection) sendReply(reply *clientproto.Reply) {
@@ -22,20 +25,34 @@ func getUnreservedQueueBytes(byteCount int) int {
 }
 
 func (c *connection) sendDocument(id clientproto.CorrelationID, value any) {
-	document, err := json.Marshal(value)
-	if err != nil {
-		c.server.logger.Error("cannot encode a reply", "error", err)
-		c.conn.Close()
-		return
-	}
+	c.sendEncodedDocument(id, func(memory *budget.Reservation) ([]byte, error) {
+		return c.server.backend.EncodeDocument(memory, value)
+	})
+}
+
+// sendEncodedDocument keeps the reservation that encode has made until the document is sent.
+func (c *connection) sendEncodedDocument(id clientproto.CorrelationID, encode func(*budget.Reservation) ([]byte, error)) {
 	memory := c.server.backend.Resources.ClientMemory.NewReservation(c.conn.Abort)
 	defer memory.Release()
-	if !memory.Resize(len(document)) {
-		c.sendError(id, budget.ErrMemoryExhausted, problem.Overloaded)
+	document, err := encode(&memory)
+	if limit := getMaxDocumentBytes(c.conn.Version()); err == nil && len(document) > limit {
+		err = problem.Errorf(problem.TooLarge, "the reply has %d bytes and this client accepts %d; list a prefix, or use the current release's client or the HTTP API", len(document), limit)
+	}
+	if err != nil {
+		c.sendError(id, err, problem.Lagging)
 		return
 	}
+	document = bytes.TrimSuffix(document, []byte("\n"))
 	c.sendReply(&clientproto.Reply{Kind: clientproto.KindDocument, ID: id, Document: document})
 	_ = c.conn.WaitForQueue(c.conn.Context(), getUnreservedQueueBytes(len(document))) // It fails only on a closed connection.
+}
+
+// getMaxDocumentBytes returns the size of the largest document that a client of version can receive.
+func getMaxDocumentBytes(version wire.Version) int {
+	if version < wire.Version3 {
+		return transport.MaxPayloadBytes - binary.MaxVarintLen64
+	}
+	return transport.MaxReplyPayloadBytes - binary.MaxVarintLen64
 }
 
 func (c *connection) sendError(id clientproto.CorrelationID, err error, defaultCode problem.Code) {

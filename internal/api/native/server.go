@@ -39,6 +39,7 @@ func NewServer(backend service.Backend, logger *slog.Logger) *Server {
 
 // ServeConn is the transport.Handler of transport.ChannelClient.
 func (s *Server) ServeConn(conn *transport.Conn) {
+	conn.SetReceiveLimit(transport.MaxPayloadBytes)
 	conn.SetReceiveBudget(s.backend.Resources.ClientMemory)
 	current := &connection{server: s, conn: conn, id: s.lastConnectionID.Add(1)}
 	s.mutex.Lock()

@@ -22,6 +22,9 @@ type Resources struct {
 	KafkaReadAheadMemory *Budget
 	// LineDecoders decode large JSON lines, and KafkaDecoders record batches.
 	LineDecoders, KafkaDecoders DecoderSlots
+	// ListSlots bound the lists, and StatusSlots the statuses with cursors, that are being built and are not
+	// yet charged to ClientMemory. They are separate because a list may wait for the leader.
+	ListSlots, StatusSlots DecoderSlots
 	// CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 	CPURefusalCount atomic.Uint64
 }
@@ -34,5 +37,7 @@ func NewResources(limits Limits) *Resources {
 		KafkaReadAheadMemory: &Budget{Limit: cmp.Or(limits.KafkaReadAheadBytes, DefaultKafkaReadAheadBytes), Granularity: 1, EvictionAge: kafkaReadAheadEvictionAge},
 		LineDecoders:         make(DecoderSlots, decoderCount),
 		KafkaDecoders:        make(DecoderSlots, decoderCount),
+		ListSlots:            make(DecoderSlots, max(cmp.Or(limits.ClientBytes, DefaultClientBytes)/clientBytesPerListSlot, 1)),
+		StatusSlots:          make(DecoderSlots, statusSlotCount),
 	}
 }

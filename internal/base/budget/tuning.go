@@ -16,6 +16,10 @@ const (
 	clientEvictionAge = time.Second
 	// kafkaReadAheadEvictionAge is long, because a consumer without this memory is only slower.
 	kafkaReadAheadEvictionAge = 30 * time.Second
+	// clientBytesPerListSlot is about what a list of all cursors takes while it is built.
+	clientBytesPerListSlot = 16 << 20
+	// statusSlotCount is low, because listing a voter's cursors locks its replicated state.
+	statusSlotCount = 2
 	// Retained blocks take at most 1/retainedShareDivisor of a Budget's limit.
 	retainedShareDivisor = 4
 	// maxMemberDescriptors covers a voter's files and its connections to over 1,000 members.

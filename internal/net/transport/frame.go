@@ -22,6 +22,9 @@ const (
 	// MaxUplinkPayloadBytes replaces it on ChannelUplink, where one reply holds the whole replicated
 	// state. That exceeds MaxPayloadBytes only from feature level 2.
 	MaxUplinkPayloadBytes = 16 << 20
+	// MaxReplyPayloadBytes replaces it for the replies on ChannelClient, one of which lists all cursors.
+	// Clients accept that from wire version 3.
+	MaxReplyPayloadBytes = 16 << 20
 )
 
 // ErrMalformedFrame is wrapped by errors about a received frame's length or checksum.
@@ -69,8 +72,12 @@ func parseFrame(encoded []byte) (Frame, error) {
 }
 
 func (c Channel) getMaxPayloadBytes() int {
-	if c == ChannelUplink {
+	switch c {
+	case ChannelUplink:
 		return MaxUplinkPayloadBytes
+	case ChannelClient:
+		return MaxReplyPayloadBytes
+	default:
+		return MaxPayloadBytes
 	}
-	return MaxPayloadBytes
 }

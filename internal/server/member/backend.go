@@ -20,6 +20,9 @@ func (h *Host) newBackend(role Role) service.Backend {
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
+	if role.ListStatusCursors != nil {
+		backend.Inspector = cursorInspector{Inspector: adapter, listCursors: role.ListStatusCursors}
+	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
 	backend.HistoryGuard = service.HistoryGuard{GetClusterID: h.Identity.ClusterID, AllowsUnpinnedReads: h.Config.AllowsUnpinnedReads}
@@ -28,7 +31,7 @@ func (h *Host) newBackend(role Role) service.Backend {
 	backend.Authenticator = h.Identity.Authenticator
 	backend.HTTPConnections, backend.KafkaConnections = h.Metrics.NewConnectionCounter("http"), h.Metrics.NewConnectionCounter("kafka")
 	backend.ElectionReporter = &electionReporter{host: h, listOwnEvents: role.ListElectionEvents}
-	backend.ReplicaReporter = &replicaReporter{host: h, inspector: adapter}
+	backend.ReplicaReporter = &replicaReporter{host: h, inspector: backend.Inspector}
 	backend.LeadershipTransferrer = cmp.Or[service.LeadershipTransferrer](role.Transferrer, &adapter)
 	if h.Config.Role == service.RoleFollower {
 		backend.Appender = adapter
@@ -41,6 +44,14 @@ func (h *Host) newBackend(role Role) service.Backend {
 	}
 	return backend
 }
+
+// cursorInspector is a voter's service.Inspector and service.CursorReporter.
+type cursorInspector struct {
+	service.Inspector
+	listCursors func() []service.CursorStatus
+}
+
+func (i cursorInspector) ListStatusCursors() []service.CursorStatus { return i.listCursors() }
 
 // roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
 type roleAdapter struct {

@@ -40,8 +40,9 @@ func (r *replicaReporter) collectStatuses(role service.Role) []service.StatusRep
 	if role == service.RoleGateway {
 		endpoints = sampleGateways(endpoints, r.host.Config.Name)
 	}
+	getOwnStatus := func() service.Status { return service.GetStatusWithCursors(r.inspector) }
 	replies := make([]service.StatusReply, len(endpoints))
-	for i, reply := range collectDocuments(r.host, endpoints, clientproto.KindStatus, replicaStatusTimeout, r.inspector.GetStatus) {
+	for i, reply := range collectDocuments(r.host, endpoints, clientproto.KindStatus, replicaStatusTimeout, getOwnStatus) {
 		replies[i] = service.StatusReply{Name: endpoints[i].Name, Role: role, ResponseMilliseconds: reply.responseTime.Milliseconds()}
 		// Another member may have taken the address.
 		if reply.document != nil && reply.document.Name == endpoints[i].Name {

@@ -26,6 +26,8 @@ type Role struct {
 	Appender chain.Appender
 	// GetStatus never blocks, and works from the start of Serve.
 	GetStatus func() service.Status
+	// ListStatusCursors is nil except on voters. GetStatus omits the cursors.
+	ListStatusCursors func() []service.CursorStatus
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
 	// Transferrer is nil except on voters.
@@ -51,7 +53,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
 	}
 	backend := h.newBackend(role)
-	h.Metrics.RegisterStatus(backend)
+	h.Metrics.RegisterStatus(backend.Inspector)
 	h.Metrics.InstrumentReads(backend.ReadSupport, backend.Resources.ClientMemory)
 	h.Metrics.RegisterConnectionLimit(budget.ClientDescriptors)
 	if h.Config.DataDirectory != "" {

@@ -29,7 +29,6 @@ func (r *statusReporter) getStatus() service.Status {
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
 	status.SetLeadership(leadership)
 	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
-	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(c.state.List(logstate.CursorPrefix)))
 	status.Warnings = append(status.Warnings, c.state.ListCursorWarnings()...)
 	r.addReplicaStatus(&status)
 	c.tieredLog.addArchiveStatus(&status)
@@ -56,6 +55,10 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is full; free space or enlarge it", r.host.Config.DataDirectory))
 	}
 	return status
+}
+
+func (r *statusReporter) listCursors() []service.CursorStatus {
+	return cursor.SelectForStatus(cursor.DescribeEntries(r.consensus.state.List(logstate.CursorPrefix)))
 }
 
 func (c *consensus) listCommitDurations() []time.Duration {
