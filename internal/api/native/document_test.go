@@ -25,7 +25,7 @@ func (f fixedCursors) ListCursors(context.Context, string) ([]service.CursorStat
 	return f.cursors, nil
 }
 
-func (f fixedCursors) ListStatusCursors() []service.CursorStatus { return f.cursors }
+func (f fixedCursors) AddCursorStatus(status *service.Status) { status.Cursors = f.cursors }
 
 func newCursorBackend(name string, count int) service.Backend {
 	backend := servicetest.NewLog().NewBackend()

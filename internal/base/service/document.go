@@ -19,20 +19,20 @@ const (
 )
 
 // OmittedCursorsWarning marks a Status that lacks its Cursors.
-const OmittedCursorsWarning = "this status omits the cursors, because other requests use the memory for them or they exceed 7 MiB; `quorlog cursors` lists them"
+const OmittedCursorsWarning = "this status omits the cursors and the warnings about their quotas, because other requests use the memory for them or they exceed 7 MiB; `quorlog cursors` lists them"
 
 // CursorReporter is implemented by an Inspector that has its own copy of the cursors. GetStatus
 // omits them, because their cost depends on what clients have stored.
 type CursorReporter interface {
-	// ListStatusCursors returns the value of Status.Cursors.
-	ListStatusCursors() []CursorStatus
+	// AddCursorStatus sets status.Cursors, and adds the warnings about their quotas.
+	AddCursorStatus(status *Status)
 }
 
 // GetStatusWithCursors is inspector.GetStatus with Status.Cursors. The caller must bound the concurrent calls.
 func GetStatusWithCursors(inspector Inspector) Status {
 	status := inspector.GetStatus()
 	if reporter, hasCursors := inspector.(CursorReporter); hasCursors {
-		status.Cursors = reporter.ListStatusCursors()
+		reporter.AddCursorStatus(&status)
 	}
 	return status
 }
@@ -89,7 +89,7 @@ func (b *Backend) encodeStatusWithCursors(memory *budget.Reservation, status Sta
 		return nil
 	}
 	defer b.Resources.StatusSlots.Release()
-	status.Cursors = reporter.ListStatusCursors()
+	reporter.AddCursorStatus(&status)
 	document, err := b.EncodeDocument(memory, status)
 	if err != nil || len(document) > maxStatusBytes {
 		memory.Release()

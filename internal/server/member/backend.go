@@ -20,8 +20,8 @@ func (h *Host) newBackend(role Role) service.Backend {
 	appender := h.Metrics.InstrumentAppender(cmp.Or[chain.Appender](role.Appender, h.Uplink), &resources.CPURefusalCount)
 	adapter := roleAdapter{host: h, getStatus: role.GetStatus, countAppends: appender.CountAppends}
 	backend := service.Backend{Appender: appender, Reader: role.Reader, RequestFinder: h.Uplink, Inspector: adapter, Recoverer: role.Recoverer, Resources: resources}
-	if role.ListStatusCursors != nil {
-		backend.Inspector = cursorInspector{Inspector: adapter, listCursors: role.ListStatusCursors}
+	if role.AddCursorStatus != nil {
+		backend.Inspector = cursorInspector{Inspector: adapter, addCursorStatus: role.AddCursorStatus}
 	}
 	backend.TopicRegistry = topic.NewRegistry(h.State, h.Uplink, h.Identity.FeatureLevel)
 	backend.CursorStore = cursor.Store{State: h.State, Log: h.Uplink, GetFeatureLevel: h.Identity.FeatureLevel}
@@ -48,10 +48,10 @@ func (h *Host) newBackend(role Role) service.Backend {
 // cursorInspector is a voter's service.Inspector and service.CursorReporter.
 type cursorInspector struct {
 	service.Inspector
-	listCursors func() []service.CursorStatus
+	addCursorStatus func(*service.Status)
 }
 
-func (i cursorInspector) ListStatusCursors() []service.CursorStatus { return i.listCursors() }
+func (i cursorInspector) AddCursorStatus(status *service.Status) { i.addCursorStatus(status) }
 
 // roleAdapter is the service.Inspector, and refuses the requests that a role does not serve.
 type roleAdapter struct {

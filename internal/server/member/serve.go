@@ -26,8 +26,8 @@ type Role struct {
 	Appender chain.Appender
 	// GetStatus never blocks, and works from the start of Serve.
 	GetStatus func() service.Status
-	// ListStatusCursors is nil except on voters. GetStatus omits the cursors.
-	ListStatusCursors func() []service.CursorStatus
+	// AddCursorStatus is nil except on voters. GetStatus omits the cursors.
+	AddCursorStatus func(*service.Status)
 	// Recoverer is nil except on voters.
 	Recoverer service.Recoverer
 	// Transferrer is nil except on voters.

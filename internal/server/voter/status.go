@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +30,6 @@ func (r *statusReporter) getStatus() service.Status {
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
 	status.SetLeadership(leadership)
 	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
-	status.Warnings = append(status.Warnings, c.state.ListCursorWarnings()...)
 	r.addReplicaStatus(&status)
 	c.tieredLog.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())
@@ -57,8 +57,10 @@ func (r *statusReporter) getStatus() service.Status {
 	return status
 }
 
-func (r *statusReporter) listCursors() []service.CursorStatus {
-	return cursor.SelectForStatus(cursor.DescribeEntries(r.consensus.state.List(logstate.CursorPrefix)))
+func (r *statusReporter) addCursorStatus(status *service.Status) {
+	state := r.consensus.state
+	status.Cursors = cursor.SelectForStatus(cursor.DescribeEntries(state.List(logstate.CursorPrefix)))
+	status.Warnings = slices.Concat(status.Warnings, state.ListCursorWarnings())
 }
 
 func (c *consensus) listCommitDurations() []time.Duration {

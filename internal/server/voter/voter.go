@@ -79,7 +79,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	err = host.Serve(serving, member.Role{
 		Appender: &localAppender{pipeline: c.pipeline, uplink: host.Uplink},
 		Reader:   readbudget.NewPacedReader(c.log, host.Scheduler), GetStatus: reporter.getStatus, Recoverer: reporter, Transferrer: c, ListElectionEvents: c.listElectionEvents,
-		KeyIndex: keyindex.NewClient(c.log), ListStatusCursors: reporter.listCursors,
+		KeyIndex: keyindex.NewClient(c.log), AddCursorStatus: reporter.addCursorStatus,
 		Handlers: transport.Handlers{
 			transport.ChannelRaft:        c.mesh.serveConn,
 			transport.ChannelLeaderProbe: leaderprobe.ServeConn,
