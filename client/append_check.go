@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // appendCheck is what a session has shown of the client's appends. An append from before the session opened
@@ -66,10 +65,15 @@ func (v *view) verifyFollowerRead(ctx context.Context, current *session) error {
 
 // readLastAppend asks the leader only if the server cannot show the event, so that follower reads need no quorum.
 func (v *view) readLastAppend(ctx context.Context, current *session, lastAppend acknowledgedAppend) error {
-	request := ReadRequest{From: lastAppend.offset, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: lastAppend.offset + 1}
-	reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
+	reply, err := readCommittedEvent(ctx, current, lastAppend.offset, historyReadTimeout)
+	if errors.Is(err, ErrLagging) {
+		if hasReachedOffset(ctx, current, lastAppend.offset+1) {
+			return lastAppend.verifyOffset(ctx, current) // The event may be in an archive that is down.
+		}
+		reply, err = readCommittedEvent(ctx, current, lastAppend.offset, service.DefaultTimeout)
+	}
 	if errors.Is(err, ErrLagging) && current.leader != (service.Endpoint{}) {
-		return lastAppend.verifyOffset(ctx, current) // The event may be in an archive that is down.
+		return lastAppend.verifyOffset(ctx, current)
 	}
 	if err != nil {
 		return err

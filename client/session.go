@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -150,13 +151,14 @@ func (s *session) queueLocked(request *clientproto.Request) error {
 // roundTrip sends request with a timeout derived from the deadline of ctx, and waits for the
 // reply.
 func (s *session) roundTrip(ctx context.Context, request clientproto.Request) (clientproto.Reply, error) {
+	// A Timeout in request is an upper bound for the server.
 	type result struct {
 		reply clientproto.Reply
 		err   error
 	}
 	results := make(chan result, 2) // The handler may also get errSessionReplaced.
 	deadline, _ := ctx.Deadline()
-	request.Timeout = getAttemptTimeout(deadline.Add(-request.Read.Wait))
+	request.Timeout = min(getAttemptTimeout(deadline.Add(-request.Read.Wait)), cmp.Or(request.Timeout, service.DefaultTimeout))
 	if err := s.startCall(&request, func(reply clientproto.Reply, err error) { results <- result{reply, err} }); err != nil {
 		return clientproto.Reply{}, err
 	}

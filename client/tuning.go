@@ -137,6 +137,9 @@ const (
 	// tailPageTimeout is how long a responsive server may take to send the next page. It exceeds the
 	// 5 s after which a server that is partitioned from the leader says so.
 	tailPageTimeout = 2 * service.DefaultTimeout
+	// historyReadTimeout is how long a server may try to obtain the batch for a check of its history, before
+	// the client tries a check that needs no archive.
+	historyReadTimeout = time.Second
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
 	readAheadPageCount = 4
 	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.

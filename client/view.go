@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
-	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
 // view is how much of the log a client has seen. No field moves backward.
@@ -19,6 +19,10 @@ type view struct {
 	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
 	tip        event.Tip
 	lastAppend acknowledgedAppend
+	// tipAppend is the last append of tip's batch, or of an earlier one if tip came from a filtered page.
+	tipAppend tipAppend
+	// uncomparedTip is the last tip with which a server that then got appends could not be compared.
+	uncomparedTip event.Tip
 	// leader and voters are those of the last server that verifyLeader accepted.
 	leader service.Endpoint
 	voters service.VoterSet
@@ -43,12 +47,14 @@ func (v *view) observeReceipt(requestID string, receipt Receipt) {
 func (v *view) observePage(page service.Page) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	var tipBatch event.Batch
+	defer func() { v.tipAppend.observeBatch(tipBatch) }()
 	for _, batch := range page.Batches {
 		if batch.Index() == v.tip.Index && batch.Tip() != v.tip || batch.Index() == v.tip.Index+1 && !batch.Follows(v.tip) {
 			return newHistoryError(v.tip)
 		}
 		if batch.Index() > v.tip.Index && batch.EventCount() > 0 {
-			v.tip = batch.Tip()
+			v.tip, tipBatch = batch.Tip(), batch
 		}
 	}
 	if page.Selection != nil && page.Selection.Tip.Index > v.tip.Index {
@@ -67,9 +73,21 @@ func (v *view) observePage(page service.Page) error {
 // verifyHistory checks, once for each connection, that the server's log includes the view.
 // The cluster ID alone would miss a cluster whose disks were all restored from older images.
 func (v *view) verifyHistory(ctx context.Context, current *session) error {
+	return v.compareHistory(ctx, current, false)
+}
+
+// compareHistory may succeed without setting isHistoryVerified if isForAppends; see verifyUnreadableTip.
+func (v *view) compareHistory(ctx context.Context, current *session, isForAppends bool) error {
 	if _, tip := v.getPosition(); !current.isHistoryVerified && tip.EndOffset > 0 {
-		request := ReadRequest{From: tip.EndOffset - 1, Limit: 1, Consistency: ConsistencyFollower, MinEndOffset: tip.EndOffset}
-		reply, err := current.roundTrip(ctx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
+		reply, err := readCommittedEvent(ctx, current, tip.EndOffset-1, historyReadTimeout)
+		if errors.Is(err, ErrLagging) {
+			if hasReachedOffset(ctx, current, tip.EndOffset) {
+				if isChecked, err := v.verifyUnreadableTip(ctx, current, isForAppends); isChecked || err != nil {
+					return err
+				}
+			}
+			reply, err = readCommittedEvent(ctx, current, tip.EndOffset-1, service.DefaultTimeout)
+		}
 		if err != nil {
 			return err
 		}

@@ -61,7 +61,8 @@ func (r *queryRunner) readPermittedPage(ctx context.Context, request service.Rea
 // limits. Each producer asks for that on a new connection, and must not wait for a read of the log.
 func (r *queryRunner) findPermittedRequest(ctx context.Context, request *clientproto.Request) (event.Receipt, error) {
 	if request.ExpectedOffset != nil {
-		if receipt, err := r.server.backend.FindRequest(ctx, request.RequestID); err != nil || receipt.Offset == *request.ExpectedOffset {
+		receipt, err := service.FindRequestAt(ctx, r.server.backend.RequestFinder, request.RequestID, *request.ExpectedOffset)
+		if err != nil || receipt.Offset == *request.ExpectedOffset {
 			return receipt, err
 		}
 	}

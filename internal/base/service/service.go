@@ -56,6 +56,21 @@ type RequestFinder interface {
 	FindRequest(ctx context.Context, requestID string) (event.Receipt, error)
 }
 
+// OffsetFinder is implemented by a RequestFinder whose log may have an archive.
+type OffsetFinder interface {
+	// FindRequestAt is FindRequest that reads no archive if the index has the 64-bit hash of requestID
+	// at expectedOffset. The receipt's Count is then 0.
+	FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error)
+}
+
+// FindRequestAt uses finder as an OffsetFinder if it is one.
+func FindRequestAt(ctx context.Context, finder RequestFinder, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
+	if finder, isOffsetFinder := finder.(OffsetFinder); isOffsetFinder {
+		return finder.FindRequestAt(ctx, requestID, expectedOffset)
+	}
+	return finder.FindRequest(ctx, requestID)
+}
+
 // CommitConfirmer obtains the commit position from a leader that a quorum has confirmed.
 type CommitConfirmer interface {
 	// ConfirmCommit returns a committed tip that covers everything committed before the call.

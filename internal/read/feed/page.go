@@ -3,6 +3,8 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/memory/ballast"
@@ -37,7 +39,7 @@ func (l *Log) IsCold(offset event.Offset) bool {
 	return offset < l.view.Base().EndOffset
 }
 
-// readSpan returns the batches that cover a committed span, or its first pageBytes.
+// readSpan returns the batches that cover a committed span, or its first pageBytes, or its readable prefix.
 func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
 	if l.IsCold(span.from) {
 		if err := l.pageSlots.Acquire(ctx, 1); err != nil {
@@ -51,7 +53,14 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 	eventBytes := cmp.Or(int(l.storedEventBytes.Load())*9/8, assumedEventBytes)
 	for next, byteCount := span.from, 0; next < span.end && byteCount < fullPageBytes; {
 		query.MaxBytes = min(max(int(span.end-next)*eventBytes, byteCount/4), pageBytes-byteCount)
-		part, err := l.readForReader(ctx, query, span.from)
+		retryTimeout := feedplan.IsolationTimeout
+		if batches != nil {
+			retryTimeout = 0 // The reader gets the prefix without a delay.
+		}
+		part, err := l.readForReader(ctx, query, span.from, retryTimeout)
+		if err != nil && batches != nil && !errors.Is(err, feedplan.ErrHistoryMismatch) {
+			break // The next page starts at the unreadable batch, and reports the error.
+		}
 		if err == nil && batches != nil {
 			err = feedplan.CheckContinuity(feedplan.GetLastTip(batches), part[0])
 		}
@@ -68,9 +77,9 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 	return batches, nil
 }
 
-// readForReader is a paced readQuery that fails once the member counts as partitioned.
-func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset) ([]event.Batch, error) {
-	batches, err := l.readQuery(ctx, fetchRequest{Query: query, readerOffset: readerOffset}, feedplan.IsolationTimeout)
+// readForReader is a paced readQuery. With feedplan.IsolationTimeout it fails once the member counts as partitioned.
+func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset, retryTimeout time.Duration) ([]event.Batch, error) {
+	batches, err := l.readQuery(ctx, fetchRequest{Query: query, readerOffset: readerOffset}, retryTimeout)
 	if l.config.Role == service.RoleFollower {
 		ballast.ObserveBytes(feedplan.CountBytes(batches))
 	}

@@ -18,6 +18,8 @@ var errNotWritten = errors.New("write the run")
 // One goroutine uses it.
 type backfill struct {
 	*Index
+	// provenNames is the result of readVerifiedRuns.
+	provenNames []string
 	// retryTimes holds the ranges that have failed recently.
 	retryTimes map[offsetRange]time.Time
 	// resumeTime ends the pause after a failure of the disk.
@@ -33,7 +35,7 @@ func (b *backfill) fillGaps(ctx context.Context) error {
 		var attempted offsetRange
 		var err error
 		if unverified := b.findUnverifiedRun(); unverified != nil {
-			attempted, err = unverified.offsetRange, b.verifyRun(ctx, unverified)
+			attempted, err = unverified.offsetRange, b.verifyRun(ctx, unverified, slices.Contains(b.provenNames, unverified.String()))
 		} else if gap, exists := b.findGap(); exists && startTime.After(b.resumeTime) {
 			attempted, err = gap, b.fillGap(ctx, gap)
 		} else {
@@ -91,9 +93,11 @@ func (x *Index) identifyRun(ctx context.Context, covered offsetRange) (runID, er
 	return runID{covered, batch.Checksum()}, nil
 }
 
-func (x *Index) verifyRun(ctx context.Context, stored *run) error {
+func (x *Index) verifyRun(ctx context.Context, stored *run, isProven bool) error {
 	var expected runID
-	if stored.getEnd() <= x.log.Tip().EndOffset {
+	if isProven {
+		expected = stored.runID
+	} else if stored.getEnd() <= x.log.Tip().EndOffset {
 		var err error
 		if expected, err = x.identifyRun(ctx, stored.offsetRange); err != nil {
 			return err

@@ -96,7 +96,9 @@ func (x *Index) Run(ctx context.Context) {
 	x.addTable(live)
 	tasks.Go(func() { x.followLog(ctx, live) })
 	tasks.Go(func() {
-		x.repeatTask(ctx, "cover older events", (&backfill{Index: x, retryTimes: map[offsetRange]time.Time{}}).fillGaps)
+		provenNames := x.readVerifiedRuns(ctx)
+		tasks.Go(func() { x.maintainVerifiedRuns(ctx, provenNames) })
+		x.repeatTask(ctx, "cover older events", (&backfill{Index: x, provenNames: provenNames, retryTimes: map[offsetRange]time.Time{}}).fillGaps)
 	})
 	tasks.Go(func() {
 		x.repeatTask(ctx, "write to the archive", (&uploader{Index: x, missingTimes: map[runID]time.Time{}}).uploadRuns)

@@ -42,6 +42,8 @@ const (
 	pollInterval = time.Second
 	// A range that has failed waits for retryFactor times the duration of the attempt, so that it starves no other.
 	retryFactor = 10
+	// verifiedRunsInterval bounds the age of the tip that maintainVerifiedRuns stores.
+	verifiedRunsInterval = 10 * time.Second
 	// diskRetryInterval separates the attempts to fill a gap while the disk is full or fails.
 	diskRetryInterval = 10 * time.Second
 	// A follower leaves a scan to each follower that ranks before it for scanTakeoverDelay, which is about

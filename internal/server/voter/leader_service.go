@@ -31,10 +31,22 @@ func (l leaderService) ConfirmCommit(ctx context.Context) (event.Tip, error) {
 	return read.GetResult(&summary)
 }
 
-// FindRequest confirms leadership first, so that a deposed leader cannot report a committed ID as absent.
+// FindRequest implements service.RequestFinder.
 func (l leaderService) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	return l.runConfirmedLookup(ctx, func() (event.Receipt, error) { return l.consensus.pipeline.FindRequest(ctx, requestID) })
+}
+
+// FindRequestAt implements service.OffsetFinder.
+func (l leaderService) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
+	return l.runConfirmedLookup(ctx, func() (event.Receipt, error) {
+		return l.consensus.pipeline.FindRequestAt(ctx, requestID, expectedOffset)
+	})
+}
+
+// runConfirmedLookup confirms leadership first, so that a deposed leader cannot report a committed ID as absent.
+func (l leaderService) runConfirmedLookup(ctx context.Context, lookup func() (event.Receipt, error)) (event.Receipt, error) {
 	if _, err := l.ConfirmCommit(ctx); err != nil {
 		return event.Receipt{}, err
 	}
-	return l.consensus.pipeline.FindRequest(ctx, requestID)
+	return lookup()
 }

@@ -19,6 +19,8 @@ const (
 	KindConfirmCommit
 	// KindState is a call of package logstate. It is idempotent, and so is resent like a query.
 	KindState
+	// KindFindRequestAt is KindFindRequest with an ExpectedOffset. It needs wire version 3.
+	KindFindRequestAt
 )
 
 // Operation is work that only the leader can do.
@@ -29,6 +31,8 @@ type Operation struct {
 	// ChainPosition and Origin are used only by KindAppend.
 	ChainPosition chain.Position
 	Origin        Origin
+	// ExpectedOffset is used only by KindFindRequestAt.
+	ExpectedOffset event.Offset
 }
 
 // Outcome is the answer to an Operation.

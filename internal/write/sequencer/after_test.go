@@ -100,3 +100,18 @@ func TestDuplicateIgnoresAfter(t *testing.T) {
 	h.finishLookups()
 	h.requireReceipt(duplicate, 0, true)
 }
+
+func TestUnreadableHitOrdersNoSuccessorOfAPendingAppend(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	colliding := h.prepareCall(newAppend("x", "", "x"), testTimeout)
+	colliding.request.AbsentBefore = 0
+	h.submitCall(colliding)
+	successor := h.submitAppend("y", "x")
+	h.DeferLookup("x")
+	h.ReportUnreadableHit("x")
+	h.drainOutputs()
+	h.requireUnanswered(colliding, successor)
+	h.requireLog()
+	h.finishLookups()
+	h.requireLog("x", "y")
+}

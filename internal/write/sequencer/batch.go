@@ -40,7 +40,7 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 			s.routeAttempt(current)
 		case current.isAheadOfChain():
 			s.holdInChain(current)
-		case current.predecessor != nil && current.predecessor.status < statusOrdered:
+		case current.predecessor != nil && !current.predecessor.satisfiesAfter():
 			s.holdAttempt(current)
 		default:
 			s.orderAttempt(current)

@@ -43,6 +43,14 @@ type idState struct {
 	isLookupPending bool
 	// isLookupDeferred is true from DeferLookup to CompleteLookup.
 	isLookupDeferred bool
+	// hasUnreadableHit is true after ReportUnreadableHit. hasHadAttempt is true once attemptCount has been positive.
+	hasUnreadableHit, hasHadAttempt bool
+}
+
+// satisfiesAfter reports whether an append that names this request ID as `after` may be ordered. A hit of the
+// index may be a hash collision, so it does not count for an ID that a producer is trying to append.
+func (s *idState) satisfiesAfter() bool {
+	return s.status >= statusOrdered || s.status == statusUnresolved && s.hasUnreadableHit && !s.hasHadAttempt
 }
 
 // idTable holds the request IDs that are in use or that the index may lack.

@@ -31,6 +31,15 @@ func (s *Sequencer) DeferLookup(requestID string) {
 	}
 }
 
+// ReportUnreadableHit reports, between DeferLookup and CompleteLookup, that the index has the ID's hash in
+// an archived batch whose read has failed or is late. That suffices for `after`, and never for a duplicate.
+func (s *Sequencer) ReportUnreadableHit(requestID string) {
+	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))
+	if state.hasUnreadableHit = true; state.satisfiesAfter() {
+		s.routeAttempts(&state.waiters)
+	}
+}
+
 // CompleteLookup takes the results of dedup.Index.Lookup for an ID from this Sequencer's NextLookup.
 func (s *Sequencer) CompleteLookup(requestID string, result dedup.Result, err error) {
 	state := s.ids.states.find(requestID, s.ids.states.hashRequestID(requestID))

@@ -122,6 +122,7 @@ func (s *Sequencer) admitRequest(now clock.Instant, request *Request, state *idS
 	admitted.state = state
 	state.referenceCount++
 	state.attemptCount++
+	state.hasHadAttempt = true
 	if after := request.Append.After; after != "" {
 		admitted.predecessor = s.ids.acquire(after, s.ids.states.hashRequestID(after), 0)
 		s.lookups.addIfUnresolved(admitted.predecessor, request.ChainPosition.ChainID)

@@ -36,6 +36,8 @@ type voterAdmission struct {
 	requested event.Tip
 	// latest is the voter's last announcement.
 	latest announcement
+	// comparison replaces the anchor if the voter cannot read that batch.
+	comparison majorityComparison
 }
 
 // getAnchorLocked ignores announcements on a voter, whose own replica knows better.
@@ -82,8 +84,7 @@ func (c *Client) examineVoterLocked(peer *voterPeer) error {
 			errForeignHistory, view.Term, view.Commit.Index, anchor.Index, anchor.Term)
 	case anchor.Index > 0 && state.requested.Index == 0:
 		state.requested = anchor
-		queueMessage(peer.conn, kindTipRequest, encodeTip, anchor)
-		peer.conn.FlushAsync()
+		peer.requestTip(anchor)
 	}
 	return nil
 }
@@ -125,12 +126,21 @@ func (c *Client) ListWarnings() (warnings []string) {
 
 // answerTipRequest replies once this voter has committed the requested index, which may be never.
 func (s *Server) answerTipRequest(conn *transport.Conn, requested event.Tip) {
-	stated, err := s.config.Client.log.AwaitTip(conn.Context(), requested.Index)
-	if err != nil {
+	ctx, log := conn.Context(), s.config.Client.log
+	if conn.Version() >= wire.Version3 && log.Tip().Index >= requested.Index {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, tipReadTimeout)
+		defer cancel()
+	}
+	kind := kindTipReply
+	stated, err := log.AwaitTip(ctx, requested.Index)
+	if errors.Is(err, context.DeadlineExceeded) && conn.Version() >= wire.Version3 {
+		kind, stated = kindTipUnreadable, requested
+	} else if err != nil {
 		return
 	}
 	// The member acts on the announcement that it has withheld, so that one must be current.
 	s.sendAnnouncement(conn)
-	queueMessage(conn, kindTipReply, encodeTip, stated)
+	queueMessage(conn, kind, encodeTip, stated)
 	conn.FlushAsync()
 }

@@ -34,6 +34,8 @@ type testCluster struct {
 	voters     map[string]*testVoter
 	// checksum is the event.Checksum of every batch.
 	checksum atomic.Uint64
+	// unreadableIndex is the last batch that no voter can read.
+	unreadableIndex atomic.Uint64
 	// statedVoters, unless nil, is what the voters state of their addresses.
 	statedVoters atomic.Pointer[[]service.Endpoint]
 
@@ -61,6 +63,8 @@ type testVoter struct {
 	isGatewayBlocked atomic.Bool
 	// isOutdated makes the voter report the current term without a leader.
 	isOutdated atomic.Bool
+	// fork, unless nil, is the voter's own leadership. Its checksum is that of every batch.
+	fork atomic.Pointer[service.Leadership]
 }
 
 // newTestCluster returns a cluster in which voter a leads.
@@ -199,6 +203,9 @@ func (v *testVoter) lockCluster() (unlock func()) {
 
 func (v *testVoter) getLeadership() service.Leadership {
 	defer v.lockCluster()()
+	if fork := v.fork.Load(); fork != nil {
+		return *fork
+	}
 	if v.isOutdated.Load() {
 		return service.Leadership{Term: v.cluster.leadership.Term, Commit: v.cluster.leadership.Commit}
 	}
@@ -210,10 +217,19 @@ func (v *testVoter) ListVoters() []service.Endpoint {
 }
 
 // Tip implements CommittedLog. The anchor of a test voter's own client comes from announcements.
-func (v *testVoter) Tip() event.Tip { return event.Tip{} }
+func (v *testVoter) Tip() event.Tip {
+	return event.Tip{Index: event.Index(v.cluster.unreadableIndex.Load())}
+}
 
 // AwaitTip implements CommittedLog. Each batch of the test log has one event.
-func (v *testVoter) AwaitTip(_ context.Context, index event.Index) (event.Tip, error) {
+func (v *testVoter) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error) {
+	if uint64(index) <= v.cluster.unreadableIndex.Load() {
+		<-ctx.Done()
+		return event.Tip{}, ctx.Err()
+	}
+	if fork := v.fork.Load(); fork != nil {
+		return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: fork.Commit.Checksum}, nil
+	}
 	return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: event.Checksum(v.cluster.checksum.Load())}, nil
 }
 

@@ -29,12 +29,14 @@ import (
 //	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                tip reply     the voter's tip at the requested index
+//	                tip unreadable the requested tip, whose batch the voter cannot read (from wire version 3)
 //	                reply         attempt u64 | copy u32 | outcome u8 | optional tag 16 bytes |
 //	                              receipt, commit tip, problem or document bytes
 //	                marked reply  (the same, from a congested leader; see admission.Marker)
 //
 // The argument is an origin, an append and an optional chain.Position for forward.KindAppend, request ID bytes
 // for forward.KindFindRequest, call bytes for forward.KindState, and empty for forward.KindConfirmCommit.
+// forward.KindFindRequestAt has request ID bytes and an offset uvarint.
 // An origin is gateway bytes, and then attempt u64 unless those are empty.
 const (
 	kindPing transport.Kind = iota + 1
@@ -49,6 +51,7 @@ const (
 	kindProbeRequest
 	kindProbe
 	kindEcho
+	kindTipUnreadable
 )
 
 // operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.
@@ -155,6 +158,9 @@ func encodeRequest(encoder *wire.Encoder, request forward.Request) {
 		request.ChainPosition.Encode(encoder)
 	case forward.KindFindRequest:
 		encoder.PutString(request.Append.RequestID)
+	case forward.KindFindRequestAt:
+		encoder.PutString(request.Append.RequestID)
+		encoder.PutUvarint(uint64(request.ExpectedOffset))
 	case forward.KindState:
 		encoder.PutBytes(request.Append.Payload)
 	}
@@ -175,6 +181,8 @@ func decodeRequest(payload []byte) (request forward.Request, err error) {
 		request.Append.Writer, request.ChainPosition = writer, chain.DecodePosition(decoder)
 	case forward.KindFindRequest:
 		request.Append.RequestID = decoder.ReadString()
+	case forward.KindFindRequestAt:
+		request.Append.RequestID, request.ExpectedOffset = decoder.ReadString(), event.Offset(decoder.ReadUvarint())
 	case forward.KindState:
 		request.Append.Payload = []byte(decoder.ReadString())
 	case forward.KindConfirmCommit:

@@ -53,6 +53,7 @@ func FuzzDecodeRequest(f *testing.F) {
 		forward.Request{ID: exampleCopyID, Timeout: time.Second, Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10)}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), ChainPosition: chain.Position{ChainID: 1, Sequence: 2}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindAppend, Append: makeAppend("x", 10), Origin: forward.Origin{Gateway: "g1", Attempt: 2}}},
+		forward.Request{Operation: forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: "x"}, ExpectedOffset: 7}},
 		forward.Request{IsIndirect: true, Operation: forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: "x"}}},
 		forward.Request{Operation: forward.Operation{Kind: forward.KindConfirmCommit}})
 }

@@ -37,11 +37,19 @@ func (q *query) waitForOutcome(ctx context.Context) (forward.Outcome, error) {
 
 // FindRequest implements service.RequestFinder. It waits at most service.DefaultTimeout.
 func (c *Client) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
-	if err := event.ValidateRequestID("request ID", requestID); err != nil {
+	return c.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}})
+}
+
+// FindRequestAt implements service.OffsetFinder. It waits at most service.DefaultTimeout.
+func (c *Client) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
+	return c.runLookup(ctx, forward.Operation{Kind: forward.KindFindRequestAt, Append: event.Append{RequestID: requestID}, ExpectedOffset: expectedOffset})
+}
+
+func (c *Client) runLookup(ctx context.Context, operation forward.Operation) (event.Receipt, error) {
+	if err := event.ValidateRequestID("request ID", operation.Append.RequestID); err != nil {
 		return event.Receipt{}, err
 	}
 	lookup := newQuery()
-	operation := forward.Operation{Kind: forward.KindFindRequest, Append: event.Append{RequestID: requestID}}
 	c.submitOperation(operation, time.Now().Add(service.DefaultTimeout), lookup)
 	outcome, err := lookup.waitForOutcome(ctx)
 	return outcome.Receipt, err

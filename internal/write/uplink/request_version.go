@@ -19,6 +19,9 @@ func (c *Client) queueRequest(conn *transport.Conn, request forward.Request) {
 		}
 		request.Append.Writer = ""
 	}
+	if request.Kind == forward.KindFindRequestAt && conn.Version() < wire.Version3 {
+		request.Kind = forward.KindFindRequest
+	}
 	queueMessage(conn, kindRequest, encodeRequest, request)
 }
 

@@ -197,6 +197,8 @@ func (s *Server) startQuery(conn *transport.Conn, request forward.Request, queri
 		switch request.Kind {
 		case forward.KindFindRequest:
 			outcome.Receipt, err = s.config.Leader.FindRequest(ctx, request.Append.RequestID)
+		case forward.KindFindRequestAt:
+			outcome.Receipt, err = service.FindRequestAt(ctx, s.config.Leader, request.Append.RequestID, request.ExpectedOffset)
 		case forward.KindState:
 			var reply []byte
 			reply, err = s.config.Leader.CallState(ctx, request.Append.Payload)

@@ -42,6 +42,8 @@ type voterPeer struct {
 	// conn is not nil while the forwarder regards the voter as connected.
 	conn      *transport.Conn
 	admission voterAdmission
+	// dialedAddress is that of conn.
+	dialedAddress string
 	// disconnect ends the current dial or connection. It never blocks, and is nil until there is an address.
 	disconnect context.CancelCauseFunc
 }
@@ -158,7 +160,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 	defer conn.Abort()
 	defer context.AfterFunc(ctx, conn.Abort)()
 	c.applyInput(func(now clock.Instant) {
-		peer.conn, peer.admission = conn, voterAdmission{}
+		peer.conn, peer.admission, peer.dialedAddress = conn, voterAdmission{}, voter.Address
 		select {
 		case <-peer.redialNow: // A leftover signal would skip the delay after this connection.
 		default:

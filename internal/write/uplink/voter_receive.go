@@ -58,13 +58,24 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 			}
 			c.applyInput(func(now clock.Instant) {
 				deliverReplies(now)
-				if err = c.checkTipReplyLocked(c.peers[voter], stated); err == nil {
+				if c.peers[voter].admission.comparison.recordReply(stated) {
+					c.compareWithMajorityLocked()
+				} else if err = c.checkTipReplyLocked(c.peers[voter], stated); err == nil {
 					err = c.deliverAnnouncement(now, voter, c.peers[voter].admission.latest)
 				}
 			})
 			if err != nil {
 				return err
 			}
+		case kindTipUnreadable:
+			requested, err := decodeTip(frame.Payload)
+			if err != nil {
+				return err
+			}
+			c.applyInput(func(now clock.Instant) {
+				deliverReplies(now)
+				c.recordUnreadableTipLocked(c.peers[voter], requested)
+			})
 		default:
 			return fmt.Errorf("unexpected frame kind %d", frame.Kind)
 		}
@@ -96,6 +107,7 @@ func (c *Client) deliverAnnouncement(now clock.Instant, voter string, received a
 	if err != nil {
 		return err
 	}
+	defer c.compareWithMajorityLocked()
 	view, previousTerm := admitted.Announcement, c.stated.term
 	if c.forwarder.GetLeadership().HasQuorum {
 		c.leaderSeenAt = now

@@ -19,7 +19,7 @@ type SequencingDriver interface {
 	// FinishTerm completes all proposals and deliveries, and returns how many of the newest drafts entered no log.
 	FinishTerm() (rejectedCount int)
 	// StartLookup fills in the result of lookup, and later adds it to Inputs.Lookups. Before that, it
-	// may add a copy with IsDeferred.
+	// may add a copy with IsDeferred, and then one with HasUnreadableHit.
 	StartLookup(lookup Lookup) error
 	// StartDelivery calls the callbacks of replies.
 	StartDelivery(replies sequencer.Replies)
@@ -38,6 +38,8 @@ type Lookup struct {
 	Err     error
 	// IsDeferred means that the lookup waits to read the log, and has no result yet.
 	IsDeferred bool
+	// HasUnreadableHit is for sequencer.Sequencer.ReportUnreadableHit. The lookup has no result yet.
+	HasUnreadableHit bool
 	// requester's term may be over when the result arrives.
 	requester *sequencer.Sequencer
 }
@@ -96,6 +98,8 @@ func (s *Sequencing) ApplyInputs(now clock.Instant, inputs *Inputs) {
 		case lookup.requester != s.current:
 		case lookup.IsDeferred:
 			s.current.DeferLookup(lookup.RequestID)
+		case lookup.HasUnreadableHit:
+			s.current.ReportUnreadableHit(lookup.RequestID)
 		default:
 			s.current.CompleteLookup(lookup.RequestID, lookup.Result, lookup.Err)
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,17 +66,43 @@ func (p *lookupPool) runJob(job lookupJob) {
 	p.resends.recordSearch(job.chainID, isOld)
 	if isRequired {
 		queue := &p.recentJobs
-		if p.isArchived(required.offset) {
+		isArchived := p.isArchived(required.offset)
+		if isArchived && job.expectedOffset != nil && *job.expectedOffset == required.offset {
+			job.complete(dedup.Result{IsFound: true, Original: dedup.Original{Offset: required.offset}}, nil)
+			return
+		}
+		job.reportDeferral()
+		if isArchived {
 			queue = &p.archiveJobs
+			job.watchArchiveRead()
 		} else if isOld {
 			queue = &p.localJobs
 		}
-		job.reportDeferral()
 		if err = queue.addJob(batchJob{job, required.offset}); err == nil {
 			return
 		}
 	}
 	job.complete(result, err)
+}
+
+// watchArchiveRead calls reportUnreadableHit before a failure of the job, or after archiveReadTimeout.
+func (j *lookupJob) watchArchiveRead() {
+	if j.reportUnreadableHit == nil {
+		return
+	}
+	var once sync.Once
+	report, complete := j.reportUnreadableHit, j.complete
+	timer := time.AfterFunc(archiveReadTimeout, func() { once.Do(report) })
+	j.complete = func(result dedup.Result, err error) {
+		timer.Stop()
+		// Do also waits for a report of the timer, so that none follows complete.
+		once.Do(func() {
+			if err != nil {
+				report()
+			}
+		})
+		complete(result, err)
+	}
 }
 
 // serveBatchJobs starts the reads of queue one after another, so that a new job of another chain waits for only one turn.

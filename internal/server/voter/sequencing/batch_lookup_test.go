@@ -63,3 +63,27 @@ func TestHungArchiveDelaysOnlyArchivedIDs(t *testing.T) {
 	voter.isDown.Store(false)
 	voter.requireReceipt("7", 7, true)
 }
+
+func TestUnreadableArchiveStopsNoSuccessorAndNoCheckOfAReceipt(t *testing.T) {
+	for name, isHung := range map[string]bool{"failing": false, "hung": true} {
+		t.Run(name, func(t *testing.T) {
+			outage, endOutage := context.WithCancel(t.Context())
+			defer endOutage()
+			voter := &archivedVoter{fakeVoter: &fakeVoter{t: t}, outageEnd: outage.Done()}
+			voter.Pipeline, _ = runPipeline(t, Config{FS: vfs.NewMemory(), IndexDirectory: testDirectory, Log: voter, Propose: voter.proposeBatch})
+			voter.fillArchive()
+			if voter.isDown.Store(true); !isHung {
+				endOutage()
+			}
+			requireNoError(t, (<-voter.startAppend("successor", "7")).err)
+			if receipt, err := voter.FindRequestAt(t.Context(), "8", 8); err != nil || receipt.Offset != 8 {
+				t.Errorf("FindRequestAt of the stored offset returned %+v, %v", receipt, err)
+			}
+			endOutage()
+			if receipt, err := voter.FindRequestAt(t.Context(), "8", 9); !errors.Is(err, problem.Lagging) {
+				t.Errorf("FindRequestAt of another offset returned %+v, %v", receipt, err)
+			}
+			voter.requireError(voter.startAppend("7", ""), problem.Overloaded)
+		})
+	}
+}

@@ -105,6 +105,11 @@ func (d *driver) StartLookup(lookup node.Lookup) error {
 			deferred.IsDeferred = true
 			d.inbox.addLookup(deferred)
 		},
+		reportUnreadableHit: func() {
+			unreadable := lookup
+			unreadable.HasUnreadableHit = true
+			d.inbox.addLookup(unreadable)
+		},
 		complete: func(result dedup.Result, err error) {
 			completed := lookup
 			completed.Result, completed.Err = result, err

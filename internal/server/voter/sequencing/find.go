@@ -14,6 +14,15 @@ import (
 // FindRequest searches the log through Log.Tip() at the call. The caller confirms leadership
 // with a quorum first. It fails with problem.NotLeader when the voter does not lead.
 func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Receipt, error) {
+	return p.findRequest(ctx, requestID, nil)
+}
+
+// FindRequestAt implements service.OffsetFinder, on the conditions of FindRequest.
+func (p *Pipeline) FindRequestAt(ctx context.Context, requestID string, expectedOffset event.Offset) (event.Receipt, error) {
+	return p.findRequest(ctx, requestID, &expectedOffset)
+}
+
+func (p *Pipeline) findRequest(ctx context.Context, requestID string, expectedOffset *event.Offset) (event.Receipt, error) {
 	if !p.inbox.isLeader() {
 		return event.Receipt{}, sequencer.ErrNotLeader
 	}
@@ -21,7 +30,7 @@ func (p *Pipeline) FindRequest(ctx context.Context, requestID string) (event.Rec
 		if err := p.waitUntilIndexed(ctx, endOffset); err != nil {
 			return event.Receipt{}, err
 		}
-		switch result, err := p.runLookup(ctx, requestID); {
+		switch result, err := p.runLookup(ctx, requestID, expectedOffset); {
 		case err != nil:
 			return event.Receipt{}, err
 		case result.IsFound:
@@ -45,7 +54,7 @@ func (p *Pipeline) waitUntilIndexed(ctx context.Context, endOffset event.Offset)
 }
 
 // runLookup uses a worker, so that ctx ends the wait even when a read hangs.
-func (p *Pipeline) runLookup(ctx context.Context, requestID string) (dedup.Result, error) {
+func (p *Pipeline) runLookup(ctx context.Context, requestID string, expectedOffset *event.Offset) (dedup.Result, error) {
 	if err := p.findSlots.Acquire(ctx, 1); err != nil {
 		return dedup.Result{}, newLookupError(err)
 	}
@@ -57,7 +66,7 @@ func (p *Pipeline) runLookup(ctx context.Context, requestID string) (dedup.Resul
 		releaseSlot()
 		close(done)
 	}
-	if err := p.lookups.addJob(lookupJob{requestID: requestID, reportDeferral: releaseSlot, complete: complete}); err != nil {
+	if err := p.lookups.addJob(lookupJob{requestID: requestID, reportDeferral: releaseSlot, complete: complete, expectedOffset: expectedOffset}); err != nil {
 		complete(dedup.Result{}, err)
 	}
 	if err := p.receiveFrom(ctx, done); err != nil {

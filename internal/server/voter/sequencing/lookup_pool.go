@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorlog/quorlog/internal/base/background"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -21,6 +22,10 @@ type lookupJob struct {
 	// reportDeferral precedes complete if the lookup needs a batch of the log. Neither may block.
 	reportDeferral func()
 	complete       func(dedup.Result, error)
+	// reportUnreadableHit, unless nil, is called between those two if the batch is archived and its read fails or is late.
+	reportUnreadableHit func()
+	// expectedOffset, unless nil, lets a hit at that offset complete the job without a read of the archive.
+	expectedOffset *event.Offset
 }
 
 // lookupPool runs the lookups that may read the disk or the log.

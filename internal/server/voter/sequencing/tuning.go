@@ -46,6 +46,8 @@ const (
 	maxStepBytes = 1 << 20
 	// maxQueuedBatchJobs is about the number of small appends that a sequencer holds.
 	maxQueuedBatchJobs = 64 << 10
+	// archiveReadTimeout is how long `after` waits for the archive to confirm a hit of the index.
+	archiveReadTimeout = time.Second
 	// offsetsPerBucket is about the event count of one full read.
 	offsetsPerBucket = 2048
 )

@@ -1,0 +1,71 @@
+package keyindex
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+// verifiedRunsSuffix names a checksummed file beside the index's directory, which holds only runs.
+// It has a tip, and then the names of runs of that tip's history as bytes.
+// The next process compares that one recent batch, and not each run's last batch, which may be archived.
+// Without the file it compares those.
+const verifiedRunsSuffix = ".verified-v1"
+
+// readVerifiedRuns returns the names in the file, or nil unless its tip is in this cluster's log.
+func (x *Index) readVerifiedRuns(ctx context.Context) (names []string) {
+	payload, err := vfs.ReadChecksummedFile(x.store.fileSystem, x.store.directory+verifiedRunsSuffix)
+	if err != nil {
+		return nil
+	}
+	decoder := wire.NewDecoder(payload)
+	stored := event.DecodeTip(decoder)
+	for decoder.Len() > 0 && decoder.Err() == nil {
+		names = append(names, decoder.ReadString())
+	}
+	if decoder.Finish() != nil || stored.Index > x.log.Tip().Index {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if own, err := x.log.AwaitTip(ctx, stored.Index); err != nil || own != stored {
+		return nil
+	}
+	return names
+}
+
+// maintainVerifiedRuns rewrites the file when its names change, and keeps its tip recent. inherited is the result of readVerifiedRuns.
+func (x *Index) maintainVerifiedRuns(ctx context.Context, inherited []string) {
+	var writtenNames []string
+	var writtenTip event.Tip
+	var writeTime time.Time
+	for ctx.Err() == nil {
+		changed := x.store.changed.Subscribe()
+		var names []string
+		for _, stored := range x.store.listRuns() {
+			if name := stored.String(); stored.isVerified || slices.Contains(inherited, name) {
+				names = append(names, name)
+			}
+		}
+		// The tip is read after the runs, so it covers them.
+		tip := x.log.Tip()
+		if len(names) > 0 && (!slices.Equal(names, writtenNames) || tip != writtenTip && time.Since(writeTime) >= verifiedRunsInterval) {
+			var encoder wire.Encoder
+			tip.Encode(&encoder)
+			for _, name := range names {
+				encoder.PutString(name)
+			}
+			if err := vfs.WriteChecksummedFile(x.store.fileSystem, x.store.directory+verifiedRunsSuffix, encoder.Buffer); err != nil {
+				x.logger.Debug("cannot write the list of the key index's verified runs", "error", err)
+			} else {
+				writtenNames, writtenTip, writeTime = names, tip, time.Now()
+			}
+		}
+		notify.WaitWithTimeout(ctx, changed, verifiedRunsInterval)
+	}
+}
