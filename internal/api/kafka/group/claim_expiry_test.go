@@ -48,3 +48,20 @@ func TestClaimOfRunningGroupDoesNotExpire(t *testing.T) {
 		f.expectState(stateStable)
 	})
 }
+
+func TestLeavingConsumersDoNotChangeTheRejoinDeadlineOfOthers(t *testing.T) {
+	runWithGroup(t, func(f fixture, _ Sender) {
+		const joinCount, joinInterval = 3, (sessionTimeout + rebalanceTimeout) / 3
+		f.Close()
+		successor := newFixture(f.t, f.config.Store, "b")
+		go successor.RunClaimExpiry(f.t.Context())
+		for range joinCount {
+			joined := successor.syncSender(<-successor.startJoin(f.t.Context(), Sender{}, nil))
+			f.expectError(successor.LeaveGroup(f.t.Context(), joined), nil)
+			time.Sleep(joinInterval)
+			successor.expectState(statePreparing)
+		}
+		time.Sleep((joinCount + 2) * claimExpiryInterval)
+		successor.expectState(stateEmpty)
+	})
+}

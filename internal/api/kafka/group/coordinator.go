@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -43,6 +44,8 @@ type Coordinator struct {
 	// mutex is taken after that of a group.
 	mutex  sync.Mutex
 	groups map[string]*group
+	// rejoinDeadlines has the claims whose groups this member should coordinate, and that are not in groups.
+	rejoinDeadlines map[kafkastate.GroupClaim]time.Time
 }
 
 // NewCoordinator returns a Coordinator without groups.
@@ -111,7 +114,7 @@ func (c *Coordinator) lockOrCreateGroup(ctx context.Context, name string) (*grou
 		}
 		c.mutex.Lock()
 		if c.groups[name] == nil {
-			c.groups[name] = &group{coordinator: c, name: name, state: stateEmpty, claim: claim}
+			c.groups[name] = &group{coordinator: c, name: name, state: stateEmpty, claim: claim, rejoinDeadline: c.getRejoinDeadlineLocked(claim)}
 		}
 		c.mutex.Unlock()
 	}

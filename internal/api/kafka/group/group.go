@@ -43,7 +43,9 @@ type group struct {
 	state      state
 	generation int32
 	claim      kafkastate.GroupClaim
-	protocol   string
+	// rejoinDeadline is when the consumers of the claim that the group was created with can no longer be expected to join.
+	rejoinDeadline time.Time
+	protocol       string
 	// consumers is ordered by age. The first one computes the assignments.
 	consumers      []*consumer
 	rebalanceTimer *time.Timer

@@ -43,7 +43,7 @@ func (g *group) advanceRebalance() {
 	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultTimeout)
 	defer cancel()
 	if len(g.consumers) == 0 {
-		_ = g.coordinator.config.Store.DeleteClaim(ctx, g.claim) // A claim that remains expires.
+		_ = g.releaseClaim(ctx) // A claim that remains expires.
 		g.unloadGroup()
 		return
 	}
