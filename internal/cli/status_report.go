@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
@@ -49,13 +50,21 @@ func fetchReport(ctx context.Context, cluster *client.Client, timeout time.Durat
 	if err != nil {
 		return clusterReport{}, err
 	}
-	voters := collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
-		statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
-		defer cancel()
-		if voter.fetchStatus(statusCtx, cluster); voter.Status != nil && members.isInCopy(voter) {
-			voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s has other voters, so it is in a copy of the cluster", voter.Address)
-		}
-	})
+	var hasRejectedVoter atomic.Bool
+	fetchVoters := func() []voterReport {
+		return collectVoters(append(members.listGossipedVoters(), members.voters...), func(voter *voterReport) {
+			statusCtx, cancel := context.WithTimeout(ctx, min(timeout, voterStatusTimeout))
+			defer cancel()
+			if voter.fetchStatus(statusCtx, cluster); voter.Status != nil && members.isInCopy(voter) {
+				voter.Status, voter.Error = nil, fmt.Sprintf("the member at %s has other voters, so it is in a copy of the cluster", voter.Address)
+				hasRejectedVoter.Store(true)
+			}
+		})
+	}
+	voters := fetchVoters()
+	if hasRejectedVoter.Load() && members.addMovedVoters(voters) {
+		voters = fetchVoters()
+	}
 	return buildReport(members.listed, voters), ctx.Err()
 }
 

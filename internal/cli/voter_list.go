@@ -56,6 +56,23 @@ func (m clusterMembers) listVoterAddresses() []string {
 	return append(live, dead...)
 }
 
+// addMovedVoters adds the addresses that the accepted voters use, and reports whether any was new.
+// Without a leader, the member has not learned of voters that moved.
+func (m *clusterMembers) addMovedVoters(accepted []voterReport) bool {
+	previousCount := len(m.voters)
+	for _, voter := range accepted {
+		if voter.Status == nil {
+			continue
+		}
+		for _, peer := range voter.Voters {
+			if !slices.Contains(m.voters, peer) {
+				m.voters = append(m.voters, peer)
+			}
+		}
+	}
+	return len(m.voters) > previousCount
+}
+
 // isInCopy reports whether voter, which has answered, is at an address that the member does not use, and has other peers.
 func (m clusterMembers) isInCopy(voter *voterReport) bool {
 	return !slices.Contains(m.voters, service.Endpoint{Name: voter.Name, Address: voter.Address}) && m.voters.Contradicts(voter.Voters)
