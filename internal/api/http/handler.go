@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/quorlog/quorlog/internal/api/http/dashboard"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -21,6 +23,8 @@ type handler struct {
 	serving, reading context.Context
 	isLoopback       bool
 	logger           *slog.Logger
+	// readinessChecks lets concurrent probes, which need no token, take the locks of the status once.
+	readinessChecks singleflight.Group
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {

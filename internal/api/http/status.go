@@ -45,7 +45,8 @@ func (h *handler) serveHealth(response http.ResponseWriter, request *http.Reques
 }
 
 func (h *handler) serveReadiness(response http.ResponseWriter, request *http.Request, _ url.Values) error {
-	status := h.backend.GetStatus()
+	shared, _, _ := h.readinessChecks.Do("", func() (any, error) { return h.backend.GetStatus(), nil })
+	status := shared.(service.Status)
 	if status.IsReady {
 		return h.writeDocument(response, request, map[string]bool{"ready": true})
 	}
