@@ -109,8 +109,14 @@ func (a acknowledgedAppend) checkPage(current *session, page service.Page) (isSh
 	if a.offset < page.From || a.offset >= page.NextOffset {
 		return false, nil
 	}
-	page.From, page.NextOffset = a.offset, a.offset+1
+	// A selection is invalid unless the page's range has all its events.
+	if page.Selection == nil {
+		page.From, page.NextOffset = a.offset, a.offset+1
+	}
 	for record, err := range page.Records() {
+		if err == nil && record.Offset != a.offset {
+			continue
+		}
 		if err == nil && record.RequestID != a.requestID {
 			err = a.newMismatchError(current)
 		}

@@ -1,0 +1,34 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: a gateway's --join has the five production voters, and a sixth address that now belongs to a voter of a test copy of the cluster.
+The gateway starts while its links to production are down for 8 s. Production keeps its quorum.
+Expected: an append that the gateway acknowledges after the links have returned is in the production log.
+Control: the links stay up."""
+import time
+
+from harness import IS_CONTROL, Cluster, drop_packets, expect, run_case, stop_dropping_packets
+from lib_known import create_cold_copy, describe_warnings
+
+
+def check_gateway_joins_production():
+    cluster = Cluster().start_until_ready()
+    cluster.voters[0].append_events("common", 5)
+    copy = create_cold_copy(cluster).start_until_ready()
+    cluster.start_until_ready().voters[0].append_events("payment", 5)
+    copy.voters[0].append_events("load-test", 20)
+    gateway = cluster.add_member("gateway")
+    gateway.flags = ["--join", copy.voters[0].address]
+    production_ips = ", ".join(voter.ip for voter in cluster.voters)
+    if not IS_CONTROL:  # The voters keep their open connections to each other.
+        drop_packets(f"ip daddr {{ {production_ips} }} tcp dport 7400 tcp flags == syn")
+    gateway.start_process()
+    time.sleep(8)
+    if not IS_CONTROL:
+        stop_dropping_packets()
+    time.sleep(15)
+    receipt = gateway.try_append(15, "payment-after-outage")
+    expect(receipt, "the gateway acknowledges no append after its links returned")
+    cluster.voters[0].expect_events(receipt, f"in production, 15 s after the links returned (warnings: {describe_warnings([gateway])})")
+    return "the gateway appends to production"
+
+
+run_case(check_gateway_joins_production)
