@@ -539,6 +539,7 @@ components:
         version: {type: integer, format: int64, description: It rises with each write.}
         owner: {type: string, description: The token name that may change the cursor besides admins}
         lag: {type: integer, format: int64, description: The number of events from next_offset on. Only lists have it.}
+        has_consumers: {type: boolean, description: The cursor's Kafka group may have consumers. Only lists have it.}
     CursorList:
       type: object
       required: [cursors]
