@@ -17,7 +17,7 @@ a verified peer admits a voter whose commit position it cannot read from the arc
 A copy has the original's ID, names, credentials and log, and differs only in its addresses. So does a cluster whose voters have all moved, and that one must keep archiving.
 While the original is stopped, no voter can tell the two apart, so the upload cannot be prevented. The wrong result can be, because the operator knows.
 
-**Fix.** A voter that finds no voter at its registered address first stores `CLUSTER_ID/moves/TERM`. `restore` stops at the first batch after the latest such term, and prints its offset and time.
+**Fix.** A voter that finds no voter at its registered address stores `CLUSTER_ID/moves/TERM` [before its first upload](loss-31-move-recorded-without-upload.md). `restore` stops at the first batch after the latest such term, and prints its offset and time.
 `--prefer` keeps what follows, and `--end-offset` discards it. A `--source` that reaches beyond that term answers the question itself.
 
 **Cost.** After a real move of all voters at once, a restore from the archive alone needs `--prefer`. Earlier releases ignore the new key, and do not write it.

@@ -8,7 +8,7 @@ A download ended at the first damaged block, and a damaged index hid the whole o
 **Fix.** Where the skip list fails, the scan takes the objects from the store's keys, and continues at the next reference. From a damaged object it takes every intact batch that an intact index or
 intact headers lead to, also from a newest object whose index is damaged. The merge checks the checksum chain as before. The restored directory holds the log from the first damaged object on.
 
-**Not used.** Unreferenced objects of a cluster with several histories, or of an earlier cluster than the lost reference's: a key does not show that they belong to this log.
+**Not used.** Unreferenced objects of a cluster with several histories, or of an earlier cluster to which [no intact object refers](loss-34-objects-of-ancestor.md): a key does not show that they belong to this log.
 Batches behind a damaged header in the same block, or in the same object if its index is damaged too: a search could find a batch forged inside an event.
 
 **Cost.** One more listing, and a second read of each damaged object. Intact archives are read as before.

@@ -7,7 +7,7 @@ delete its own. With one changed bit in SeaweedFS, all removal stopped. `restore
 
 **Fix.** `objectstore.IsUnreadable` selects I/O errors, 5xx replies other than `SlowDown`, and closed connections. `rangeReader.runRead` takes one for damage if the same request fails twice, and after each
 failure another object is readable: a voter's registration, or else a neighboring object. A listing would not do, because SeaweedFS lists keys while its volume server is down.
-A denied request and a timeout remain outages, during which nothing is deleted. A wrong verdict only causes an upload of the same contents, which the repair's throttle limits.
+A denied request and a timeout remain outages, during which nothing is deleted. On a voter, a wrong verdict only causes an upload of the same contents, which the repair's throttle limits. `restore` [waits longer](loss-30-server-errors-taken-for-damage.md).
 
 **Costs.** A failed read makes up to two listings and a few reads of one byte, and is repeated once. No format changes.
 

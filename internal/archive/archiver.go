@@ -69,6 +69,8 @@ type Archiver struct {
 	// listedCatalog serves reads while the record in the replicated state ends before the first stored batch.
 	listedCatalog atomic.Pointer[Catalog]
 	isRegistered  atomic.Bool
+	// isMoveResolved means that the voters have not moved, or that the archive has recorded their move.
+	isMoveResolved atomic.Bool
 
 	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
 	lastConfirmation                                       atomic.Pointer[confirmation]

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -79,6 +80,7 @@ func TestOnlyAMoveOfAllVotersIsRecorded(t *testing.T) {
 	requireMove := func(archiver *Archiver, expected bool) {
 		t.Helper()
 		segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
+		segmenttest.RequireNoError(t, archiver.recordPendingMove(t.Context(), archiver.newWriter(testClusterID), 1, 8))
 		listings, err := archiver.reader.ListClusters(t.Context(), testClusterID)
 		if term, isFound := listings[testClusterID].FindLastMove(event.Tip{Term: 8}); err != nil || isFound != expected || isFound && term != 7 {
 			t.Fatalf("FindLastMove returned %d and %t after the error %v", term, isFound, err)
@@ -102,7 +104,39 @@ func TestMoveIsRecordedBeforeTheFirstUpload(t *testing.T) {
 	var keys []string
 	store.afterPut = func(key string) { keys = append(keys, key) }
 	segmenttest.RequireNoError(t, NewArchiver(config).UploadRemainder(t.Context(), segmenttest.GetTip(voter.log)))
-	if len(keys) < 2 || !strings.Contains(keys[0], "/moves/") {
+	firstObject := slices.IndexFunc(keys, func(key string) bool { return strings.Contains(key, "/objects/") })
+	if firstObject < 0 || !slices.Contains(keys[:firstObject], getMoveKey(testClusterID, 1)) {
 		t.Errorf("the voter wrote %q, expected the move before the objects", keys)
 	}
+}
+
+func TestMoveIsRecordedOnlyWithAnUploadOfALaterTerm(t *testing.T) {
+	store := &memoryStore{}
+	startVoter := func(name, host string, startTerm event.Term) *Archiver {
+		archiver := newNamedArchiver(store, name, host)
+		archiver.config.StartTerm = startTerm
+		segmenttest.RequireNoError(t, archiver.registerVoter(t.Context()))
+		return archiver
+	}
+	requireMoves := func(uploader *Archiver, uploadTerm event.Term, expected ...event.Term) {
+		t.Helper()
+		segmenttest.RequireNoError(t, uploader.recordPendingMove(t.Context(), uploader.newWriter(testClusterID), 2, uploadTerm))
+		listings, err := uploader.reader.ListClusters(t.Context(), testClusterID)
+		if terms := listings[testClusterID].moveTerms; err != nil || !slices.Equal(terms, expected) {
+			t.Fatalf("the archive has moves after the terms %v, expected %v; the error is %v", terms, expected, err)
+		}
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		startVoter(name, "old", 0)
+	}
+	startVoter("a", "idle", 2)
+	requireMoves(startVoter("b", "old", 2), 3)
+
+	// Voter c is lagging, and b restarts at its new address before the first upload.
+	lagging := startVoter("c", "copy", 2)
+	startVoter("b", "copy", 4)
+	startVoter("b", "copy", 5)
+	requireMoves(lagging, 4)
+	requireMoves(lagging, 6, 4)
+	requireMoves(startVoter("a", "copy", 7), 8, 4)
 }

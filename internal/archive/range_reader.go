@@ -7,6 +7,7 @@ import (
 	"io"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,10 @@ type rangeReader struct {
 	// outage is the error of the latest read, if the store did not answer it.
 	outage    atomic.Pointer[error]
 	isProbing atomic.Bool
+	// serverErrorTimeout is how long the server errors for one object count as an outage, and not as damage.
+	// unreadableKeys has the objects whose errors have lasted that long.
+	serverErrorTimeout time.Duration
+	unreadableKeys     sync.Map
 }
 
 func newRangeReader(store objectstore.Store, timeout time.Duration) *rangeReader {
@@ -107,9 +112,18 @@ func runUntilDone(ctx context.Context, run func() error) error {
 // it detects with the errors of an outage. They count as damage if they repeat while another object is readable.
 func (r *rangeReader) runRead(key string, read func() error) error {
 	err := read()
+	deadline := time.Now().Add(r.serverErrorTimeout)
 	for attempt := 1; objectstore.IsUnreadable(err) && r.canReadOtherObject(key); attempt++ {
-		if attempt == unreadableAttemptCount {
+		_, hasTimedOut := r.unreadableKeys.Load(key)
+		switch {
+		case attempt < unreadableAttemptCount:
+		case r.serverErrorTimeout == 0 || !objectstore.IsServerError(err):
 			return newDamageError(key, err)
+		case hasTimedOut || time.Now().After(deadline):
+			r.unreadableKeys.Store(key, true)
+			return newDamageError(key, fmt.Errorf("the store failed its reads for %s, so repeat the command if that is an outage: %w", r.serverErrorTimeout, err))
+		default:
+			time.Sleep(serverErrorRetryDelay)
 		}
 		err = read()
 	}

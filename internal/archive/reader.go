@@ -144,3 +144,11 @@ func (r *Reader) fetchIndex(ctx context.Context, object Reference) (*objectIndex
 	}
 	return index, nil
 }
+
+// NewRestoreReader is NewReader for a caller that would discard the events of a damaged object, where a voter writes it again.
+// It retries the server errors for an object for restoreServerErrorTimeout before it reports damage.
+func NewRestoreReader(store objectstore.Store, timeout time.Duration) *Reader {
+	reader := NewReader(store, timeout)
+	reader.serverErrorTimeout = restoreServerErrorTimeout
+	return reader
+}

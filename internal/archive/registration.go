@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,9 +22,13 @@ func getRegistrationKey(clusterID event.ClusterID, name string) string {
 
 // RegisterVoter shows that the named voter uses this store.
 func (w Writer) RegisterVoter(ctx context.Context, name, address string) error {
+	return w.putText(ctx, getRegistrationKey(w.ClusterID, name), name+" "+address)
+}
+
+func (w Writer) putText(ctx context.Context, key, text string) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	if err := w.store.PutObject(ctx, getRegistrationKey(w.ClusterID, name), objectstore.NewTextContents(name+" "+address)); err != nil {
+	if err := w.store.PutObject(ctx, key, objectstore.NewTextContents(text)); err != nil {
 		return newOutageError(w.store, err)
 	}
 	return nil
@@ -33,45 +36,47 @@ func (w Writer) RegisterVoter(ctx context.Context, name, address string) error {
 
 func (a *Archiver) registerVoter(ctx context.Context) error {
 	writer := a.newWriter(a.voter.GetClusterID())
-	err := a.prepareRegistration(ctx, writer)
-	if err == nil {
+	registeredNames, hasMoved, err := a.prepareRegistration(ctx, writer)
+	// The registrations keep the addresses of the voters that wrote the objects, until recordPendingMove replaces them.
+	if err == nil && !hasMoved {
 		err = writer.RegisterVoter(ctx, a.config.Name, a.config.VoterAddresses[a.config.Name])
+	} else if err == nil && !slices.Contains(registeredNames, a.config.Name) {
+		err = writer.RegisterVoter(ctx, a.config.Name, "")
 	}
 	a.isRegistered.Store(err == nil)
 	return err
 }
 
 // prepareRegistration compares this voter's cluster with the registrations that the store has.
-func (a *Archiver) prepareRegistration(ctx context.Context, writer Writer) error {
+// hasMoved means that no voter is at its registered address.
+func (a *Archiver) prepareRegistration(ctx context.Context, writer Writer) (registeredNames []string, hasMoved bool, _ error) {
 	if err := a.config.checkAcceptance(); err != nil {
-		return err
+		return nil, false, err
 	}
 	missingNames, err := a.reader.listMissingNames(ctx, getRegistrationKey(writer.ClusterID, ""), a.config.VoterNames)
 	if err != nil {
-		return err
+		return nil, false, err
 	} else if len(missingNames) == len(a.config.VoterNames) {
-		return a.checkFirstRegistration(ctx, writer.ClusterID)
+		return nil, false, a.checkFirstRegistration(ctx, writer.ClusterID)
 	}
-	hasMoved := false
-	for _, name := range a.config.VoterNames {
-		if !slices.Contains(missingNames, name) {
-			address, _ := a.reader.readRegisteredAddress(ctx, writer.ClusterID, name) // An unreadable registration must not prevent its replacement.
-			if address == a.config.VoterAddresses[name] {
-				return nil
-			}
-			hasMoved = hasMoved || address != ""
+	registeredNames = slices.DeleteFunc(slices.Clone(a.config.VoterNames), func(name string) bool { return slices.Contains(missingNames, name) })
+	for _, name := range registeredNames {
+		address, _ := a.reader.readRegisteredAddress(ctx, writer.ClusterID, name) // An unreadable registration must not prevent its replacement.
+		if address == a.config.VoterAddresses[name] {
+			return registeredNames, false, nil
 		}
+		hasMoved = hasMoved || address != ""
 	}
-	if !hasMoved {
-		return nil
+	if hasMoved {
+		err = a.recordStartTerm(ctx, writer)
 	}
-	return writer.RecordMove(ctx, cmp.Or(a.config.StartTerm, a.getRecord().GetLast().End.Term))
+	return registeredNames, hasMoved, err
 }
 
 // addNewObject is Writer.AddObject for batches that no object has yet. It may run before the first probe has registered this voter.
 func (a *Archiver) addNewObject(ctx context.Context, writer Writer, catalog Catalog, batches []event.Batch) (Catalog, error) {
-	if !a.isRegistered.Load() {
-		if err := a.prepareRegistration(ctx, writer); err != nil {
+	if !a.isMoveResolved.Load() {
+		if err := a.recordPendingMove(ctx, writer, catalog.GetLast().End.Term, batches[len(batches)-1].Term()); err != nil {
 			return Catalog{}, err
 		}
 	}
@@ -89,21 +94,6 @@ func (a *Archiver) checkFirstRegistration(ctx context.Context, clusterID event.C
 			"or run `quorlog restore`. To keep this log instead, restart every voter with --abandon-clusters %s", a.config.Store, strings.Join(earlierIDs, ","))
 	}
 	return err
-}
-
-func getMoveKey(clusterID event.ClusterID, term event.Term) string {
-	return fmt.Sprintf("%s/moves/%d", clusterID, term)
-}
-
-// RecordMove shows that the batches after term may come from a copy of the cluster, because no voter is at its registered
-// address. The voters cannot tell a copy from a cluster that has moved, so a restore asks the operator.
-func (w Writer) RecordMove(ctx context.Context, term event.Term) error {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	if err := w.store.PutObject(ctx, getMoveKey(w.ClusterID, term), objectstore.NewTextContents(fmt.Sprint(term))); err != nil {
-		return newOutageError(w.store, err)
-	}
-	return nil
 }
 
 // listMissingNames returns those of names that have no object in directory.

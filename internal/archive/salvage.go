@@ -26,7 +26,11 @@ func (f *objectFinder) findNextObject(ctx context.Context, last Reference) (Scan
 	if last.End.Index >= f.found.last.End.Index {
 		f.found, f.searchError = retryRead(ctx, func() (span, error) { return f.findObject(ctx, f.catalog, feedplan.AtIndex(last.End.Index+1)) })
 	}
-	found, damage := f.found, f.searchError
+	return f.findObjectInSpan(ctx, last, f.found, f.searchError)
+}
+
+// findObjectInSpan is findNextObject after a search that ended with found and damage.
+func (f *objectFinder) findObjectInSpan(ctx context.Context, last Reference, found span, damage error) (ScannedObject, error) {
 	if !errors.Is(damage, ErrDamaged) {
 		return ScannedObject{Reference: found.last}, damage
 	}
@@ -46,6 +50,12 @@ func (f *objectFinder) findNextObject(ctx context.Context, last Reference) (Scan
 			return ScannedObject{}, err
 		case catalog.getBefore(len(catalog.references)-1) == last:
 			damage = nil
+		default:
+			// The first objects of a restored cluster refer to those of its source, which have other keys.
+			earlier, err := retryRead(ctx, func() (span, error) { return f.findObject(ctx, catalog, feedplan.AtIndex(last.End.Index+1)) })
+			if earlier.last.ClusterID != object.ClusterID || err != nil && !errors.Is(err, ErrDamaged) {
+				return f.findObjectInSpan(ctx, last, earlier, err)
+			}
 		}
 		return ScannedObject{Reference: catalog.GetLast(), Damage: damage}, nil
 	}

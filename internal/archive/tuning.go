@@ -33,6 +33,8 @@ const (
 	// time that the object takes at takeoverBytesPerSecond.
 	minTakeoverDelay       = 2 * time.Second
 	takeoverBytesPerSecond = 8 << 20
+	// revocationTakeoverDelay replaces that delay for an object with a revocation, whose upload must end while `token revoke` waits.
+	revocationTakeoverDelay = time.Second
 	// finalAttemptCount and finalRetryDelay are small, because the last upload delays a shutdown.
 	finalAttemptCount = 3
 	finalRetryDelay   = 300 * time.Millisecond
@@ -62,6 +64,9 @@ const (
 	// maxOtherObjectCount registrations, or of as many neighboring objects, was readable.
 	unreadableAttemptCount = 2
 	maxOtherObjectCount    = 3
+	// restoreServerErrorTimeout outlasts the restart of one storage node, during which only its objects return 5xx.
+	restoreServerErrorTimeout = 2 * time.Minute
+	serverErrorRetryDelay     = 2 * time.Second
 
 	// Each cache takes at most about 8 MiB.
 	cachedIndexCount    = 128

@@ -76,11 +76,17 @@ func rankUploader(name string, voterNames []string, lastUploader, leader string)
 func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches []event.Batch, err error) {
 	last, maxBytes, startTime := record.GetLast(), a.config.getObjectBytes(), time.Now()
 	takeoverDelay := minTakeoverDelay + time.Duration(maxBytes)*time.Second/takeoverBytesPerSecond
-	var dueTime time.Time
+	var dueTime, revocationTime time.Time
 	for isRunning := true; isRunning; isRunning = notify.Sleep(ctx, pollInterval) {
 		leadership, clusterID := a.voter.GetLeadership(), a.voter.GetClusterID()
-		delay := takeoverDelay * time.Duration(rankUploader(a.config.Name, a.config.VoterNames, record.Uploader, leadership.Leader))
-		if clusterID.IsZero() || time.Since(startTime) < delay {
+		rank := rankUploader(a.config.Name, a.config.VoterNames, record.Uploader, leadership.Leader)
+		delay := takeoverDelay * time.Duration(rank)
+		// With a quorum, one of the voters with these ranks is running.
+		revocationDelay := delay
+		if rank <= len(a.config.VoterNames)/2 {
+			revocationDelay = revocationTakeoverDelay * time.Duration(rank)
+		}
+		if clusterID.IsZero() || time.Since(startTime) < revocationDelay {
 			continue
 		}
 		scannedCount := len(batches)
@@ -94,11 +100,16 @@ func (a *Archiver) awaitDueBatches(ctx context.Context, record Record) (batches 
 			dueTime = now.Add(a.config.getInterval())
 		}
 		// A restore must not revive a token, so its revocation does not wait for the interval.
-		hasRevocation := slices.ContainsFunc(batches[scannedCount:], tokenstore.HasRevocation)
-		if (isFirstAfterRestore || hasRevocation || feedplan.CountBytes(batches) >= maxBytes) && (dueTime.IsZero() || now.Before(dueTime)) {
+		if revocationTime.IsZero() && slices.ContainsFunc(batches[scannedCount:], tokenstore.HasRevocation) {
+			revocationTime = now
+		}
+		if (isFirstAfterRestore || feedplan.CountBytes(batches) >= maxBytes) && (dueTime.IsZero() || now.Before(dueTime)) {
 			dueTime = now
 		}
-		if !dueTime.IsZero() && now.Sub(dueTime) >= delay && leadership.HasQuorum {
+		isRevocationDue := !revocationTime.IsZero() && now.Sub(revocationTime) >= revocationDelay
+		// During a backlog every object is due at once, and the uploader gets twice the delay.
+		isDue := !dueTime.IsZero() && now.Sub(dueTime) >= delay && now.Sub(startTime) >= 2*delay
+		if (isRevocationDue || isDue) && leadership.HasQuorum {
 			return batches, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 var (
 	errVoterSetMismatch = errors.New("--voters differs")
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
-	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable or this voter is verified.
+	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable, this voter is verified, or isMatchedByOtherVoters holds.
 	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
 )
 
@@ -74,14 +75,35 @@ func (m *mesh) compareHistories(conn *transport.Conn) error {
 	}
 	// The archive lacks the objects of a copy. A verified voter's log is the cluster's, and a peer that
 	// is this far behind must be able to copy its checkpoint during an outage of the archive.
-	if isArchiveUnreadable && !m.consensus.isVerified() {
+	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
+	var matchedIndex event.Index
+	defer func() {
+		if id != raft.NoVoter {
+			m.matchedIndexes[id].Store(uint64(matchedIndex))
+		}
+	}()
+	if isArchiveUnreadable && !m.consensus.isVerified() && !m.isMatchedByOtherVoters(id, peer.Index) {
 		return errHistoryUnknown
 	}
 	payload, err = exchangeFrames(conn, frameVerdict, verdict)
 	if len(verdict)+len(payload) > 0 {
 		return errDiverged
 	}
+	if err == nil && !isArchiveUnreadable {
+		matchedIndex = min(own.Index, peer.Index)
+	}
 	return err
+}
+
+// isMatchedByOtherVoters reports whether every voter except peer has this voter's log through index. That log could then
+// be a copy's only if all their directories were, and they would otherwise wait for peer until the archive is readable.
+func (m *mesh) isMatchedByOtherVoters(peer raft.VoterID, index event.Index) bool {
+	for i := range m.consensus.names {
+		if id := raft.VoterID(i); id != peer && id != m.consensus.self && event.Index(m.matchedIndexes[id].Load()) < index {
+			return false
+		}
+	}
+	return len(m.consensus.names) > 2
 }
 
 func exchangeFrames(conn *transport.Conn, kind transport.Kind, payload []byte) ([]byte, error) {

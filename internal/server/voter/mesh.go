@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -52,6 +53,8 @@ type mesh struct {
 	peers     [raft.MaxVoters][laneCount]peerLane
 	// inboundPeers has the open connections that other voters have dialed.
 	inboundPeers map[*transport.Conn]*inboundPeer
+	// matchedIndexes has the index through which the latest comparison found each voter's log equal to this voter's, or 0.
+	matchedIndexes [raft.MaxVoters]atomic.Uint64
 
 	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn

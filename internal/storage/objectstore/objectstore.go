@@ -21,8 +21,11 @@ func (e unreadableError) Unwrap() error { return e.error }
 // IsUnreadable reports whether err is how a store reports damage that it has detected itself: an I/O
 // error, a server error or a closed connection. A store that is down can return the same errors.
 func IsUnreadable(err error) bool {
-	return errors.As(err, new(unreadableError)) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+	return IsServerError(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
+
+// IsServerError selects the errors of IsUnreadable that come from a bucket: a 5xx reply or a closed connection.
+func IsServerError(err error) bool { return errors.As(err, new(unreadableError)) }
 
 // Store is safe for concurrent use. Keys are relative paths with forward slashes.
 type Store interface {

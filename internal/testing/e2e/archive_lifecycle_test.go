@@ -36,6 +36,12 @@ func TestEmptyVotersReplaceAnArchivedClusterOnlyOnRequest(t *testing.T) {
 			config.VoterCount = voterCount
 			cluster := startPlannedCluster(t, config)
 			oldID := cluster.waitForStatus(hasArchived(cluster.appendFiller(1))).ClusterID
+			// Voters with other names may share the archive.
+			otherConfig := planArchiveCluster(t, store)
+			otherConfig.NamePrefix = "other-"
+			other := startPlannedCluster(t, otherConfig)
+			requireStatusCode(t, postEvent(t, other.GetMember("other-voter-1"), "other"), http.StatusCreated)
+			other.waitForStatus(hasArchived(1))
 
 			requireNoError(t, os.Rename(store.Location, store.Location+".unmounted"))
 			cluster.rebootWithEmptyDisks()

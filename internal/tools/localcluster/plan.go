@@ -40,6 +40,8 @@ type Config struct {
 	Directory  string
 
 	VoterCount, FollowerCount, GatewayCount int
+	// NamePrefix precedes the name of each member.
+	NamePrefix string
 
 	// VoterLimits holds each voter to a part of the machine.
 	VoterLimits VoterLimits
@@ -130,7 +132,7 @@ func planMembers(config Config, cpus []int) []Member {
 	var members []Member
 	addRole := func(role service.Role, count int) {
 		for roleIndex := range count {
-			name, address := formatName(role, roleIndex), config.getAddress(len(members))
+			name, address := config.NamePrefix+formatName(role, roleIndex), config.getAddress(len(members))
 			httpAddress := getHTTPAddress(address).String()
 			member := Member{
 				Name:             name,
@@ -170,7 +172,7 @@ func listRoleFlags(config Config, member Member) []string {
 	switch member.Role {
 	case service.RoleVoter:
 		for index, address := range voters {
-			voters[index] = formatName(service.RoleVoter, index) + "=" + address
+			voters[index] = config.NamePrefix + formatName(service.RoleVoter, index) + "=" + address
 		}
 		return append(config.Archive.ListFlags(), "--data-dir", member.DataDirectory, "--runtime-dir", member.RuntimeDirectory, "--voters", strings.Join(voters, ","))
 	case service.RoleFollower:

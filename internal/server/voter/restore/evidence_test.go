@@ -145,3 +145,30 @@ func TestRevocationsBeyondTheEndAreKept(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryOfAnAncestorFillsAGap(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(10), newStore(t)
+	extended, successorID := extendLog(log, 2, 5, 99, "successor"), deriveSuccessorID(2, testClusterID, log)
+	uploadCluster(t, store, successorID, "x", uploadLog(t, store, log, 2), extended[len(log):])
+	segmenttest.RequireNoError(t, os.Remove(findObjectPath(t, store, 2)))
+	forked := extendLog(log[:3], 3, 7, 99, "fork")
+	requireFailure(t, Config{Store: store, ClusterID: successorID, SourceDirectories: []string{writeVoter(t, "a", forked)}}, "--end-offset 2")
+	requireRestoredLog(t, Config{Store: store, ClusterID: successorID, SourceDirectories: []string{writeVoter(t, "a", extendLog(log, 3, 9, 99, "later"))}}, extended)
+}
+
+func TestLostObjectsHideNoObjectOfAnAncestor(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(50), newStore(t)
+	catalog, successorID := uploadLog(t, store, log[:10], 1), deriveSuccessorID(2, testClusterID, log[:10])
+	var lostKeys []string
+	for i := 10; i < len(log); i++ {
+		if catalog = uploadCluster(t, store, successorID, "x", catalog, log[i:i+1]); i >= 15 && i < 32 {
+			lostKeys = append(lostKeys, catalog.GetLast().GetKey())
+		}
+	}
+	for _, key := range lostKeys {
+		segmenttest.RequireNoError(t, os.Remove(filepath.Join(store.String(), key)))
+	}
+	requireFailure(t, Config{Store: store, ClusterID: successorID}, "--end-offset 15")
+}

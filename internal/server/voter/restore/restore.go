@@ -52,7 +52,7 @@ type Result struct {
 	TotalBytes        int64        `json:"total_bytes"`
 	// DiscardedBranches has the events that differ from the restored log, or follow Config.EndOffset.
 	DiscardedBranches []DiscardedBranch `json:"discarded_branches,omitempty"`
-	// SkippedSources are the directories of other clusters than Config.ClusterID.
+	// SkippedSources are the directories of other clusters than Config.ClusterID that filled no gap.
 	SkippedSources []string `json:"skipped_sources,omitempty"`
 	// LaterRevocationCount counts the tokens that stay revoked although the restored batches do not revoke them.
 	LaterRevocationCount int `json:"later_revocation_count,omitempty"`
@@ -62,7 +62,7 @@ type Result struct {
 func Run(ctx context.Context, config Config) (Result, error) {
 	copies := selection{revocations: tokenstore.RevocationSet{}}
 	defer copies.close()
-	reader := archive.NewReader(config.Store, readTimeout)
+	reader := archive.NewRestoreReader(config.Store, readTimeout)
 	err := copies.addDirectories(config)
 	if err == nil && config.Store != nil {
 		err = copies.addArchive(ctx, reader, config)
@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	merged := &merger{sources: slices.Clone(copies.sources)}
-	provenEndOffset, err := copyBatches(ctx, config, merged, built)
+	provenEndOffset, err := copyBatches(ctx, config, &copies, merged, built)
 	if err != nil {
 		return Result{}, err
 	}
@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 // copyBatches also keeps the batches that no copy proves committed. A commit is recorded only in a
 // later batch, so the last acknowledged one has no proof; and an append that a leader has put in a
 // batch is answered as acknowledged or unknown, which both allow it to be stored.
-func copyBatches(ctx context.Context, config Config, merged *merger, built *output) (provenEndOffset event.Offset, _ error) {
+func copyBatches(ctx context.Context, config Config, copies *selection, merged *merger, built *output) (provenEndOffset event.Offset, _ error) {
 	var endOffset event.Offset
 	for _, current := range merged.sources {
 		endOffset = max(endOffset, current.last.EndOffset)
@@ -131,6 +131,8 @@ func copyBatches(ctx context.Context, config Config, merged *merger, built *outp
 			return provenEndOffset, nil
 		case err != nil:
 			return 0, err
+		case batch == nil && copies.fillGap(ctx, merged):
+			continue
 		case batch == nil:
 			if err = merged.findGap(); err == nil && config.EndOffset != nil {
 				err = fmt.Errorf("--end-offset is %d, and the log ends at offset %d", *config.EndOffset, merged.tip.EndOffset)
