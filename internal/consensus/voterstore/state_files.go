@@ -22,6 +22,8 @@ type stateCopy struct {
 	path      string
 	record    stateRecord
 	isDamaged bool
+	// readErr is the I/O error that makes it count as damaged, or nil.
+	readErr error
 }
 
 type stateCopies [len(stateFileNames)]stateCopy
@@ -39,7 +41,9 @@ func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopie
 		current.path = filepath.Join(dataDirectory, name)
 		contents, err := vfs.ReadFile(fileSystem, current.path)
 		isUnreadable := errors.Is(err, syscall.EIO)
-		if err != nil && !isUnreadable && !errors.Is(err, fs.ErrNotExist) {
+		if isUnreadable {
+			current.readErr = err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return stateCopies{}, err
 		}
 		if payload, err := vfs.DecodeChecksummed(contents); err != nil {
@@ -87,6 +91,10 @@ func (s *stateFiles) open(config *Config) (isUnreadable bool, err error) {
 	}
 	switch s.current = copies.getNewestRecord(); {
 	case s.current.stateCounter == 0:
+		// A read error can end, but the write that records the loss would replace both copies.
+		if err := errors.Join(copies[0].readErr, copies[1].readErr); err != nil && copies.isUnreadable() {
+			return false, fmt.Errorf("read the state files in %s: %w; %s", config.DataDirectory, err, readErrorAdvice)
+		}
 		s.current = stateRecord{name: config.Name, voterNames: config.VoterNames}
 		return copies.isUnreadable(), nil
 	case s.current.name != config.Name:

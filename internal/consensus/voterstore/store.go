@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,6 +33,8 @@ import (
 
 // LogDirectoryName is the subdirectory of the data directory that holds the segments.
 const LogDirectoryName = "log"
+
+const readErrorAdvice = "start this voter again, and replace its disk if the error persists"
 
 // Store is an open data directory. It is safe for concurrent use, except that calls to ScrubNext
 // must not overlap. Reads of Log, ListDamage and HasFreeSpace never wait for a write.
@@ -145,6 +148,10 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 		return raft.DiskImage{}, err
 	}
 	freshness, err := s.assessFreshness(&recovery, isStateUnreadable)
+	// A read error can end. A recorded loss cannot, and the next write would remove the batches after the tip.
+	if err == nil && s.log.HasReadError() && (freshness == raft.FreshnessLost || freshness == raft.FreshnessUnknown && recovery.HasLostBatches) {
+		err = fmt.Errorf("read the log in %s: %w; unreadable blocks may hold acknowledged batches, so %s", s.getPath(LogDirectoryName), syscall.EIO, readErrorAdvice)
+	}
 	if err == nil && freshness == raft.FreshnessProven {
 		// The last process may have been killed between a sync and its marker update. This one
 		// can acknowledge that data without another write, so the marker must cover it now.

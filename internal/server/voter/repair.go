@@ -11,7 +11,8 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// repairDamage replaces the damage that start-up, reads and the scrubber find with the copies of peers or of the archive.
+// repairDamage replaces the damage that start-up, reads and the scrubber find with the copies of peers or of the archive,
+// or else with the stored batches if they have become readable again.
 func (s *storage) repairDamage(ctx context.Context) error {
 	logger := s.consensus.logger
 	wasDamaged := false
@@ -45,6 +46,9 @@ func (s *storage) repairRange(ctx context.Context, damaged segment.Range) error 
 	batches, err := s.consensus.log.FetchBatches(ctx, damaged.First, damaged.Last)
 	if err != nil {
 		batches, err = s.consensus.tieredLog.ReadArchive(ctx, feedplan.NewQuery(feedplan.AtIndex(damaged.First), feedplan.ChunkBytes))
+	}
+	if err != nil {
+		batches, err = s.store.Log().RereadDamage(damaged, feedplan.ChunkBytes)
 	}
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -69,9 +70,11 @@ func countSegmentsBefore(segments []descriptor, index event.Index) int {
 
 // directory locates the files of one Log or Cache.
 type directory struct {
-	fileSystem vfs.FS
-	path       string
-	suffix     string
+	// hasReadError, unless it is nil, is set when a reader replaces an unreadable block.
+	hasReadError *atomic.Bool
+	fileSystem   vfs.FS
+	path         string
+	suffix       string
 }
 
 func (d directory) isCache() bool { return d.suffix == cacheSuffix }

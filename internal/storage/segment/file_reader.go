@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -31,6 +32,8 @@ type fileReader struct {
 	spareBuffer []byte
 	// unreadableEnd is the end of the last block that fillUnreadableBlock replaced, or 0.
 	unreadableEnd int64
+	// hasReadError is that of the directory.
+	hasReadError *atomic.Bool
 }
 
 func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, error) {
@@ -51,7 +54,7 @@ func (d directory) openReader(segment descriptor, mode readMode) (*fileReader, e
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &fileReader{readMode: mode, file: file, size: size, isCache: d.isCache()}, nil
+	return &fileReader{readMode: mode, file: file, size: size, isCache: d.isCache(), hasReadError: d.hasReadError}, nil
 }
 
 func (r *fileReader) close() {
@@ -100,8 +103,11 @@ func (r *fileReader) fillBuffer(buffer []byte, position int64) error {
 }
 
 // fillUnreadableBlock turns a read error into damage that fails verification and can be repaired.
-// In the last segment it avoids zeros, which would pass for a torn write once a repair has copied them.
+// In the last segment it avoids zeros, which would pass for a torn write.
 func (r *fileReader) fillUnreadableBlock(block []byte) {
+	if r.hasReadError != nil {
+		r.hasReadError.Store(true)
+	}
 	if r.isSealed {
 		clear(block)
 	} else {

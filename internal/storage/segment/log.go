@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -60,7 +61,7 @@ func OpenLog(config LogConfig) (*Log, Recovery, error) {
 	segmentBytes := cmp.Or(config.SegmentBytes, DefaultSegmentBytes)
 	log := &Log{
 		catalog: catalog{
-			directory:    directory{fileSystem: config.FS, path: config.Directory, suffix: logSuffix},
+			directory:    directory{fileSystem: config.FS, path: config.Directory, suffix: logSuffix, hasReadError: new(atomic.Bool)},
 			segmentBytes: segmentBytes,
 		},
 		writer:         recordWriter{strideBytes: getStrideBytes(segmentBytes)},
@@ -75,6 +76,10 @@ func OpenLog(config LogConfig) (*Log, Recovery, error) {
 	}
 	return log, recovery, nil
 }
+
+// HasReadError reports whether a block has failed to read since OpenLog began. Damage and
+// Recovery.HasLostBatches may then describe bytes that are intact.
+func (l *Log) HasReadError() bool { return l.hasReadError.Load() }
 
 // SetClusterID sets the ID for new segments. It fails if the log holds batches of another
 // cluster. The zero ID changes nothing.

@@ -15,6 +15,8 @@ type query struct {
 	maxBytes  int
 	// buffer may be nil.
 	buffer []byte
+	// includesDamaged also returns the batches that pass their checksums in a range that is listed as damaged.
+	includesDamaged bool
 }
 
 // Read returns verified consecutive batches that start at from and end at or before through.
@@ -66,7 +68,7 @@ func (c *catalog) runQuery(request query) (first record, batches []event.Batch, 
 		}
 		// A listed batch can pass its own checksums and still be off the checksum chain.
 		for _, damaged := range damage {
-			if len(batches) > 0 && damaged.Last >= first.batch.Index() && damaged.First <= batches[len(batches)-1].Index() {
+			if !request.includesDamaged && len(batches) > 0 && damaged.Last >= first.batch.Index() && damaged.First <= batches[len(batches)-1].Index() {
 				batches, gap = batches[:max(damaged.First, first.batch.Index())-first.batch.Index()], damaged
 			}
 		}

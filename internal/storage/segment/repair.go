@@ -31,6 +31,20 @@ func (l *Log) ListUnreadableRanges() []Range {
 	return slices.Clone(l.damage)
 }
 
+// RereadDamage is Read for a range of ListDamage, whose cause may have been a transient read error. The batches
+// pass their own checksums but may be off the checksum chain, so they are only an input for Repair.
+func (l *Log) RereadDamage(damaged Range, maxBytes int) ([]event.Batch, error) {
+	isReached := newIndexTarget(damaged.First)
+	// An index that was rebuilt during read errors can end too early.
+	if segment, err := l.findView(isReached); err == nil && segment.index.end.tip != segment.end {
+		l.mutex.Lock()
+		l.cachedIndexes = slices.DeleteFunc(l.cachedIndexes, func(cached cachedIndex) bool { return cached.segment == segment.descriptor })
+		l.mutex.Unlock()
+	}
+	_, batches, err := l.runQuery(query{isReached: isReached, through: damaged.Last, maxBytes: min(maxBytes, maxReadBytes), includesDamaged: true})
+	return batches, err
+}
+
 // getSpool returns the zero value if the range has no spool, or has shrunk to within it.
 func (l *Log) getSpool(damaged Range) spool {
 	if current := l.spools[damaged.First]; current.tip.Index < damaged.Last {
@@ -160,6 +174,8 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 			segment, next.position = descriptor{previous: next.tip, sequence: owner.sequence + 1}, headerBytes
 		}
 		copyBytes, maxBytes = next.position, max(l.segmentBytes, next.position+getRecordBytes(source.batch))
+	} else if !owner.isSealed && !l.needsTrim {
+		copyBytes = owner.index.end.position // Only preallocated space follows.
 	}
 	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
 		salt, err := l.restoreHeader(original, output)
@@ -171,7 +187,14 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 			next = boundary{tip: repaired.batch.Tip(), position: repaired.getEndPosition()}
 			err = source.readNextBatch()
 		}
-		return err
+		if err != nil || original.unreadableEnd == 0 {
+			return err
+		}
+		copied := owner
+		if copied.descriptor = segment; isThroughEnd {
+			copied.end = next.tip
+		}
+		return l.verifyCopy(&copied, original, output, Range{First: firstIndex, Last: next.tip.Index})
 	})
 	if err != nil {
 		return err
@@ -189,6 +212,28 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
 	l.invalidateReads()
 	return err
+}
+
+// verifyCopy fails unless output, a copy of original that lacks its unreadable blocks, has every batch of segment.
+// It then lists one range from the first to the last batch that is missing or in repaired, so that the next
+// repair replaces all unreadable blocks together. Separate repairs would each fail on the blocks of the others.
+func (l *Log) verifyCopy(segment *view, original *fileReader, output vfs.File, repaired Range) error {
+	size, err := output.Size()
+	if err != nil {
+		return err
+	}
+	copied, err := summarizeSegment(&fileReader{file: output, size: size}, segment.descriptor, segment.end.Index+1, getStrideBytes(l.segmentBytes))
+	if err != nil {
+		return err
+	}
+	if copied.checkEnd(segment.descriptor, segment.end); len(copied.gaps) > 0 {
+		l.recordDamage(segment.generation, Range{First: min(repaired.First, copied.gaps[0].First), Last: max(repaired.Last, copied.gaps[len(copied.gaps)-1].Last)})
+	}
+	// Until they are trimmed, the bytes after the tip decide whether the next OpenLog reports a loss.
+	if len(copied.gaps) > 0 || !segment.isSealed && l.needsTrim && original.unreadableEnd > segment.index.end.position {
+		return newUnreadableError(l.getSegmentPath(segment.descriptor), original)
+	}
+	return nil
 }
 
 // rebuildIndex saves the index of a sealed segment whose end was just verified. Without it,

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -9,6 +10,9 @@ import (
 
 // rewriteSegment atomically replaces a segment's file, which may be missing, with a copy of its
 // first copyBytes. Unless applyPatch is nil, it modifies the copy first.
+//
+// A block that fails to read may be intact, and the copy lacks its bytes. Without applyPatch that is an
+// error. applyPatch must fail unless the copy is complete although source.unreadableEnd is above 0.
 func (d directory) rewriteSegment(segment descriptor, mode readMode, copyBytes int64, applyPatch func(source *fileReader, output vfs.File) error) (err error) {
 	source, err := d.openReader(segment, mode)
 	if err != nil {
@@ -42,11 +46,17 @@ func (d directory) rewriteSegment(segment descriptor, mode readMode, copyBytes i
 		if err := applyPatch(source, output); err != nil {
 			return err
 		}
+	} else if source.unreadableEnd > 0 {
+		return newUnreadableError(path, source)
 	}
 	if err := output.Sync(); err != nil {
 		return vfs.WrapWriteFailure(err)
 	}
 	return vfs.WrapWriteFailure(vfs.RenameDurably(d.fileSystem, temporaryPath, path))
+}
+
+func newUnreadableError(path string, reader *fileReader) error {
+	return fmt.Errorf("read the block at byte %d of %s: %w", reader.unreadableEnd-vfs.BlockBytes, path, syscall.EIO)
 }
 
 // writeTemporary writes to a file that is not yet part of the log, so a full disk is retriable.

@@ -75,6 +75,10 @@ func (l *Log) hideBatches(from event.Index) error {
 		if err != nil {
 			return err
 		}
+		// After a read error, salt may not be that of the segment's records.
+		if segment.isSealed && reader.unreadableEnd > 0 {
+			return newUnreadableError(l.getSegmentPath(segment.descriptor), reader)
+		}
 		index, l.writer.salt = segment.index.cloneThrough(end), salt
 	}
 	l.mutex.Lock()

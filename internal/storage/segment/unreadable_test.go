@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"slices"
 	"strings"
@@ -87,10 +88,94 @@ func TestRepairKeepsTheEvidenceOfAnUnreadableLastBatch(t *testing.T) {
 	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
 	DamageBatch(t, memory, testDirectory, batches[1])
 	log, _ := openTestLog(t, badSectorFS{FS: memory, position: findBlockInBatch(batches, 8)}, unreadableTestSegmentBytes)
-	RequireNoError(t, log.Repair(batches))
-	if log, recovery := openTestLog(t, memory, unreadableTestSegmentBytes); !recovery.HasLostBatches || len(log.ListDamage()) > 0 {
-		t.Fatalf("HasLostBatches is %t and damage is %v after the repair of batch 2", recovery.HasLostBatches, log.ListDamage())
+	if err := log.Repair(batches); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Repair returned %v, expected EIO", err)
 	}
+	if reopened, _ := openTestLog(t, memory.Clone(), unreadableTestSegmentBytes); reopened.Tip() != GetTip(batches) {
+		t.Fatalf("the tip is %+v after the read errors ended, expected batch 8", reopened.Tip())
+	}
+	RequireNoError(t, log.DiscardLostBatches())
+	RequireNoError(t, log.Repair(batches))
+	RequireStored(t, log, batches[:7])
+}
+
+// runOnLastAndSealedSegment calls check with a log whose first segment has the first 8 of batches, and no bad sector yet.
+func runOnLastAndSealedSegment(t *testing.T, check func(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch)) {
+	for name, batchCount := range map[string]event.Index{"last": 8, "sealed": 30} {
+		t.Run(name, func(t *testing.T) {
+			var batches []event.Batch
+			for commitIndex := range batchCount {
+				batches = append(batches, BuildBatch(GetTip(batches), 1, commitIndex, bytes.Repeat([]byte{'x'}, 3*vfs.BlockBytes)))
+			}
+			memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches)
+			disk := &badSegmentFS{badSectorFS{FS: memory, position: -1}}
+			log, _ := openTestLog(t, disk, unreadableTestSegmentBytes)
+			check(t, log, disk, batches)
+		})
+	}
+}
+
+// readWithBadSector makes the batch at index unreadable, and lists it as damaged.
+func readWithBadSector(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch, index event.Index) {
+	t.Helper()
+	disk.position = findBlockInBatch(batches, index)
+	if _, err := log.Read(index, index, 0); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Read returned %v, expected ErrDamaged", err)
+	}
+}
+
+func TestRepairKeepsABlockThatItCanNeitherReadNorReplace(t *testing.T) {
+	runOnLastAndSealedSegment(t, func(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch) {
+		readWithBadSector(t, log, disk, batches, 2)
+		disk.position = findBlockInBatch(batches, 5)
+		err := log.Repair(batches[1:2])
+		reopened, _ := openTestLog(t, disk.FS, unreadableTestSegmentBytes)
+		RequireStored(t, reopened, batches)
+		if !errors.Is(err, syscall.EIO) || !slices.Equal(log.ListDamage(), []Range{{2, 5}}) {
+			t.Fatalf("Repair returned %v and damage is %v, expected EIO and batches 2 to 5", err, log.ListDamage())
+		}
+		RequireNoError(t, log.Repair(batches))
+		disk.position = -1 // The repaired file has other sectors.
+		RequireStored(t, log, batches)
+	})
+}
+
+func TestRepairIgnoresUnreadablePreallocatedSpace(t *testing.T) {
+	batches := buildZeroFilledLog()
+	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches[:7])
+	disk := &badSegmentFS{badSectorFS{FS: memory, position: -1}}
+	log, _ := openTestLog(t, disk, unreadableTestSegmentBytes)
+	RequireNoError(t, log.Append(batches[7:]))
+	readWithBadSector(t, log, disk, batches, 2)
+	disk.position = unreadableTestSegmentBytes - vfs.BlockBytes
+	RequireNoError(t, log.Repair(batches))
+	RequireStored(t, log, batches)
+}
+
+func TestDamageOfATransientReadErrorIsRepairedWithoutPeers(t *testing.T) {
+	runOnLastAndSealedSegment(t, func(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch) {
+		readWithBadSector(t, log, disk, batches, 3)
+		if _, err := log.RereadDamage(log.ListDamage()[0], maxReadBytes); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("RereadDamage returned %v during the read errors, expected ErrDamaged", err)
+		}
+		disk.position = -1
+		reread, err := log.RereadDamage(log.ListDamage()[0], maxReadBytes)
+		RequireNoError(t, err)
+		RequireNoError(t, log.Repair(reread))
+		RequireStored(t, log, batches)
+	})
+}
+
+func TestTruncationKeepsAnUnreadableBlockOfASealedSegment(t *testing.T) {
+	runOnLastAndSealedSegment(t, func(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch) {
+		disk.position = findBlockInBatch(batches, 3)
+		if err := log.Truncate(8); err != nil && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Truncate returned %v, expected nil or EIO", err)
+		}
+		reopened, _ := openTestLog(t, disk.FS, unreadableTestSegmentBytes)
+		_, err := reopened.Read(3, 3, 0)
+		RequireNoError(t, err)
+	})
 }
 
 // corruptInodeFS can neither open nor remove the file at path.

@@ -3,7 +3,7 @@
 device, so a read of that block fails with EIO, as for a bad sector on any file system. The other four voters are healthy. The voter is started,
 and started again whenever it exits.
 Expected: it repairs the log from the other members, and is ready within 30 s.
-CONTROL=1 mounts with nodatasum, so that the read returns the changed bit instead of EIO. It needs root and mkfs.btrfs."""
+CONTROL=1 mounts with nodatasum, so that the read returns the changed bit instead of EIO. With LAST_BATCH=1 the event is the newest. It needs root and mkfs.btrfs."""
 import mmap
 import os
 import shutil
@@ -38,7 +38,9 @@ def check_voter_repairs_its_log():
     damaged, payload = cluster.voters[-1], os.urandom(64 << 10)
     damaged.data_directory = damaged.data_directory.parent.parent / MOUNT_PATH / "data"
     cluster.start_until_ready()
-    acknowledged = cluster.voters[0].append_events("old", 1, payload) | cluster.voters[0].append_events("new", 50)
+    acknowledged = cluster.voters[0].append_events("old", 1, payload)
+    if not os.environ.get("LAST_BATCH"):
+        acknowledged |= cluster.voters[0].append_events("new", 50)
     time.sleep(1)
     stop_members([damaged], signal.SIGTERM)
     run_required("umount", MOUNT_PATH)
