@@ -97,13 +97,16 @@ func TestGatewayIsIdleWithoutWaitingReaders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1<<20)
 	follower := c.startMember(service.RoleFollower, "follower-1")
+	startTime := time.Now()
 	gateway := c.startMember(service.RoleGateway, "gateway-1")
+	c.waitUntil("the gateway has confirmed the end of the log at its start", gateway.hasConfirmed)
 	sources := []*testMember{c.replicas[0], follower}
 	c.commitBatches(5, 1, 50)
 	c.requirePage(gateway, newLeaderRead(0), 0, 5)
 	c.waitForChildCounts(sources, 1, 0)
-	if count := gateway.confirmationCount.Load(); count != 1 {
-		t.Fatalf("the gateway made %d confirmations for one read", count)
+	count := gateway.confirmationCount.Load()
+	if idleCount := int32(time.Since(startTime) / idleConfirmInterval); count < 2 || count > 2+idleCount {
+		t.Fatalf("the gateway made %d confirmations, expected one at its start, one for the read and at most %d while idle", count, idleCount)
 	}
 	result := c.startTail(gateway, 2, 6)
 	c.waitForChildCounts(sources, 1, 1)
