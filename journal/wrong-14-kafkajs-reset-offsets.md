@@ -3,6 +3,6 @@
 - **Found by:** An independent model tester.
 - **Symptom:** The call succeeded, and the group kept its offsets.
 - **Cause:** kafkajs seeks to an end of a partition by committing -2 or -1. The gateway refused both, and kafkajs only logs that.
-- **Fix:** A commit of -2 stores the earliest offset. One of -1 stores the latest if the client names no software, as kafkajs does not. To others -1 can mean no offset, so it is still refused.
+- **Fix:** A commit of -2 stores the earliest offset. One of -1 [deletes the cursor](loss-50-commit-of-no-offset.md), so the consumer's `fromBeginning` decides, as with Kafka.
 - **Cost:** None.
 - **Tests:** `TestCommittedOffsetIsFromTheEarliestToTheLatest`, and the bug's case.

@@ -49,6 +49,8 @@ type connection struct {
 	fetcher        fetcher
 	// softwareName is what the client library calls itself in ApiVersions, or empty.
 	softwareName string
+	// isKafkaJSSeed is true from an ApiVersions of kafkaJSAPIVersionsVersion until the next Metadata.
+	isKafkaJSSeed bool
 	// isSetUp is true from the first request that is neither version negotiation nor login.
 	isSetUp bool
 }

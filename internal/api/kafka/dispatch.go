@@ -87,6 +87,7 @@ func (c *connection) listAPIVersions(received *request) kmsg.Response {
 		received.version, response.ErrorCode = 0, kerr.UnsupportedVersion.Code
 		return response
 	}
+	c.isKafkaJSSeed = received.version == kafkaJSAPIVersionsVersion
 	if body := (kmsg.ApiVersionsRequest{Version: received.version}); body.ReadFrom(received.body) == nil {
 		c.softwareName = body.ClientSoftwareName
 	}

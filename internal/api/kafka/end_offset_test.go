@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"slices"
 	"strings"
@@ -111,6 +112,27 @@ func TestMetadataForAllTopicsNeedsACurrentList(t *testing.T) {
 	}
 }
 
+func TestKafkaJSLearnsOtherBrokersFromASeedWithoutAQuorum(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Backend.TopicRegistry = leaderlessRegistry{config.Backend.TopicRegistry}
+	config.Backend.Inspector = servicetest.Member{Members: listMembers(service.RoleGateway, 2)}
+	seed, other := dialNewServer(t, config), dialNewServer(t, config)
+	seed.version, other.version = kafkaJSMetadataVersion, kafkaJSMetadataVersion
+	_, err := seed.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.ApiVersionsRequest{Version: 2}, 1))
+	requireNoError(t, err)
+	var length int32
+	requireNoError(t, binary.Read(seed, binary.BigEndian, &length))
+	_, err = io.CopyN(io.Discard, seed, int64(length))
+	requireNoError(t, err)
+	if brokers := seed.roundTrip(&kmsg.MetadataRequest{}).(*kmsg.MetadataResponse).Brokers; len(brokers) != 1 || brokers[0].Host != "gateway-2" {
+		t.Errorf("got the brokers %+v, expected only gateway-2", brokers)
+	}
+	for _, conn := range []*testConn{seed, other} {
+		conn.sendRequest(&kmsg.MetadataRequest{})
+		conn.expectClose()
+	}
+}
+
 // memoryCursors has at most one cursor.
 type memoryCursors struct {
 	service.CursorStore
@@ -131,6 +153,9 @@ func (m *memoryCursors) WriteCursor(_ context.Context, write service.CursorWrite
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.cursor = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
+	if write.IsDeletion {
+		m.cursor = service.Cursor{}
+	}
 	return m.cursor, nil
 }
 
@@ -145,7 +170,7 @@ func TestCommittedOffsetIsFromTheEarliestToTheLatest(t *testing.T) {
 	commitEvents(t, log, "scans", 0, 5, 1)
 	conn := dialNewServer(t, config)
 	conn.version = 5
-	for committed, expected := range map[int64]int64{0: 5, 5: 5, 7: 7, 15: 15, 20: 15, earliestTimestamp: 5, latestTimestamp: 15} {
+	for committed, expected := range map[int64]int64{0: 5, 5: 5, 7: 7, 15: 15, 20: 15, earliestTimestamp: 5} {
 		commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
 			{Topic: "refunds", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: committed}}},
 		}}).(*kmsg.OffsetCommitResponse)
@@ -153,6 +178,42 @@ func TestCommittedOffsetIsFromTheEarliestToTheLatest(t *testing.T) {
 		fetched := conn.roundTrip(&kmsg.OffsetFetchRequest{Group: "billing"}).(*kmsg.OffsetFetchResponse)
 		if result := fetched.Topics[0].Partitions[0]; result.Offset != expected || result.ErrorCode != 0 {
 			t.Errorf("after a commit of %d the group has %+v, expected offset %d", committed, result, expected)
+		}
+	}
+}
+
+func TestCommitOfNoOffsetDeletesTheCursor(t *testing.T) {
+	for _, softwareName := range []string{"", franzSoftwareName} {
+		log := servicetest.NewLog()
+		config := newConfig(log)
+		config.Backend.CursorStore = &memoryCursors{cursor: service.Cursor{Name: "billing@scans:0", NextOffset: 2}}
+		commitEvents(t, log, "scans", 0, 5, 1)
+		conn := dialNewServer(t, config)
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		conn.version = 5
+		commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+			{Topic: "scans", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1}}},
+		}}).(*kmsg.OffsetCommitResponse)
+		requireCode(t, commit.Topics[0].Partitions[0].ErrorCode, nil)
+		if fetched := conn.roundTrip(&kmsg.OffsetFetchRequest{Group: "billing"}).(*kmsg.OffsetFetchResponse); len(fetched.Topics) > 0 {
+			t.Errorf("after a commit of -1 by %q the group has %+v, expected no offset", softwareName, fetched.Topics)
+		}
+	}
+}
+
+func TestOffsetFetchOfACommittedRecordReadsOneStep(t *testing.T) {
+	log := servicetest.NewLog()
+	config, reader := newConfig(log), &countingReader{Reader: log}
+	config.Backend.Reader = reader
+	config.Backend.CursorStore = &memoryCursors{cursor: service.Cursor{Name: "billing@scans:0", NextOffset: 5}}
+	commitEvents(t, log, "scans", 0, 5, 1)
+	commitEvents(t, log, "payments", 0, 10_000, 0)
+	conn := dialNewServer(t, config)
+	conn.version = 5
+	for range 2 {
+		result := conn.roundTrip(&kmsg.OffsetFetchRequest{Group: "billing"}).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0]
+		if eventCount := reader.eventCount.Load(); result.Offset != 5 || eventCount > firstEndSearchEvents {
+			t.Errorf("got %+v after %d events, expected offset 5 after at most %d", result, eventCount, firstEndSearchEvents)
 		}
 	}
 }

@@ -46,6 +46,11 @@ type request struct {
 	fatalError error
 	// hasAwaitedCommit lets the batches of a Produce share one wait in checkOverlap.
 	hasAwaitedCommit bool
+	overlapBudget    lookupBudget
+	// isSeedMetadata marks the first Metadata that kafkajs sends to a bootstrap server, from which it takes only the brokers.
+	isSeedMetadata bool
+	// hasStaleTopics means that such a request gets a list of all topics that may be incomplete.
+	hasStaleTopics bool
 }
 
 func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {

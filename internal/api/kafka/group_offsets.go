@@ -18,6 +18,9 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
+// noCommittedOffset stands for a partition without a commit, in OffsetCommit and OffsetFetch.
+const noCommittedOffset = -1
+
 // cursorChange is skipped if it already has an error.
 type cursorChange struct {
 	service.CursorWrite
@@ -26,9 +29,7 @@ type cursorChange struct {
 
 func (c *connection) serveOffsetCommit(ctx context.Context, received *request, body *kmsg.OffsetCommitRequest) kmsg.Response {
 	var changes []*cursorChange
-	filter, getLogEnd := c.newPartitionFilter(received), sync.OnceValues(func() (event.Offset, error) { return c.fetchLogEnd(ctx) })
-	searchCtx, cancel := context.WithTimeout(ctx, offsetQueryTimeout)
-	defer cancel()
+	filter := c.newPartitionFilter(received)
 	fence, groupError := c.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
@@ -37,14 +38,14 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 			if err == nil && service.ValidateCursorName(write.Name) != nil {
 				err = kerr.InvalidGroupID
 			}
-			// kafkajs, which names no software, seeks to either end by committing -2 or -1. To other clients -1 can mean
-			// no offset. Any other negative offset converts to one beyond the end of the log, which is refused.
+			// After a commit of -1 a client applies its reset policy, and kafkajs rewinds a group by committing -2.
+			// Any other negative offset converts to one beyond the end of the log, which is refused.
 			switch {
 			case err != nil || groupError != nil:
 			case committed.Offset == earliestTimestamp:
 				write.NextOffset = selected.topic.FirstOffset
-			case committed.Offset == latestTimestamp && c.softwareName == "":
-				write.NextOffset, err = c.findLatestOffset(searchCtx, selected, getLogEnd)
+			case committed.Offset == noCommittedOffset:
+				write.NextOffset, write.IsDeletion = 0, true
 			}
 			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
 		}
@@ -119,7 +120,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 	for _, topic := range requested {
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
-			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
+			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
 			position, exists := slices.BinarySearchFunc(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index), func(other service.CursorStatus, name string) int {
 				return strings.Compare(other.Name, name)
 			})
@@ -154,7 +155,11 @@ func (s *server) clampCursor(ctx context.Context, topicName string, index int32,
 	if err != nil || nextOffset <= getMinEndOffset(topic, logEnd) {
 		return max(nextOffset, topic.FirstOffset), err
 	}
-	latest, err := s.findEndOffset(ctx, partition{topic, event.Partition(index)}, logEnd)
+	selected := partition{topic, event.Partition(index)}
+	if isReached, err := s.probeEndOffset(ctx, selected, nextOffset, logEnd); isReached || err != nil {
+		return nextOffset, err
+	}
+	latest, err := s.findEndOffset(ctx, selected, logEnd)
 	return min(nextOffset, latest), err
 }
 

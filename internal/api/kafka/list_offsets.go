@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -53,9 +54,10 @@ func (c *connection) serveListOffsets(ctx context.Context, received *request, bo
 		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
 	var err error
+	deadline := time.Now().Add(maxSearchDuration)
 	for _, search := range searchesByTime {
 		if err == nil {
-			err = c.searchByTime(ctx, search)
+			err = c.searchByTime(ctx, search, deadline)
 		}
 		for _, result := range search.results {
 			if result.Offset < 0 {

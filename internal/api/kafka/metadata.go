@@ -14,6 +14,9 @@ import (
 // happens to the leader. It restarts its consumer only if that replica is listed and refuses connections.
 const kafkaJSMetadataVersion = 6
 
+// kafkaJSAPIVersionsVersion is the ApiVersions of kafkajs, which sends that request only to a bootstrap server.
+const kafkaJSAPIVersionsVersion = 2
+
 const (
 	// minTrustedEpochVersion is the first Metadata whose leader epochs Java and librdkafka trust. Here those
 	// neither follow the leader nor always increase, so such a client could stay with a failed gateway.
@@ -24,6 +27,7 @@ const (
 
 // serveMetadata names the client's own gateway as the leader of every partition, and all its other brokers as replicas.
 func (c *connection) serveMetadata(ctx context.Context, received *request, body *kmsg.MetadataRequest) kmsg.Response {
+	received.isSeedMetadata, c.isKafkaJSSeed = c.isKafkaJSSeed && received.version == kafkaJSMetadataVersion, false
 	topics := c.findRequestedTopics(ctx, received, body)
 	response, template := c.describeBrokers(received)
 	response.AuthorizedOperations = clusterOperations.encodeOperations(received.grant, body.IncludeClusterAuthorizedOperations)
@@ -67,7 +71,9 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
 	for _, listed := range c.selectClientBrokers(received) {
-		if !slices.Contains(template.Replicas, listed.NodeID) {
+		// kafkajs would keep sending its requests for all topics on this connection.
+		isOmitted := received.hasStaleTopics && listed.name == c.Name && len(response.Brokers) > 0
+		if !isOmitted && !slices.Contains(template.Replicas, listed.NodeID) {
 			response.Brokers, template.Replicas = append(response.Brokers, listed.MetadataResponseBroker), append(template.Replicas, listed.NodeID)
 		}
 	}

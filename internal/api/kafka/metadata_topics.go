@@ -65,10 +65,14 @@ func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, na
 
 // listTopics returns those that the token may use. Without a quorum it closes the connection, after which clients
 // ask another broker. The response has no field for an error, and clients take a topic that it omits for deleted.
+// kafkajs never leaves a bootstrap server that accepts connections, so its first request gets the last list.
 func (s *server) listTopics(ctx context.Context, received *request) (topics []requestedTopic) {
-	if received.fatalError = s.topicList.refreshTopics(ctx); received.fatalError != nil {
+	err := s.topicList.refreshTopics(ctx)
+	if err != nil && !received.isSeedMetadata {
+		received.fatalError = err
 		return nil
 	}
+	received.hasStaleTopics = err != nil
 	for id, listed := range s.topicList.getTopicsByID() {
 		if received.grant.PermitsTopic(listed.Name) {
 			topics = append(topics, requestedTopic{Topic: listed, id: id})

@@ -76,6 +76,31 @@ func (s *server) findEndOffset(ctx context.Context, selected partition, logEnd e
 	return ends.endOffsets[selected.index], nil
 }
 
+// probeEndOffset reports whether the partition's end offset is known to be at least nextOffset, which is positive, after at most one
+// short scan. That holds for the commit of a record, and saves a search that continues until it has found every partition.
+func (s *server) probeEndOffset(ctx context.Context, selected partition, nextOffset, logEnd event.Offset) (isReached bool, err error) {
+	if selected.topic.Name == event.WholeLogTopic {
+		return nextOffset <= logEnd, nil
+	}
+	ends := s.partitionEnds.getTopicEnds(selected.topic)
+	if err := ends.lock.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer ends.lock.Release(1)
+	if from := nextOffset - 1; ends.endOffsets[selected.index] < nextOffset {
+		err = s.raiseEndOffsets(ctx, selected.topic, ends, max(from, ends.logEnd), min(from+firstEndSearchEvents, logEnd))
+	}
+	return ends.endOffsets[selected.index] >= nextOffset, err
+}
+
+// raiseEndOffsets includes the records in [from, end) in ends.endOffsets. The caller holds ends.lock.
+func (s *server) raiseEndOffsets(ctx context.Context, topic service.Topic, ends *topicEnds, from, end event.Offset) error {
+	return s.scanRecords(ctx, from, end, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
+		index := record.GetPartition(topic.PartitionCount)
+		ends.endOffsets[index] = max(ends.endOffsets[index], record.Offset+1)
+	})
+}
+
 // searchEndOffsets scans backwards in growing steps, until it has found a record of each partition.
 func (s *server) searchEndOffsets(ctx context.Context, topic service.Topic, ends *topicEnds, logEnd event.Offset) error {
 	minEndOffset := getMinEndOffset(topic, logEnd)
@@ -86,10 +111,7 @@ func (s *server) searchEndOffsets(ctx context.Context, topic service.Topic, ends
 			continue
 		}
 		stepStart := stepEnd - min(stepEvents, stepEnd-start)
-		if err := s.scanRecords(ctx, stepStart, stepEnd, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
-			index := record.GetPartition(topic.PartitionCount)
-			ends.endOffsets[index] = max(ends.endOffsets[index], record.Offset+1)
-		}); err != nil {
+		if err := s.raiseEndOffsets(ctx, topic, ends, stepStart, stepEnd); err != nil {
 			// A search that fails before it reaches the saved range keeps that range, unless no later search needs it.
 			if stepEnd <= ends.scannedEnd || ends.scannedEnd <= start {
 				ends.scannedFrom, ends.scannedEnd = stepEnd, logEnd

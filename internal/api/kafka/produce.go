@@ -47,6 +47,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		c.memory.pin()
 		defer c.memory.unpin()
 	}
+	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	var unlocated []*pendingBatch
 	for i, produced := range body.batches {
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: acks == 0}

@@ -23,12 +23,26 @@ import (
 // sequenceRange has the sequences from first up to, and excluding, end.
 type sequenceRange struct{ first, end kafkastate.Sequence }
 
+// lookupBudget divides maxOverlapRounds among the batches of a Produce.
+type lookupBudget struct{ batchCount, usedRoundCount int }
+
+// takeLookups returns how many of requestedCount lookups a batch may make. That is 0 once earlier batches have used all rounds.
+func (b *lookupBudget) takeLookups(requestedCount int) int {
+	roundCount := min(max(maxOverlapRounds/b.batchCount, 1), maxOverlapRounds-b.usedRoundCount)
+	b.usedRoundCount += roundCount
+	return min(requestedCount, roundCount*maxConcurrentCalls)
+}
+
 // checkOverlap refuses a run's first batch if a stored batch starts at its sequence and ends at another.
-// A request ID has only the last sequence, so this looks up each one that such a batch can have.
+// A request ID has only the last sequence, so this looks up each one that such a batch can have, within the request's budget.
 func (c *connection) checkOverlap(ctx context.Context, received *request, pending *pendingBatch) error {
 	run := pending.run
 	checked := sequenceRange{run.nextSequence, run.nextSequence + kafkastate.Sequence(pending.recordCount)}
 	if c.hasSoftwareName || !run.isIdempotent() || pending.isSplit || run.position.Sequence > 0 || checked == run.checkedRange {
+		return nil
+	}
+	lookupCount := received.overlapBudget.takeLookups(max(run.maxRecordCount, pending.recordCount))
+	if lookupCount == 0 {
 		return nil
 	}
 	// A lookup sees only committed batches, and the producer may have given up one that is about to commit.
@@ -38,7 +52,7 @@ func (c *connection) checkOverlap(ctx context.Context, received *request, pendin
 		}
 		received.hasAwaitedCommit = true
 	}
-	ends := make([]kafkastate.Sequence, max(run.maxRecordCount, pending.recordCount))
+	ends := make([]kafkastate.Sequence, lookupCount)
 	for i := range ends {
 		ends[i] = checked.first + kafkastate.Sequence(i+1)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,6 +87,30 @@ func TestClientWithASoftwareNameCausesNoOverlapLookups(t *testing.T) {
 	conn := dialNewServer(t, config)
 	conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: franzSoftwareName})
 	conn.sendBatch(testBatch{}, make([]string, 1000)...).expectOffset(0)
+}
+
+func TestOverlapLookupsOfARequestAreBounded(t *testing.T) {
+	for partitionCount, recordCount := range map[int32]int{1: 5000, 12: 2000, 100: 1} {
+		log := servicetest.NewLog()
+		config := newConfig(log)
+		_, _, err := config.Backend.CreateTopic(t.Context(), service.Topic{Name: "refunds", PartitionCount: int(partitionCount)})
+		requireNoError(t, err)
+		var lookupCount atomic.Int64
+		config.Backend.RequestFinder = requestFinderFunc(func(ctx context.Context, requestID string) (event.Receipt, error) {
+			lookupCount.Add(1)
+			return log.FindRequest(ctx, requestID)
+		})
+		body := testBatch{topic: "refunds"}.buildRequest(make([]string, recordCount)...)
+		for topic := &body.Topics[0]; len(topic.Partitions) < int(partitionCount); {
+			topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: int32(len(topic.Partitions)), Records: topic.Partitions[0].Records})
+		}
+		for _, result := range dialNewServer(t, config).roundTrip(body).(*kmsg.ProduceResponse).Topics[0].Partitions {
+			requireCode(t, result.ErrorCode, nil)
+		}
+		if count := lookupCount.Load(); count == 0 || count > 1024 {
+			t.Errorf("%d batches of %d records caused %d lookups, expected 1 to 1024", partitionCount, recordCount, count)
+		}
+	}
 }
 
 func TestRetryInAnotherPartitionIsAcceptedOnANewConnection(t *testing.T) {

@@ -53,8 +53,10 @@ func (t *timeSearch) inspectRecord(result *offsetResult, record *event.RecordVie
 }
 
 // searchByTime scans until each partition has a result, or to the confirmed end of the log.
+// At maxSearchBytes or deadline, the remaining partitions get the offset that it has reached. A consumer
+// that starts there gets older records too, and misses none.
 // After an error, the next search for the same time continues where this one stopped.
-func (s *server) searchByTime(ctx context.Context, search *timeSearch) error {
+func (s *server) searchByTime(ctx context.Context, search *timeSearch, deadline time.Time) error {
 	from := s.loadTimeSearch(search)
 	if search.foundCount == len(search.results) {
 		return nil
@@ -63,7 +65,9 @@ func (s *server) searchByTime(ctx context.Context, search *timeSearch) error {
 	ctx, read, stop := s.startScan(ctx)
 	defer stop()
 	page, err := readFromLeader(ctx, read, query)
-	for endOffset := page.EndOffset; err == nil; {
+	scanCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for endOffset, scannedBytes := page.EndOffset, 0; err == nil; {
 		if err = search.router.routePage(page, search.inspectRecord); err != nil {
 			break
 		}
@@ -75,8 +79,17 @@ func (s *server) searchByTime(ctx context.Context, search *timeSearch) error {
 			limit = service.MaxPageEvents
 		}
 		query = service.ReadRequest{From: from, Limit: limit, Consistency: service.ConsistencyFollower, MinEndOffset: endOffset}
-		if err = ctx.Err(); err == nil {
-			page, err = read(ctx, query)
+		scannedBytes += page.CountUncompressedBytes()
+		if err = scanCtx.Err(); err == nil && scannedBytes < maxSearchBytes {
+			page, err = read(scanCtx, query)
+		}
+		if scannedBytes >= maxSearchBytes || err != nil && !time.Now().Before(deadline) && ctx.Err() == nil {
+			for _, result := range search.results {
+				if result.Offset < 0 {
+					result.Offset, result.Timestamp = int64(from), search.unixMilli
+				}
+			}
+			return nil
 		}
 	}
 	s.saveTimeSearch(search, from)

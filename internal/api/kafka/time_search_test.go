@@ -74,15 +74,38 @@ func TestSearchByTimeReadsABoundedPartOfTheLog(t *testing.T) {
 	}
 }
 
-func TestSearchByTimeIsExactAfterAnyNumberOfBytes(t *testing.T) {
+func TestSearchByTimeReturnsAnEarlierOffsetAtItsByteLimit(t *testing.T) {
 	const eventBytes, eventCount = 512 << 10, 612
 	log := servicetest.NewLog()
 	conn := dialNewServer(t, newConfig(log))
+	commitEvents(t, log, "scans", 0, 1, 1)
 	for range eventCount {
 		commitEvents(t, log, "payments", 0, 1, eventBytes)
 	}
+	commitEvents(t, log, "scans", 1, 1, 1)
+	if results := conn.listOffsets("scans", 2, 0); results[0].Offset != 0 || results[1].Offset < 1 || results[1].Offset > eventCount-90 {
+		t.Errorf("got %+v, expected offset 0 and one from 1 to %d", results, eventCount-90)
+	}
+}
+
+// blockingReader answers only leader reads.
+type blockingReader struct{ service.Reader }
+
+func (r blockingReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Consistency == service.ConsistencyLeader {
+		return r.Reader.Read(ctx, request)
+	}
+	<-ctx.Done()
+	return service.Page{}, ctx.Err()
+}
+
+func TestSearchByTimeReturnsAnEarlierOffsetAtItsDeadline(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	config.Backend.Reader = blockingReader{log}
+	commitEvents(t, log, "payments", 0, 100, 1)
 	commitEvents(t, log, "scans", 0, 1, 1)
-	if results := conn.listOffsets("scans", 2, 0); results[0].Offset != eventCount || results[1].Offset != -1 {
-		t.Errorf("got %+v, expected the offsets %d and -1", results, eventCount)
+	if offset := dialNewServer(t, config).listOffsets("scans", 1, 0)[0].Offset; offset < 0 || offset > 100 {
+		t.Errorf("got offset %d, expected 0 to 100", offset)
 	}
 }

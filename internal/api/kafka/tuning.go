@@ -38,6 +38,9 @@ const (
 	// Otherwise a gateway that was paused would store what waited in its sockets, although the
 	// producer has since abandoned those batches and taken a new epoch.
 	maxBatchGap = 2 * time.Second
+	// maxOverlapRounds bounds the rounds of maxConcurrentCalls lookups in checkOverlap for one Produce. They count against the
+	// deadline of its appends, and kafkajs stores records twice if only some batches of a request miss that.
+	maxOverlapRounds = 16
 	// maxResendGapEvents is the distance up to which the originals of two resent records share a read.
 	// It is about two of the log's batches at peak load.
 	maxResendGapEvents = 256
@@ -73,9 +76,11 @@ const (
 	// maxEndConfirmationDuration bounds how long a Fetch waits for the leader before it serves records without a confirmed end.
 	maxEndConfirmationDuration = 500 * time.Millisecond
 
-	// maxSearchDuration bounds the searches of a Fetch, whose records wait for them.
+	// maxSearchBytes bounds the scan of one search by time. The bytes are uncompressed.
+	maxSearchBytes = 256 << 20
+	// maxSearchDuration bounds the scans of a request's searches by time, and the searches of a Fetch, whose records wait for them.
 	maxSearchDuration = 3 * time.Second
-	// offsetQueryTimeout bounds the searches of other requests. It is below the 30 s after which most clients give up a request.
+	// offsetQueryTimeout bounds a ListOffsets or an OffsetFetch. It is below the 30 s after which most clients give up a request.
 	offsetQueryTimeout = 20 * time.Second
 	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.
 	maxSavedTimeSearches = 4096
