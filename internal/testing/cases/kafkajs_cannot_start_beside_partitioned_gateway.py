@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Steps: one of three gateways is cut off from all other members, and clients can still reach it. A kafkajs idempotent producer and an admin client
-then start with two bootstrap servers: that gateway, and a healthy one. Their first Metadata asks for all topics, and the gateway closes the connection.
-kafkajs changes its bootstrap server only if connecting fails, so each retry returns to that gateway.
-Expected: the clients learn the other gateways, and the producer stores its record.
+then start with two bootstrap servers: that gateway, and a healthy one. Their first Metadata asks for all topics.
+kafkajs changes its bootstrap server only if connecting fails, so it stays with that gateway if the gateway closes the connection.
+Expected: the clients learn the other gateways, the admin client lists every topic, and the producer stores its record.
 With CONTROL=1, the gateway is not cut off."""
 import time
 
@@ -18,6 +18,9 @@ async function main() {
   if (role === 'admin') {
     const admin = kafka.admin()
     await admin.connect()
+    for (let index = 0; index < 10; index++) {
+      if (!(await admin.listTopics()).includes('payments')) throw new Error('listTopics omits payments')
+    }
     return admin.describeCluster()
   }
   const producer = kafka.producer({ idempotent: true })
