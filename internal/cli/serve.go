@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -137,7 +138,13 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
 	config.Logger.Info("sized for the available resources", "memory_limit", humanize.IBytes(uint64(config.Memory.LimitBytes)), "thread_count", budget.GetThreadLimit())
-	return runFunctionsByRole[config.Role](command.Context(), config)
+	for {
+		err := runFunctionsByRole[config.Role](command.Context(), config)
+		if !errors.Is(err, member.ErrWrongCluster) {
+			return err
+		}
+		config.Logger.Error("appends that this member has acknowledged and events that it has served since its start are the other cluster's; remove that cluster's addresses from --join", "error", err)
+	}
 }
 
 // buildConfig applies the defaults that depend on other flags, and validates the result.

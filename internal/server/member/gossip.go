@@ -55,10 +55,16 @@ func (h *Host) serveGossip(conn *transport.Conn) {
 	}
 }
 
-func (h *Host) runGossip(ctx context.Context, role Role) {
+// runGossip calls stopMember with ErrWrongCluster if the seeds overrule the selected cluster.
+func (h *Host) runGossip(ctx context.Context, role Role, stopMember context.CancelCauseFunc) {
 	if h.selectCluster(ctx, role.ReadCachePosition) {
 		h.hasSelectedCluster.Store(true)
 		defer StartComponent(h.searchLostLeader)()
+		defer StartComponent(func(ctx context.Context) {
+			if err := h.reviewSelection(ctx); err != nil {
+				stopMember(err)
+			}
+		})()
 		h.gossip.runWhileJoined(ctx, h.Membership.Run)
 	}
 }

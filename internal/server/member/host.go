@@ -37,7 +37,7 @@ type Host struct {
 	gossip    gossipSwitch
 	// log is nil before NewFeed.
 	log *feed.Log
-	// seedWarning, unless nil, is why the member has not joined a cluster.
+	// seedWarning, unless nil, is why the member has not joined a cluster, or may have joined the wrong one.
 	seedWarning   atomic.Pointer[string]
 	surveyWarning sync.Once
 	// hasSelectedCluster is true once selectCluster has succeeded.
@@ -45,6 +45,8 @@ type Host struct {
 	// acceptedSeeds has the addresses that checkSeed need not ask again. initialOrigin is set before gossip runs.
 	acceptedSeeds sync.Map
 	initialOrigin *service.Origin
+	// isSelectionProvisional is true if selectCluster had no majority of all seeds. It is set before gossip runs.
+	isSelectionProvisional bool
 }
 
 // Open validates config and binds the member's ports. Nothing runs until Serve.

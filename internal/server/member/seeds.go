@@ -56,6 +56,7 @@ func (h *Host) selectCluster(ctx context.Context, readCachePosition func() Cache
 				choice.chosen.address, strings.Join(choice.foreign, ", "))))
 		case choice.chosen.namesVoter() && (!isMinority || time.Since(firstAnswerTime) > seedElectionTimeout):
 			h.adoptChoice(choice, reports, cached.Tip)
+			h.isSelectionProvisional = 2*choice.supportCount <= len(addresses)
 			return true
 		case !choice.chosen.namesVoter() && slices.ContainsFunc(reports, func(report seedReport) bool { return report.isVersion1 }):
 			h.Uplink.UseGossipAddresses()

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -48,7 +49,10 @@ type CachePosition struct {
 
 // Serve runs gossip, the uplink, the APIs and role.Handlers until ctx ends or the HTTP listener
 // fails. It then answers the requests in flight, and only afterwards stops the rest.
+// A follower or gateway also stops with ErrWrongCluster.
 func (h *Host) Serve(ctx context.Context, role Role) error {
+	ctx, stopMember := context.WithCancelCause(ctx)
+	defer stopMember(nil)
 	if h.Identity.Authenticator != nil {
 		role.Reader = service.AuthorizedReader{Reader: role.Reader}
 	}
@@ -69,7 +73,7 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer h.startNamePrefetcher()()
 	defer StartComponent(h.Uplink.Run)()
-	defer StartComponent(func(ctx context.Context) { h.runGossip(ctx, role) })()
+	defer StartComponent(func(ctx context.Context) { h.runGossip(ctx, role, stopMember) })()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()
 	h.Config.Logger.Info("listening", "role", h.Config.Role, "address", h.Config.AdvertiseAddress, "http_url", h.HTTPURL)
 
@@ -88,6 +92,9 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	nativeServer.Drain(draining)
 	if err := apis.Wait(); err != nil {
 		return fmt.Errorf("serve HTTP at %s: %w", h.HTTPURL, err)
+	}
+	if err := context.Cause(ctx); errors.Is(err, ErrWrongCluster) {
+		return err
 	}
 	return nil
 }

@@ -5,22 +5,13 @@ Expected: an append that the gateway acknowledges after the links have returned 
 Control: the links stay up."""
 import time
 
-from harness import IS_CONTROL, Cluster, drop_packets, expect, run_case, stop_dropping_packets
-from lib_known import create_cold_copy, describe_warnings
+from harness import IS_CONTROL, expect, run_case, stop_dropping_packets
+from lib_known import describe_warnings
+from lib_minority_seed import start_gateway_beside_copy
 
 
 def check_gateway_joins_production():
-    cluster = Cluster().start_until_ready()
-    cluster.voters[0].append_events("common", 5)
-    copy = create_cold_copy(cluster).start_until_ready()
-    cluster.start_until_ready().voters[0].append_events("payment", 5)
-    copy.voters[0].append_events("load-test", 20)
-    gateway = cluster.add_member("gateway")
-    gateway.flags = ["--join", copy.voters[0].address]
-    production_ips = ", ".join(voter.ip for voter in cluster.voters)
-    if not IS_CONTROL:  # The voters keep their open connections to each other.
-        drop_packets(f"ip daddr {{ {production_ips} }} tcp dport 7400 tcp flags == syn")
-    gateway.start_process()
+    cluster, gateway = start_gateway_beside_copy()
     time.sleep(8)
     if not IS_CONTROL:
         stop_dropping_packets()

@@ -6,7 +6,7 @@ Control: the gateway starts after the voters have returned."""
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, are_ready, expect, run_case, start_members, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, are_ready, drop_packets, expect, run_case, start_members, stop_members, wait_until
 from lib_known import create_cold_copy, describe_warnings
 
 
@@ -18,6 +18,8 @@ def check_gateway_joins_production():
     stop_members(cluster.voters, signal.SIGTERM)
     copy.voters[0].ip = cluster.voters[0].ip
     copy.start_until_ready().voters[1].append_events("load-test", 20)
+    # A production voter that stopped before it knew of the last commit would admit the copy's voter, as in voters_join_copy_at_address_of_stopped_voter.
+    drop_packets(f"ip saddr {{ {', '.join(voter.ip for voter in cluster.voters[1:])} }} ip daddr {copy.voters[0].ip}")
     start_members(cluster.voters[3:])
     time.sleep(3)
     gateway = cluster.add_member("gateway")

@@ -3,29 +3,15 @@
 so it has the last batch of the follower's cache. The follower starts while those two voters are down, and production continues. The voters return.
 Expected: the follower shows no event of the copy.
 Control: the two voters keep running."""
-import signal
 import time
 
-from harness import IS_CONTROL, Cluster, are_ready, expect, poll_until, run_case, start_members, stop_members, wait_until
-from lib_known import create_cold_copy, describe_warnings, read_page, start_follower
+from harness import IS_CONTROL, are_ready, expect, poll_until, run_case, start_members, wait_until
+from lib_known import describe_warnings, read_page
+from lib_minority_seed import restart_follower_beside_copy
 
 
 def check_follower_keeps_its_cluster():
-    cluster = Cluster().start_until_ready()
-    follower = cluster.create_replacement(cluster.voters[0])
-    follower.name = "follower"
-    start_follower(follower, cluster.voters[:2])
-    acknowledged = cluster.voters[4].append_events("common", 10)
-    wait_until(lambda: read_page(follower, "limit=1000") == acknowledged, "the follower to serve the production events")
-    time.sleep(2)
-    stop_members([follower], signal.SIGTERM)
-    copy = create_cold_copy(cluster).start_until_ready()
-    copy.voters[0].append_events("load-test", 20)
-    cluster.start_until_ready()
-    if not IS_CONTROL:
-        stop_members(cluster.voters[:2])
-    acknowledged |= cluster.voters[4].append_events("payment", 10)
-    start_follower(follower, [*cluster.voters[:2], copy.voters[0]])
+    cluster, follower, acknowledged = restart_follower_beside_copy()
     time.sleep(6)
     if not IS_CONTROL:
         start_members(cluster.voters[:2])

@@ -47,15 +47,41 @@ func encodeVoterAddresses(voters []service.Endpoint) string {
 	return strings.Join(fields, ",")
 }
 
-func (s *statedAddresses) replaceAddresses(encoded string) {
-	s.encoded, s.byName = encoded, map[string]string{}
-	var current service.VoterSet
+func decodeVoterAddresses(encoded string) (voters service.VoterSet) {
 	for field := range strings.SplitSeq(encoded, ",") {
 		if name, address, isValid := strings.Cut(field, "="); isValid {
-			s.byName[name], current = address, append(current, service.Endpoint{Name: name, Address: address})
+			voters = append(voters, service.Endpoint{Name: name, Address: address})
 		}
 	}
+	return voters
+}
+
+func (s *statedAddresses) replaceAddresses(encoded string) {
+	s.encoded, s.byName = encoded, map[string]string{}
+	current := decodeVoterAddresses(encoded)
+	for _, voter := range current {
+		s.byName[voter.Name] = voter.Address
+	}
 	s.lineage = s.lineage.AddStatement(current)
+}
+
+// checkFirstLeader rejects a first leader whose voters contradict those that the seeds stated or have suggested since.
+// One of the stated addresses may belong to a copy of the cluster, and no anchor excludes the copy of an idle cluster.
+func (c *Client) checkFirstLeader(received announcement) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.config.IsVoter || c.stated.term > 0 || received.Leader == "" {
+		return nil
+	}
+	var suggested service.VoterSet
+	for name, address := range c.stated.suggested {
+		suggested = append(suggested, service.Endpoint{Name: name, Address: address})
+	}
+	announced := decodeVoterAddresses(received.voterAddresses)
+	if !c.stated.lineage.Contradicts(announced) || len(suggested) > 0 && !suggested.Contradicts(announced) {
+		return nil
+	}
+	return fmt.Errorf("%w: it states the voters %.400q, and the addresses in --join state %.400q", errForeignHistory, received.voterAddresses, c.stated.encoded)
 }
 
 // GetStatedVoters omits the addresses that only gossip or a seed has suggested.

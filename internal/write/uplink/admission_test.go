@@ -24,6 +24,7 @@ func TestLeaderOfForkWithHigherTermIsNotUsed(t *testing.T) {
 			fork.setCommit(event.Tip{Index: forkIndex, EndOffset: event.Offset(forkIndex), Checksum: 7})
 			fork.checksum.Store(7)
 			fork.electLeader("c")
+			cluster.statedVoters.Store(new([]service.Endpoint))
 			gateway := cluster.startGateway(t.Context())
 			requireOffset(t, startAppend(gateway, "second"), 1)
 			_, err := gateway.ConfirmCommit(t.Context())
@@ -230,4 +231,28 @@ func TestSuggestedAddressesAreNotStatedVoters(t *testing.T) {
 	if stated := gateway.GetStatedVoters(); slices.Contains(stated, suggested) {
 		t.Errorf("the stated voters are %v, expected them without %v", stated, suggested)
 	}
+}
+
+func TestFirstLeaderMustHaveTheVotersOfTheSeeds(t *testing.T) {
+	t.Parallel()
+	cluster, duplicate := newTestCluster(t), newTestCluster(t)
+	voters := append(duplicate.listVoters()[:1], cluster.listVoters()[1:]...)
+	cluster.statedVoters.Store(&voters)
+	for _, voter := range cluster.voters {
+		voter.isGatewayBlocked.Store(true)
+	}
+	gateway := cluster.newClient("gateway")
+	gateway.SetOrigin(voters, event.Tip{})
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	waitUntil(t, "the gateway rejects the copy", func() bool {
+		if origin := gateway.GetOrigin(); origin != nil {
+			t.Fatalf("the gateway follows %+v, expected no leader", origin)
+		}
+		return slices.Contains(gateway.ListWarnings(), service.DescribeForeignMember(voters[0]))
+	})
+	// The seeds now confirm those voters, as they do after a move.
+	gateway.SuggestVoters(duplicate.listVoters())
+	waitUntil(t, "the gateway dials the confirmed voters", func() bool {
+		return gateway.GetOrigin() != nil && slices.Equal(gateway.ListVoters(), duplicate.listVoters())
+	})
 }

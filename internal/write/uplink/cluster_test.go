@@ -36,7 +36,7 @@ type testCluster struct {
 	checksum atomic.Uint64
 	// unreadableIndex is the last batch that no voter can read.
 	unreadableIndex atomic.Uint64
-	// statedVoters, unless nil, is what the voters state of their addresses.
+	// statedVoters, unless nil, is what the voters state in place of their current addresses. Voters of v0.1.0 state none.
 	statedVoters atomic.Pointer[[]service.Endpoint]
 
 	mutex      sync.Mutex
@@ -132,7 +132,7 @@ func (c *testCluster) newClient(name string, gateways ...service.Endpoint) *Clie
 		Dialer: transport.Dialer{Identity: &transport.Identity{Name: name}}, Logger: discardLogger, ListVoters: c.listVoters,
 		ListGateways: func() []service.Endpoint { return gateways }, RelayMode: RelayAlways,
 	})
-	client.UseGossipAddresses() // The test voters state no addresses unless statedVoters is set.
+	client.SetOrigin(c.listVoters(), event.Tip{})
 	return client
 }
 
@@ -213,7 +213,7 @@ func (v *testVoter) getLeadership() service.Leadership {
 }
 
 func (v *testVoter) ListVoters() []service.Endpoint {
-	return *cmp.Or(v.cluster.statedVoters.Load(), new([]service.Endpoint))
+	return *cmp.Or(v.cluster.statedVoters.Load(), new(v.cluster.listVoters()))
 }
 
 // Tip implements CommittedLog. The anchor of a test voter's own client comes from announcements.

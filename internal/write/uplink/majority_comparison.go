@@ -7,7 +7,7 @@ import (
 
 // majorityComparison is the state of one connection for admitting voters whose batch at the anchor is in an
 // unreadable archive. Such a voter must hold a newer anchor, or else have a commit position that a majority
-// of the voters hold. Only voters at the addresses that this member's last leader stated count, so a copy of
+// of the voters hold. Only voters at the addresses that this member's last leader or its seeds stated count, so a copy of
 // the cluster would need most of those addresses, with which it would capture a new member too.
 type majorityComparison struct {
 	// isAnchorUnreadable is true if the voter cannot read the batch of voterAdmission.requested.
@@ -56,8 +56,8 @@ func (c *Client) compareWithMajorityLocked() {
 		if commit := state.latest.Commit; state.comparison.candidate.Index == 0 && commit.Index > state.requested.Index && commit.Term >= state.requested.Term {
 			state.comparison.candidate = commit
 		}
-		// A voter's own replica supplies a newer anchor. Before the first leader, the addresses are only those of a seed.
-		if !c.config.IsVoter && c.stated.term > 0 && state.comparison.candidate.Index > 0 && c.isComparableLocked(peer) &&
+		// A voter's own replica supplies a newer anchor.
+		if !c.config.IsVoter && state.comparison.candidate.Index > 0 && c.isComparableLocked(peer) &&
 			c.countHoldersLocked(peer) > len(c.stated.byName)/2 {
 			c.admitVoterLocked(peer)
 			_ = peer.conn.Queue(kindPing) // The queue is still almost empty. The reply is an announcement.

@@ -45,3 +45,14 @@ func TestMemberWithUnreadableAnchorFollowsTheMajorityAndNotAFork(t *testing.T) {
 	}
 	requireOffset(t, startAppend(gateway, "second"), commit.EndOffset)
 }
+
+func TestNewMemberWithUnreadableAnchorFollowsTheMajority(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.setCommit(event.Tip{Index: 100, EndOffset: 100})
+	cluster.unreadableIndex.Store(50)
+	gateway := cluster.newClient("gateway")
+	gateway.SetOrigin(cluster.listVoters(), event.Tip{Index: 5, EndOffset: 5})
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	requireOffset(t, startAppend(gateway, "first"), 100)
+}

@@ -47,7 +47,6 @@ func TestAppendsSurviveTheLeadersDeath(t *testing.T) {
 	requireOffset(t, held, 2)
 
 	cluster.startVoter("a", testClusterID)
-	client.RefreshVoters()
 	cluster.electLeader("a")
 	requireOffset(t, startAppend(client, "at the new address"), 3)
 }

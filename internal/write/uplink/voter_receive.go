@@ -87,6 +87,9 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 // was started on another cluster's disk cannot bind new members to that cluster.
 func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
 	received, err := decodeAnnouncement(payload)
+	if err == nil {
+		err = c.checkFirstLeader(received)
+	}
 	if err != nil {
 		return announcement{}, err
 	}
