@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,7 @@ func (f *connectionFlags) bindInspectionClient(action clientAction) func(*cobra.
 		if !errors.Is(err, client.ErrNoQuorum) {
 			return err
 		}
-		if f.keyHolderToken = f.signKeyHolderToken(); f.keyHolderToken == "" {
+		if f.keyHolderToken = f.signKeyHolderToken(newInspectionClaims); f.keyHolderToken == "" {
 			return err
 		}
 		return run(command, arguments)
@@ -37,7 +38,7 @@ func (f *connectionFlags) attestToVoter(ctx context.Context, cluster *client.Cli
 		return err
 	}
 	keyHolder := *f
-	if keyHolder.keyHolderToken = f.signKeyHolderToken(); keyHolder.keyHolderToken == "" {
+	if keyHolder.keyHolderToken = f.signKeyHolderToken(newAttestationClaims); keyHolder.keyHolderToken == "" {
 		return err
 	}
 	if cluster, err = keyHolder.newClient(service.RoleVoter); err != nil {
@@ -47,18 +48,36 @@ func (f *connectionFlags) attestToVoter(ctx context.Context, cluster *client.Cli
 	return cluster.Attest(ctx, address, attestation)
 }
 
-// signKeyHolderToken returns "" unless the signing key is beside the token file.
-func (f *connectionFlags) signKeyHolderToken() string {
+func newInspectionClaims(auth.Claims) auth.Claims {
+	return auth.Claims{ID: auth.NewTokenID(), ExpiresAt: time.Now().Add(keyHolderTokenLifetime)}
+}
+
+// newAttestationClaims depends on no clock, because the voter has just found ownClaims unexpired by its own.
+// With their ID, a revocation of the operator's token covers this one too.
+func newAttestationClaims(ownClaims auth.Claims) auth.Claims {
+	return auth.Claims{ID: ownClaims.ID, ExpiresAt: ownClaims.ExpiresAt}
+}
+
+// signKeyHolderToken takes the ID and the expiry from newClaims. It returns "" unless the signing key is
+// beside the token file or, for an admin token, in --credentials.
+func (f *connectionFlags) signKeyHolderToken(newClaims func(ownClaims auth.Claims) auth.Claims) string {
 	session, err := loadTokenSession(f)
-	if err != nil || session.source.TokenFile == "" {
-		return ""
-	}
-	key, err := credentials.ReadTokenKey(filepath.Join(filepath.Dir(session.source.TokenFile), credentials.TokenKeyFileName))
 	if err != nil {
 		return ""
 	}
-	return auth.SignToken(auth.Claims{
-		ID: auth.NewTokenID(), Name: credentials.TokenKeyFileName, Scopes: []auth.Scope{auth.ScopeKeyHolder},
-		Cluster: session.ownClaims.Cluster, ExpiresAt: time.Now().Add(keyHolderTokenLifetime),
-	}, key)
+	var directories []string
+	if session.source.TokenFile != "" {
+		directories = append(directories, filepath.Dir(session.source.TokenFile))
+	}
+	if f.credentialsDirectory != "" && slices.Contains(session.ownClaims.Scopes, auth.ScopeAdmin) {
+		directories = append(directories, f.credentialsDirectory)
+	}
+	claims := newClaims(session.ownClaims)
+	claims.Name, claims.Scopes, claims.Cluster = credentials.TokenKeyFileName, []auth.Scope{auth.ScopeKeyHolder}, session.ownClaims.Cluster
+	for _, directory := range directories {
+		if key, err := credentials.ReadTokenKey(filepath.Join(directory, credentials.TokenKeyFileName)); err == nil {
+			return auth.SignToken(claims, key)
+		}
+	}
+	return ""
 }

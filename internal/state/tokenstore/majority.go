@@ -43,8 +43,8 @@ func (s *Server) FindInMajority(id auth.TokenID) (stored auth.StoredToken, err e
 	addAnswer(s.findStoredRecords(ctx, id))
 	lookups.Wait()
 	if answerCount <= s.VoterCount/2 {
-		err = problem.Errorf(problem.NoQuorum, "%d of %d voters answer from an intact log, so the token may have been revoked; "+
-			"start more voters, or run `quorlog recover` with the admin directory, which has the signing key", answerCount, s.VoterCount)
+		err = problem.Errorf(problem.NoQuorum, "%d of %d voters answer from an intact log (those of v0.2.0 and earlier never do), so the token may have been revoked; "+
+			"start more voters, or run `quorlog recover` with the admin directory as --credentials, which has the signing key", answerCount, s.VoterCount)
 	}
 	return stored, err
 }
