@@ -13,8 +13,14 @@ func (r *Replica) IsPathBlocked(id VoterID) bool {
 // IsBlockedFromMajority reports whether blocked paths keep this voter from exchanging appends with a majority.
 // It then accepts no transfer, and becomes a candidate last. It still votes, and leads if no other voter can.
 func (r *Replica) IsBlockedFromMajority() bool {
-	return r.countPeers(r.IsPathBlocked) > 0 &&
-		!r.isMajorityWithSelf(func(id VoterID) bool { return r.isInContact(id) && !r.IsPathBlocked(id) })
+	isOpen := func(id VoterID) bool { return r.isInContact(id) && !r.IsPathBlocked(id) }
+	blockedCount := r.countPeers(r.IsPathBlocked)
+	if blockedCount == 0 || r.isMajorityWithSelf(isOpen) {
+		return false
+	}
+	// If at least half of the paths work, the peers at the others have the fault. They still count if batches reach them.
+	return blockedCount > r.countPeers(isOpen) ||
+		!r.isMajorityWithSelf(func(id VoterID) bool { return r.isInContact(id) && !r.config.IsOutboundBlocked(id) })
 }
 
 // StartBlockedTransfer begins a transfer if this voter leads, IsBlockedFromMajority is true, and the other

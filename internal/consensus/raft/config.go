@@ -29,4 +29,6 @@ type Config struct {
 	Random *rand.Rand
 	// IsPathBlocked, unless nil, reports whether the path to a voter cannot carry appends. It affects only who leads.
 	IsPathBlocked func(VoterID) bool
+	// IsOutboundBlocked is IsPathBlocked for only the direction from this voter. IsPathBlocked requires it.
+	IsOutboundBlocked func(VoterID) bool
 }

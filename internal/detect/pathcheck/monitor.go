@@ -70,6 +70,11 @@ func (m *Monitor) IsBlocked(id raft.VoterID) bool {
 	return max(m.paths[id].outboundSilence, m.paths[id].inboundSilence) >= Timeout
 }
 
+// IsOutboundBlocked reports whether this voter's own checks to voter id fail.
+func (m *Monitor) IsOutboundBlocked(id raft.VoterID) bool {
+	return m.paths[id].outboundSilence >= Timeout
+}
+
 // DecideTransfer reports whether this voter should transfer any leadership that it has. Call it after each Tick.
 func (m *Monitor) DecideTransfer(isBlockedFromMajority bool) bool {
 	if !isBlockedFromMajority {

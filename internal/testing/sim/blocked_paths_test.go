@@ -105,3 +105,58 @@ func TestLeaderWithBlockedPathsCountsTheVoteOfAnUnfitVoter(t *testing.T) {
 		s.commitAppend("after-transfer")
 	})
 }
+
+// startOutboundFault stands for the checks of the running processes, when only the large packets that faulty sends are dropped.
+func (s *script) startOutboundFault(faulty *voter) {
+	s.holdMatching(func(sent envelope) bool { return len(sent.Batches) > 0 && sent.sender == faulty })
+	for _, v := range s.voters {
+		if !v.isRunning {
+			continue
+		}
+		v.scheduleRepeatedly(pathcheck.CheckInterval, func() {
+			for _, peer := range s.voters {
+				if v.node.Paths.SetChecked(peer.id, peer != v); peer != faulty {
+					v.node.Paths.ObserveCheck(peer.id)
+				}
+				if v != faulty {
+					v.node.Paths.ObserveAcknowledgement(peer.id)
+				}
+			}
+		})
+	}
+}
+
+func TestOneFaultyVoterOfABareMajorityDisqualifiesOnlyItself(t *testing.T) {
+	for name, startTransfer := range map[string]func(*script){
+		"requested transfer": func(s *script) {
+			s.expectTrue(s.a.replica.StartTransfer(s.a.getTime(), s.b.id), "the transfer to B starts")
+		},
+		"unfit leader": func(s *script) { s.makeUnfitToLead(s.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.d.kill()
+				s.e.kill()
+				s.startOutboundFault(s.c)
+				s.expectNoElection()
+				s.expectTrue(s.a.replica.IsPathBlocked(s.c.id) && !s.a.replica.CanSucceed(s.c.id), "C accepts no transfer")
+				startTransfer(s)
+				s.waitUntil("B leads", s.b.isLeading)
+				s.commitAppend("after-transfer")
+			})
+		})
+	}
+}
+
+func TestOneFaultyVoterOfABareMajorityDelaysNoElection(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		s.startOutboundFault(s.b)
+		s.expectNoElection()
+		s.a.pause()
+		s.runFor(2 * time.Second)
+		s.expectTrue(s.c.isLeading() || s.d.isLeading(), "a healthy voter leads")
+		s.a.kill()
+		s.commitAppend("after-failover")
+	})
+}

@@ -61,7 +61,7 @@ type Effects struct {
 // NewConsensus starts a voter from what its disk holds. names is indexed by raft.VoterID.
 func NewConsensus(config raft.Config, names []string, now clock.Instant, image raft.DiskImage) *Consensus {
 	paths := pathcheck.NewMonitor(now)
-	config.IsPathBlocked = paths.IsBlocked
+	config.IsPathBlocked, config.IsOutboundBlocked = paths.IsBlocked, paths.IsOutboundBlocked
 	return &Consensus{
 		Replica: raft.NewReplica(config, now, image), Monitor: failover.NewMonitor(), Paths: paths,
 		Policy: slowleader.NewPolicy(config.Self, config.VoterCount, now), inputAt: now, longPauseEndedAt: now.Add(-raft.PauseTimeout),
