@@ -37,7 +37,9 @@ func (s *serverSet) dialWithTimeout(ctx context.Context, address string, synTime
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
-	return startSession(s.ctx, address, conn, s.silenceTimeout), nil
+	opened := startSession(s.ctx, address, conn, s.silenceTimeout)
+	opened.dialServer = s.dialServer
+	return opened, nil
 }
 
 // openDataSession connects to a member of the pinned cluster, and learns of other members.

@@ -26,10 +26,6 @@ type verifier func(ctx context.Context, current *session) error
 // It precedes the first request that the leader answers. The leader's name and address are no
 // evidence, because a copy of the cluster may have the same, and a server may name no leader.
 func (v *view) verifyLeader(ctx context.Context, current *session) error {
-	return v.compareLeader(ctx, current, false)
-}
-
-func (v *view) compareLeader(ctx context.Context, current *session, isForAppends bool) error {
 	if current.isLeaderVerified.Load() {
 		return nil
 	}
@@ -38,7 +34,7 @@ func (v *view) compareLeader(ctx context.Context, current *session, isForAppends
 	if err := lastAppend.verifyOffset(ctx, current); err != nil {
 		return err
 	}
-	if err := v.compareHistory(ctx, current, isForAppends); err != nil {
+	if err := v.verifyHistory(ctx, current); err != nil {
 		return err
 	}
 	current.appendCheck.recordSuccess(lastAppend)

@@ -149,7 +149,7 @@ func (p *sessionPool) verifySession(ctx context.Context, opened *session, prefer
 	}
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	err := p.view.compareLeader(ctx, opened, true)
+	err := p.view.verifyLeader(ctx, opened)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return newConnectTimeoutError(ctx)

@@ -39,6 +39,8 @@ type session struct {
 	address  string
 	conn     *transport.Conn
 	openTime time.Time
+	// dialServer is that of the serverSet which opened the session.
+	dialServer func(ctx context.Context, address string) (*session, error)
 	// role is empty unless this is a data session.
 	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.

@@ -140,6 +140,8 @@ const (
 	// historyReadTimeout is how long a server may try to obtain the batch for a check of its history, before
 	// the client tries a check that needs no archive.
 	historyReadTimeout = time.Second
+	// The delay between attempts to compare a batch that the archive did not supply doubles within these bounds.
+	minHistoryRecheckDelay, maxHistoryRecheckDelay = time.Second, 16 * time.Second
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
 	readAheadPageCount = 4
 	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.

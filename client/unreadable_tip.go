@@ -2,12 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
+
+var errTipRefuted = errors.New("the server's log differs from a batch that this client read")
 
 // tipAppend is the last append of a batch that the client has read. The leader's index confirms it without the archive.
 type tipAppend struct {
@@ -40,25 +46,71 @@ func hasReachedOffset(ctx context.Context, current *session, endOffset Offset) b
 	return err == nil && reply.Page.EndOffset >= endOffset
 }
 
-// verifyUnreadableTip checks a server that cannot obtain the batch at the view's tip, by an append that ends that
-// batch or follows it. After a filtered page the client may know none. The server then gets appends, on the evidence
-// of the earlier appends, but its history stays unverified, and its receipts are no evidence for reads.
-func (v *view) verifyUnreadableTip(ctx context.Context, current *session, isForAppends bool) (isChecked bool, err error) {
-	v.mutex.Lock()
-	evidence, coversTip := v.tipAppend.acknowledgedAppend, v.tipAppend.endOffset == v.tip.EndOffset
-	if !coversTip && v.uncomparedTip != v.tip && v.lastAppend.requestID != "" && v.lastAppend.offset >= v.tip.EndOffset {
-		evidence, coversTip = v.lastAppend, true
+// getTipEvidenceLocked returns an append that ends the batch at the view's tip or follows it.
+// After a filtered page the client may know none, and the result is zero.
+func (v *view) getTipEvidenceLocked() acknowledgedAppend {
+	if v.tipAppend.endOffset == v.tip.EndOffset {
+		return v.tipAppend.acknowledgedAppend
 	}
-	if !coversTip && isForAppends {
-		v.uncomparedTip = v.tip
+	if v.lastAppend.offset >= v.tip.EndOffset {
+		return v.lastAppend
 	}
-	v.mutex.Unlock()
-	if !coversTip && !isForAppends {
-		return false, nil
-	}
+	return acknowledgedAppend{}
+}
+
+// verifyUnreadableTip provisionally accepts a server that has evidence, and has stated that its archive fails to supply the batch at tip.
+func (v *view) verifyUnreadableTip(ctx context.Context, current *session, tip event.Tip, evidence acknowledgedAppend) error {
 	if err := evidence.verifyOffset(ctx, current); err != nil {
-		return false, err
+		return err
 	}
-	current.isHistoryVerified = coversTip
-	return true, nil
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !slices.Contains(v.uncomparedTips, tip) {
+		v.uncomparedTips = append(v.uncomparedTips, tip)
+	}
+	return nil
+}
+
+// startRechecks runs recheckTip for each of v.uncomparedTips.
+func (v *view) startRechecks(current *session) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, tip := range v.uncomparedTips {
+		go v.recheckTip(current, tip)
+	}
+}
+
+// recheckTip repeats compareTip until it has a result or current closes. A mismatch closes current.
+func (v *view) recheckTip(current *session, tip event.Tip) {
+	ctx := current.conn.Context()
+	for delay := minHistoryRecheckDelay; ; delay = min(2*delay, maxHistoryRecheckDelay) {
+		if notify.Sleep(ctx, delay); ctx.Err() != nil {
+			return
+		}
+		switch err := compareTipOnNewSession(ctx, current, tip); {
+		case err == nil:
+			v.mutex.Lock()
+			v.uncomparedTips = slices.DeleteFunc(v.uncomparedTips, func(other event.Tip) bool { return other == tip })
+			v.mutex.Unlock()
+			return
+		case errors.Is(err, ErrHistoryMismatch):
+			v.mutex.Lock()
+			v.refutedTip = tip
+			v.mutex.Unlock()
+			current.closeWithCause(errTipRefuted)
+			return
+		}
+	}
+}
+
+// compareTipOnNewSession does not use current, because a server runs one read or tail at a time for each connection.
+func compareTipOnNewSession(ctx context.Context, current *session, tip event.Tip) error {
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	opened, err := current.dialServer(ctx, current.address)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	return compareTip(ctx, opened, tip, service.DefaultTimeout)
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -21,8 +23,10 @@ type view struct {
 	lastAppend acknowledgedAppend
 	// tipAppend is the last append of tip's batch, or of an earlier one if tip came from a filtered page.
 	tipAppend tipAppend
-	// uncomparedTip is the last tip with which a server that then got appends could not be compared.
-	uncomparedTip event.Tip
+	// uncomparedTips are those for which verifyUnreadableTip stood in, and which no server has shown since.
+	uncomparedTips []event.Tip
+	// refutedTip is zero, or one of them that an accepted server turned out to lack. Each new session must show it.
+	refutedTip event.Tip
 	// leader and voters are those of the last server that verifyLeader accepted.
 	leader service.Endpoint
 	voters service.VoterSet
@@ -73,32 +77,46 @@ func (v *view) observePage(page service.Page) error {
 // verifyHistory checks, once for each connection, that the server's log includes the view.
 // The cluster ID alone would miss a cluster whose disks were all restored from older images.
 func (v *view) verifyHistory(ctx context.Context, current *session) error {
-	return v.compareHistory(ctx, current, false)
-}
-
-// compareHistory may succeed without setting isHistoryVerified if isForAppends; see verifyUnreadableTip.
-func (v *view) compareHistory(ctx context.Context, current *session, isForAppends bool) error {
-	if _, tip := v.getPosition(); !current.isHistoryVerified && tip.EndOffset > 0 {
-		reply, err := readCommittedEvent(ctx, current, tip.EndOffset-1, historyReadTimeout)
-		if errors.Is(err, ErrLagging) {
-			if hasReachedOffset(ctx, current, tip.EndOffset) {
-				if isChecked, err := v.verifyUnreadableTip(ctx, current, isForAppends); isChecked || err != nil {
-					return err
-				}
-			}
-			reply, err = readCommittedEvent(ctx, current, tip.EndOffset-1, service.DefaultTimeout)
-		}
-		if err != nil {
-			return err
-		}
-		// A token that is limited to topics gets only the tip of the batch.
-		hasTip := reply.Page.Selection != nil && reply.Page.Selection.Tip == tip
-		if !hasTip && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
-			return newHistoryError(tip)
-		}
+	if current.isHistoryVerified {
+		return nil
+	}
+	v.mutex.Lock()
+	tip, refutedTip, evidence := v.tip, v.refutedTip, v.getTipEvidenceLocked()
+	v.mutex.Unlock()
+	if err := compareTip(ctx, current, refutedTip, service.DefaultTimeout); err != nil {
+		return err
+	}
+	err := compareTip(ctx, current, tip, historyReadTimeout)
+	if errors.Is(err, ErrLagging) && !problem.IsArchiveFailure(err) {
+		err = compareTip(ctx, current, tip, service.DefaultTimeout)
+	}
+	if err == nil {
 		current.verifiedEndOffset = tip.EndOffset
+	} else if problem.IsArchiveFailure(err) && evidence.requestID != "" {
+		err = v.verifyUnreadableTip(ctx, current, tip, evidence)
+	}
+	if err != nil {
+		return err
 	}
 	current.isHistoryVerified = true
+	v.startRechecks(current)
+	return nil
+}
+
+// compareTip succeeds if the server shows the batch at tip within timeout, or if tip is zero.
+func compareTip(ctx context.Context, current *session, tip event.Tip, timeout time.Duration) error {
+	if tip.EndOffset == 0 {
+		return nil
+	}
+	reply, err := readCommittedEvent(ctx, current, tip.EndOffset-1, timeout)
+	if err != nil {
+		return err
+	}
+	// A token that is limited to topics gets only the tip of the batch.
+	hasTip := reply.Page.Selection != nil && reply.Page.Selection.Tip == tip
+	if !hasTip && !slices.ContainsFunc(reply.Page.Batches, func(batch event.Batch) bool { return batch.Tip() == tip }) {
+		return newHistoryError(tip)
+	}
 	return nil
 }
 

@@ -7,10 +7,8 @@
 **Cause.** Its checks against a copy of the cluster looked up that append and read that batch. Both read the archive.
 
 **Fix.** The lookup carries the receipt's offset to the leader, whose index confirms that it has the ID's 64-bit hash at that offset.
-If a server has a leader and has reached the client's highest batch, but cannot supply it within 1 s, the client looks up that batch's last append in the same way.
-
-A filtered page names no such append, so a later append of the client serves instead. Without one, the server gets appends, but its history stays unverified,
-and its receipts are no evidence. That client's reads and cursor writes on new connections wait for the batch, because nothing else shows that its position is in this history.
+If a server states that the archive fails to supply the client's highest batch, the client looks up that batch's last append in the same way,
+and [compares the batch later](loss-60-timeout-taken-for-archive-failure.md). A filtered page names no such append, so a later append of the client serves instead.
 
 **Cost.** One more second for each such connection, and it needs a quorum. The lookup needs wire version 3 between the server and the leader.
 While the batch is unreadable, a history that has the same append at the same offset passes, as it does for a client that only appends.

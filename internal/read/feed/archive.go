@@ -2,12 +2,26 @@ package feed
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
 )
+
+// errArchiveFailed means that an archive read ended with an error of its own, and not by the reader's deadline.
+var errArchiveFailed = errors.New("a read of the archive failed; see `quorlog status`")
+
+// keepArchiveFailure returns err, and includes errArchiveFailed if the earlier error previous has it.
+func keepArchiveFailure(previous, err error) error {
+	if errors.Is(previous, errArchiveFailed) && !errors.Is(err, errArchiveFailed) {
+		return fmt.Errorf("%w; %w", errArchiveFailed, err)
+	}
+	return err
+}
 
 // Archive is implemented by a Store whose oldest batches are in an archive. Archive reads take
 // none of the Store's slots, so an outage of the archive delays no read of the disk.
@@ -38,6 +52,9 @@ func (l *Log) readArchive(ctx context.Context, archive Archive, request fetchReq
 	if archiveError == nil {
 		return batches, nil
 	}
+	if ctx.Err() == nil {
+		archiveError = fmt.Errorf("%w: %w", errArchiveFailed, archiveError)
+	}
 	if batches, err := l.readRemote(ctx, request); err == nil {
 		return batches, nil
 	}
@@ -55,6 +72,9 @@ func (l *Log) readArchiveForPeer(conn *transport.Conn, archive Archive, query fe
 	for {
 		select {
 		case batches := <-result:
+			if batches == nil && conn.Version() >= wire.Version3 {
+				_ = conn.Send(kindArchiveFailure) // The caller's reply fails as well.
+			}
 			return batches
 		case <-time.After(feedplan.PendingInterval):
 			if conn.Send(kindPending) != nil {

@@ -93,9 +93,12 @@ func (l *Log) readQuery(ctx context.Context, request fetchRequest, retryTimeout 
 	request.Through, request.anchor = min(request.Through, memory.tip.Index), memory.tip
 	startTime := time.Now()
 	for delay := retryBackoff.Min; ; delay = retryBackoff.GetDelay(delay) {
-		batches, err := l.readColdBatches(ctx, request)
-		if err == nil || time.Since(startTime) >= retryTimeout {
-			return batches, err
+		batches, attemptError := l.readColdBatches(ctx, request)
+		if attemptError == nil {
+			return batches, nil
+		}
+		if err = keepArchiveFailure(err, attemptError); time.Since(startTime) >= retryTimeout {
+			return nil, err
 		}
 		if notify.Sleep(ctx, delay); ctx.Err() != nil {
 			return nil, fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), err)

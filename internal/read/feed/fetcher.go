@@ -38,7 +38,9 @@ type exchange struct {
 	source    feedplan.Source
 	roundTrip time.Duration
 	wasQueued bool
-	err       error
+	// hasArchiveFailed is true if the source sent kindArchiveFailure.
+	hasArchiveFailed bool
+	err              error
 }
 
 func (f *fetcher) rankSources() []feedplan.Source {
@@ -128,7 +130,7 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 			continue
 		}
 		if timeout <= 0 {
-			return exchange{}, errSourcesSilent
+			return exchange{}, keepArchiveFailure(lastError, errSourcesSilent)
 		}
 		select {
 		case result := <-results:
@@ -136,13 +138,13 @@ func (f *fetcher) askSources(ctx context.Context, sources []feedplan.Source, req
 				return result, nil
 			}
 			openCount--
-			lastError, hasNewFailure = fmt.Errorf("source %q: %w", result.source.Name, result.err), true
+			lastError, hasNewFailure = keepArchiveFailure(lastError, fmt.Errorf("source %q: %w", result.source.Name, result.err)), true
 		case <-time.After(timeout):
 			if clock.MeasurePause(clock.Now(), now.Add(timeout)) > 0 {
 				recordActivity()
 			}
 		case <-ctx.Done():
-			return exchange{}, ctx.Err()
+			return exchange{}, keepArchiveFailure(lastError, ctx.Err())
 		}
 	}
 	return exchange{}, lastError
@@ -168,7 +170,9 @@ func (f *fetcher) askForBatches(ctx context.Context, source feedplan.Source, req
 		onFrame()
 	})
 	wait.Silence = time.Since(frameTime)
-	if result.err == nil && len(result.batches) == 0 {
+	if result.err == nil && result.hasArchiveFailed {
+		result.err = errArchiveFailed
+	} else if result.err == nil && len(result.batches) == 0 {
 		result.err = errNotAtSource
 	} else if result.err == nil {
 		result.err = checkSelection(request.Query, result.batches)
@@ -234,6 +238,8 @@ func (e *exchange) runRequest(conn *transport.Conn, request fetchRequest, onFram
 		switch frame.Kind {
 		case kindQueued:
 			e.wasQueued = true
+		case kindArchiveFailure:
+			e.hasArchiveFailed = true
 		case kindPending, kindProbe:
 		case kindReply:
 			e.fetchReply, err = decodeFetchReply(frame.Payload)

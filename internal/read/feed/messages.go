@@ -38,6 +38,7 @@ const (
 //	                 <-          kindPending   at once, and repeated while the archive is read
 //	                 <-          kindQueued    repeated while the request waits for the send window
 //	                 <-          kindProbe     only before a paced reply
+//	                 <-          kindArchiveFailure  from wire.Version3, before the empty reply to a failed archive read
 //	                 <-          kindReply
 //	kindAcknowledge  ->                        one for kindProbe, and one for the reply after it
 //
@@ -54,6 +55,7 @@ const (
 	kindReply
 	kindAcknowledge
 	kindQueued
+	kindArchiveFailure
 )
 
 func newKindError(kind transport.Kind) error {

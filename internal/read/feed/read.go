@@ -156,6 +156,9 @@ func (r *pendingRead) newConfirmationError(cause error) error {
 
 func (l *Log) convertReadError(err error) error {
 	l.logHistoryMismatch(err)
+	if errors.Is(err, errArchiveFailed) && !errors.Is(err, feedplan.ErrHistoryMismatch) {
+		return problem.NewArchiveFailure(problem.Convert(err, problem.Lagging).Detail)
+	}
 	return problem.Errorf(problem.Lagging, "this member cannot obtain the events (%s); retry, or use another member", problem.Convert(err, problem.Lagging).Detail)
 }
 
