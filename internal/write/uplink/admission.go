@@ -101,6 +101,9 @@ func (c *Client) admitVoterLocked(peer *voterPeer) {
 
 // checkTipReplyLocked admits the voter if stated is the anchor that it was asked for.
 func (c *Client) checkTipReplyLocked(peer *voterPeer, stated event.Tip) error {
+	if stated != peer.admission.requested && slices.Contains(peer.admission.comparison.retriedAnchors, stated) {
+		return nil // A newer anchor has replaced that one.
+	}
 	if expected := peer.admission.requested; expected.Index == 0 || stated != expected {
 		return fmt.Errorf("%w: its batch %d has checksum %016x, expected batch %d with %016x",
 			errForeignHistory, stated.Index, stated.Checksum, expected.Index, expected.Checksum)
@@ -125,16 +128,16 @@ func (c *Client) ListWarnings() (warnings []string) {
 }
 
 // answerTipRequest replies once this voter has committed the requested index, which may be never.
-func (s *Server) answerTipRequest(conn *transport.Conn, requested event.Tip) {
+func (s *Server) answerTipRequest(conn *transport.Conn, requested event.Tip, hasTimeout bool) {
 	ctx, log := conn.Context(), s.config.Client.log
-	if conn.Version() >= wire.Version3 && log.Tip().Index >= requested.Index {
+	if hasTimeout && conn.Version() >= wire.Version3 && log.Tip().Index >= requested.Index {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, tipReadTimeout)
 		defer cancel()
 	}
 	kind := kindTipReply
 	stated, err := log.AwaitTip(ctx, requested.Index)
-	if errors.Is(err, context.DeadlineExceeded) && conn.Version() >= wire.Version3 {
+	if hasTimeout && errors.Is(err, context.DeadlineExceeded) && conn.Version() >= wire.Version3 {
 		kind, stated = kindTipUnreadable, requested
 	} else if err != nil {
 		return

@@ -36,6 +36,8 @@ type testCluster struct {
 	checksum atomic.Uint64
 	// unreadableIndex is the last batch that no voter can read.
 	unreadableIndex atomic.Uint64
+	// archiveReturned, unless nil, ends the effect of unreadableIndex when it is closed.
+	archiveReturned chan struct{}
 	// statedVoters, unless nil, is what the voters state in place of their current addresses. Voters of v0.1.0 state none.
 	statedVoters atomic.Pointer[[]service.Endpoint]
 
@@ -224,8 +226,11 @@ func (v *testVoter) Tip() event.Tip {
 // AwaitTip implements CommittedLog. Each batch of the test log has one event.
 func (v *testVoter) AwaitTip(ctx context.Context, index event.Index) (event.Tip, error) {
 	if uint64(index) <= v.cluster.unreadableIndex.Load() {
-		<-ctx.Done()
-		return event.Tip{}, ctx.Err()
+		select {
+		case <-ctx.Done():
+			return event.Tip{}, ctx.Err()
+		case <-v.cluster.archiveReturned:
+		}
 	}
 	if fork := v.fork.Load(); fork != nil {
 		return event.Tip{Index: index, EndOffset: event.Offset(index), Checksum: fork.Commit.Checksum}, nil

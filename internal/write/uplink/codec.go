@@ -20,6 +20,7 @@ import (
 //	to the voter    receipt key   32 bytes (once the voter is admitted)
 //	                tip request   tip (from wire version 2; see voterAdmission)
 //	                probe request (empty; from a gateway, from wire version 2; see package slowgateway)
+//	                tip retry     (a tip request after "tip unreadable", which gets only a tip reply; from wire version 3)
 //	                echo          the probe's time u64
 //	                ping          (empty; answered by an announcement)
 //	                urgent ping   (the same; see forward.Effects.ArePingsUrgent)
@@ -52,6 +53,7 @@ const (
 	kindProbe
 	kindEcho
 	kindTipUnreadable
+	kindTipRetry
 )
 
 // operationHasWriter is a flag on forward.KindAppend from wire version 2. Writer bytes then precede the argument.

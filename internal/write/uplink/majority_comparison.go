@@ -12,6 +12,8 @@ import (
 type majorityComparison struct {
 	// isAnchorUnreadable is true if the voter cannot read the batch of voterAdmission.requested.
 	isAnchorUnreadable bool
+	// retriedAnchors are those for which the voter was sent kindTipRetry.
+	retriedAnchors []event.Tip
 	// candidate is the voter's commit position that the others are asked for, or zero.
 	candidate event.Tip
 	// replies has the voter's tip at the index of each candidate that it was asked for. It is zero until the reply.
@@ -29,8 +31,12 @@ func (m *majorityComparison) recordReply(stated event.Tip) bool {
 }
 
 func (c *Client) recordUnreadableTipLocked(peer *voterPeer, requested event.Tip) {
-	if requested == peer.admission.requested {
-		peer.admission.comparison.isAnchorUnreadable = true
+	if comparison := &peer.admission.comparison; requested == peer.admission.requested && !comparison.isAnchorUnreadable {
+		comparison.isAnchorUnreadable = true
+		// The comparison may never finish, so the voter keeps reading until the archive returns.
+		comparison.retriedAnchors = append(comparison.retriedAnchors, requested)
+		queueMessage(peer.conn, kindTipRetry, encodeTip, requested)
+		peer.conn.FlushAsync()
 	}
 	delete(peer.admission.comparison.replies, requested.Index)
 	for _, other := range c.peers {

@@ -56,3 +56,23 @@ func TestNewMemberWithUnreadableAnchorFollowsTheMajority(t *testing.T) {
 	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
 	requireOffset(t, startAppend(gateway, "first"), 100)
 }
+
+func TestMemberWithoutMajorityIsAdmittedWhenTheArchiveReturns(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.archiveReturned = make(chan struct{})
+	cluster.setCommit(event.Tip{Index: 100, EndOffset: 100})
+	cluster.unreadableIndex.Store(50)
+	cluster.voters["b"].isGatewayBlocked.Store(true)
+	cluster.voters["c"].isGatewayBlocked.Store(true)
+	gateway := cluster.newClient("gateway")
+	gateway.SetOrigin(cluster.listVoters(), event.Tip{Index: 5, EndOffset: 5})
+	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
+	waitUntil(t, "the leader reports the anchor as unreadable", func() bool {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		return gateway.peers["a"] != nil && gateway.peers["a"].admission.comparison.isAnchorUnreadable
+	})
+	close(cluster.archiveReturned)
+	waitUntil(t, "the gateway follows the leader", func() bool { return gateway.GetLeadership().Leader == "a" })
+}

@@ -131,9 +131,10 @@ func (s *Server) handleFrame(conn *transport.Conn, frame transport.Frame, querie
 		s.sendAnnouncement(conn)
 	case kindReceiptKey:
 		return s.receiptKeys.storeKey(conn.Context(), conn.Peer().Name, frame.Payload)
-	case kindTipRequest:
+	case kindTipRequest, kindTipRetry:
+		hasTimeout := frame.Kind == kindTipRequest
 		requested, err := decodeTip(frame.Payload)
-		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested); return nil }) {
+		if err == nil && !queries.TryGo(func() error { s.answerTipRequest(conn, requested, hasTimeout); return nil }) {
 			err = fmt.Errorf("a tip request follows %d unanswered queries", maxConcurrentQueries)
 		}
 		return err

@@ -1,0 +1,38 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: a follower has two voters in --join, one of which is down. It starts with a cache whose last batch is archived, while the archive is down. The archive returns 10 s later.
+The voters have replied that they cannot read that batch, and the follower never asks again.
+Expected: everything that an outage of the archive causes "ends by itself when the archive returns", so the follower serves the newest event within 25 s.
+With CONTROL=1, the archive stays up."""
+import os
+import signal
+import time
+
+from harness import IS_CONTROL, Cluster, create_archive_flags, expect, list_warnings, poll_until, require, run_case, stop_members, wait_until
+from lib_known import read_page, start_follower
+
+
+def check_follower_joins():
+    cluster = Cluster(voter_flags=[*create_archive_flags(), "--local-window", "1MiB", "--tail-size", "1MiB"]).start_until_ready()
+    follower, voter = cluster.add_member("follower"), cluster.voters[4]
+    start_follower(follower, cluster.voters[:2])
+    acknowledged = voter.append_events("before", 5)
+    wait_until(lambda: read_page(follower, "limit=1000") == acknowledged, "the follower to serve the events")
+    time.sleep(2)
+    stop_members([follower], signal.SIGTERM)
+    for index in range(120):
+        require(voter.try_append(10, f"large-{index}", os.urandom(200_000)), "an append failed")
+    wait_until(lambda: all(voter.get_status().get("archive", {}).get("local_start_offset", 0) > 20 for voter in cluster.voters), "the removal of old segments")
+    if not IS_CONTROL:
+        os.rename("archive", "unmounted-archive")
+    stop_members(cluster.voters[:1])
+    receipt = voter.append_events("newest", 1)
+    start_follower(follower, cluster.voters[:2])
+    time.sleep(10)
+    if not IS_CONTROL:
+        os.rename("unmounted-archive", "archive")
+    expect(poll_until(lambda: read_page(follower, f"from={min(receipt)}") == receipt, 25),
+           f"the follower does not serve the newest event 25 s after the archive returned; ready: {follower.is_ready()}; warnings: {list_warnings([follower])}")
+    return "the follower serves the newest event"
+
+
+run_case(check_follower_joins)
