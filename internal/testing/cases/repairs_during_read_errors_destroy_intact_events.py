@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: on one voter at a time, every fourth read of the first segment fails with EIO for 8 s, as with an unreliable storage path, while a client reads
 the first events. Every write succeeds, and the fault changes no stored byte. The next turn starts when all voters are ready and report no damage, or after 10 s.
-Expected: no disk was lost, so every acknowledged event is readable afterwards, also after a restart of all voters.
+Expected: every acknowledged event is readable after a restart of all voters, and no repair has destroyed an intact copy.
 Control: no read fails. With SEALED=1 the segment is not the last one. It needs strace."""
 import os
 import random
@@ -37,8 +37,9 @@ def check_events_survive():
     time.sleep(2)
     for voter in cluster.voters:
         read_during_read_errors(voter)
-        if not poll_until(lambda: are_ready(cluster.voters) and not list_warnings(cluster.voters), 10):
-            print(f"10 s after the turn of {voter.name}: {list_warnings(cluster.voters)}")
+        if voter.process.poll() is not None:  # A read error in the write path ends the process.
+            voter.start_process()
+        poll_until(lambda: are_ready(cluster.voters) and not list_warnings(cluster.voters), 10)
     stop_members(cluster.voters, signal.SIGTERM)
     segments = [find_first_segment(voter).read_bytes() for voter in cluster.voters]
     intact_counts = [sum(payload in segment for payload in payloads) for segment in segments]
@@ -48,7 +49,8 @@ def check_events_survive():
     unreadable = next((offset for offset in missing or range(EVENT_COUNT) if not leader.read_events(f"from={offset}&limit=1")), None)
     expect(unreadable is None, f"offset {unreadable} is unreadable; {len(missing)} of {EVENT_COUNT} acknowledged events are intact on no disk; "
            f"intact events on each disk: {intact_counts}; ready: {is_ready}; warnings: {list_warnings([leader])}")
-    return f"all events are readable; intact events on each disk: {intact_counts}"
+    expect(min(intact_counts) == EVENT_COUNT, f"every event has a copy, but repairs destroyed others; intact events on each disk: {intact_counts}")
+    return "all events are intact on every disk"
 
 
 run_case(check_events_survive)
