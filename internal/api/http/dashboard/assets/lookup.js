@@ -17,9 +17,10 @@ export class LookupPanel {
     getElement("lookup-continue").addEventListener("click", () => this.#continueSearch());
   }
 
-  renderSnapshot({ source }) {
+  renderSnapshot({ source, leadership }) {
     const isFirst = !this.#source;
-    this.#source = source;
+    // A member names its last leader for a while after that has resigned.
+    this.#source = leadership ? source : { ...source, leader: null };
     const query = new URLSearchParams(location.search);
     const linked = isFirst && [...query].find(([kind, value]) => Object.hasOwn(searchesByKind, kind) && value);
     if (linked) this.#startSearch(...linked, query.get("topic") ?? "");
