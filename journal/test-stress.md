@@ -27,3 +27,16 @@ The server was still reading uploads. In the worst run `HeapAlloc` was 529 MiB, 
 
 The test now stops the world to collect, and reads the marked bytes. Its limit, load and time of measurement are unchanged. The highest of about 50 such repeats was 314 MiB.
 That excess over the budget is real and brief: by the code, an evicted upload keeps its buffer until its goroutine runs, and a line's buffer doubles before its reservation does.
+
+## Failures on busy CPUs, and their causes
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestKafkaWithKafkaPython/partitions` | In kafka-python 2.3, the heartbeat thread can take the SASL response for which `poll` blocks without the client's lock. Stack dumps of hung consumers showed it. | The test's consumer holds that lock while it polls. |
+| `TestDashboardFindsEventsAndShowsThemAsText` | From reading: the lookup made a leader read while the member still named a leader that had resigned. | The lookup uses the summary's view of the leader. |
+| `TestReadDoesNotMoveToALaggingServer` | A slow handshake raised the learned timeout above the test's delay. | A longer delay follows if the first starts no comparison. |
+| `TestClientDoesNotMoveToRunningFork` | A new client's hedge reached the fork first. | The fork is paused until the clients have a history. |
+| The tests of `loadgen` | Their fake members could not answer a reconnecting client's lookup. | They can. |
+
+With 24 copies on one CPU, 2 of 480 runs of the third test failed in another way: a client on the lagging server never returned to the slow one. The likely cause is that each hedge reaches the
+lagging server first. It has no case yet. `TestRotationOfEveryKeyUnderLoadFailsNoAppend` still fails when twelve clusters share eight CPUs under the race detector.

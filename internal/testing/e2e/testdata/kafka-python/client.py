@@ -32,8 +32,11 @@ def consume_values(options, topic, group):
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     consumer = KafkaConsumer(topic, **options, group_id=group, auto_offset_reset="earliest", heartbeat_interval_ms=200, auto_commit_interval_ms=200)
-    while not stop_event.is_set():
-        for records in consumer.poll(timeout_ms=200).values():
+    while not stop_event.wait(0.01):
+        # kafka-python 2.3 reads a SASL response without this lock. If its heartbeat thread takes that response, poll never returns.
+        with consumer._client._lock:
+            records_by_partition = consumer.poll(timeout_ms=200)
+        for records in records_by_partition.values():
             for record in records:
                 print(record.value.decode(), flush=True)
     consumer.close()
