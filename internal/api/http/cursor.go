@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -21,9 +23,11 @@ const cursorPathPrefix = "/v1/cursors/"
 func (h *handler) serveCursors(response http.ResponseWriter, request *http.Request, query url.Values) error {
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
-	return h.writeList(ctx, response, request, h.backend.Resources.ListSlots, func() (any, error) {
-		cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
-		return map[string][]service.CursorStatus{"cursors": cursors}, err
+	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) {
+		return h.backend.EncodeStateList(ctx, memory, func(ctx context.Context) (any, error) {
+			cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
+			return map[string][]service.CursorStatus{"cursors": cursors}, err
+		})
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 
 	kafkagroup "github.com/quorlog/quorlog/internal/api/kafka/group"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
-	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
@@ -26,18 +25,17 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 	if received.authorizationError != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
 	}
-	slots := c.Backend.Resources.ListSlots
-	waitCtx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
-	defer cancel()
-	if !slots.AcquireWithContext(waitCtx) {
-		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, budget.ErrMemoryExhausted)}
-	}
-	defer slots.Release()
-	cursors, err := c.Backend.ListCursors(ctx, "")
-	statesByName, statesError := c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
-		return kafkastate.ParseCursorName(current.Name).Group
-	}))
-	if err = cmp.Or(err, statesError); err != nil {
+	var statesByName map[string]string
+	err := c.Backend.RunList(ctx, func(ctx context.Context) error {
+		cursors, err := c.Backend.ListCursors(ctx, "")
+		if err == nil {
+			statesByName, err = c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
+				return kafkastate.ParseCursorName(current.Name).Group
+			}))
+		}
+		return err
+	})
+	if err != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}
 	}
 	response := &kmsg.ListGroupsResponse{}

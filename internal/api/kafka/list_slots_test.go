@@ -25,7 +25,7 @@ func (c slotCountingCursors) ListCursors(context.Context, string) ([]service.Cur
 
 func TestListGroupsHoldsAListSlot(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
-	cursors := slotCountingCursors{slots: config.Backend.Resources.ListSlots, usedCounts: make(chan int, 1)}
+	cursors := slotCountingCursors{slots: config.Backend.Resources.SmallListSlots, usedCounts: make(chan int, 1)}
 	config.Backend.CursorStore = cursors
 	dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{})
 	if usedCount := <-cursors.usedCounts; usedCount != 1 || len(cursors.slots) != 0 {

@@ -18,7 +18,7 @@ func (r *queryRunner) serveCursorRequest(request *clientproto.Request) (err erro
 		document, err = cursors.GetCursor(ctx, request.Cursor.Name)
 	case clientproto.KindListCursors:
 		r.sendEncodedDocument(request.ID, func(memory *budget.Reservation) ([]byte, error) {
-			return r.server.backend.EncodeList(ctx, r.server.backend.Resources.ListSlots, memory, func() (any, error) { return cursors.ListCursors(ctx, request.Cursor.Name) })
+			return r.server.backend.EncodeStateList(ctx, memory, func(ctx context.Context) (any, error) { return cursors.ListCursors(ctx, request.Cursor.Name) })
 		})
 		return nil
 	case clientproto.KindWriteCursor:

@@ -25,6 +25,8 @@ type Resources struct {
 	// ListSlots bound the lists, and StatusSlots the statuses with cursors, that are being built and are not
 	// yet charged to ClientMemory. They are separate because a list may wait for the leader.
 	ListSlots, StatusSlots DecoderSlots
+	// SmallListSlots bound all lists. Only one above SmallListBytes also takes one of ListSlots.
+	SmallListSlots DecoderSlots
 	// CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 	CPURefusalCount atomic.Uint64
 }
@@ -38,6 +40,7 @@ func NewResources(limits Limits) *Resources {
 		LineDecoders:         make(DecoderSlots, decoderCount),
 		KafkaDecoders:        make(DecoderSlots, decoderCount),
 		ListSlots:            make(DecoderSlots, max(cmp.Or(limits.ClientBytes, DefaultClientBytes)/clientBytesPerListSlot, 1)),
+		SmallListSlots:       make(DecoderSlots, max(cmp.Or(limits.ClientBytes, DefaultClientBytes)/clientBytesPerSmallListSlot, 1)),
 		StatusSlots:          make(DecoderSlots, statusSlotCount),
 	}
 }

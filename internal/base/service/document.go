@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
-	"github.com/quorlog/quorlog/internal/base/problem"
 )
 
 const (
@@ -59,7 +58,7 @@ func (b *Backend) EncodeDocument(memory *budget.Reservation, value any) ([]byte,
 // EncodeList is EncodeDocument for a value that takes megabytes to build. It calls buildList in one of slots.
 func (b *Backend) EncodeList(ctx context.Context, slots budget.DecoderSlots, memory *budget.Reservation, buildList func() (any, error)) ([]byte, error) {
 	if !slots.AcquireWithContext(ctx) {
-		return nil, problem.Errorf(problem.Overloaded, "this member built lists for other requests until the timeout; retry later or through another member")
+		return nil, errListSlotTimeout
 	}
 	defer slots.Release()
 	list, err := buildList()

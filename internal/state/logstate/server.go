@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -19,12 +20,14 @@ import (
 //	operationSnapshot u8 | empty bytes      snapshot
 //	operationListChanges u8 | prefix bytes | after index uvarint | max age ns uvarint
 //	                                        index uvarint | entries (wire version 2)
+//	operationListSmall u8 | prefix bytes    entries, or problem.TooLarge above budget.SmallListBytes (wire version 3)
 const (
 	operationWrite uint8 = iota + 1
 	operationGet
 	operationList
 	operationSnapshot
 	operationListChanges
+	operationListSmall
 )
 
 // Caller executes encoded calls on the leader.
@@ -66,7 +69,7 @@ func decodeCall(request []byte) (operation uint8, record event.ControlRecord, er
 	switch operation = decoder.ReadUint8(); operation {
 	case operationWrite:
 		record = event.DecodeControlRecord(decoder)
-	case operationGet, operationList, operationSnapshot:
+	case operationGet, operationList, operationListSmall, operationSnapshot:
 		record.Key = decoder.ReadString()
 	default:
 		decoder.Failf("unknown state operation %d", operation)
@@ -107,7 +110,30 @@ func (s Server) serveRead(ctx context.Context, operation uint8, key string) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte { return encodeReadReply(machine, operation, key) })
+	isTooLarge := false
+	reply, err := s.encodeAtCommit(ctx, commit, func(machine *Machine) []byte {
+		if isTooLarge = operation == operationListSmall && !isSmallList(machine, key); isTooLarge {
+			return []byte{}
+		}
+		return encodeReadReply(machine, operation, key)
+	})
+	if isTooLarge {
+		return nil, problem.Errorf(problem.TooLarge, "the entries with the prefix %.100q exceed %d bytes", key, budget.SmallListBytes)
+	}
+	return reply, err
+}
+
+func isSmallList(machine *Machine, prefix string) bool {
+	byteCount := 0
+	for key, entry := range machine.entries {
+		if !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		if byteCount += len(key) + len(entry.Value); byteCount > budget.SmallListBytes {
+			return false
+		}
+	}
+	return true
 }
 
 // encodeAtCommit calls encode once the replica covers commit.
@@ -131,7 +157,7 @@ func encodeReadReply(machine *Machine, operation uint8, key string) []byte {
 		return machine.Encode()
 	}
 	var entries []service.StateEntry
-	if operation == operationList {
+	if operation == operationList || operation == operationListSmall {
 		entries = machine.List(key)
 	} else if entry, exists := machine.Get(key); exists {
 		entries = append(entries, entry)

@@ -16,8 +16,8 @@ def check_append_succeeds():
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
     append_lines(cluster, "orders", range(10))
-    process = start_process("client.log", "bin/filtered_read_then_append", gateway.address, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    require((result := call_client(process, "read orders")) == "ok 10", f"the filtered read returned {result}")
+    process = start_process("client.log", "bin/read_then_append", gateway.address, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    require((result := call_client(process, "filter orders")) == "ok 10", f"the filtered read returned {result}")
     append_until_removed(cluster)
     if not IS_CONTROL:
         os.rename("archive", "archive-unmounted")
@@ -29,4 +29,4 @@ def check_append_succeeds():
     return "the Go client appended"
 
 
-run_case(check_append_succeeds, go_programs=["filtered_read_then_append"])
+run_case(check_append_succeeds, go_programs=["read_then_append"])

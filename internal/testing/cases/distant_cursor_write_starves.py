@@ -3,44 +3,13 @@
 `quorlog cursors set billing 0`, which is an unconditional write.
 Expected: a writer that is still waiting is not failed by a stale ticket, so the command succeeds on a healthy cluster.
 With CONTROL=1 the consumer saves another cursor."""
-import contextlib
-import queue
 import socket
-import threading
 import time
 
 from harness import IS_CONTROL, NATIVE_PORT, QUORLOG, Cluster, allocate_ip, expect, run_case, run_command
+from lib_delay import accept_connections, start_thread
 
 ONE_WAY_DELAY_SECONDS = 0.02
-
-
-def start_thread(function, *arguments):
-    threading.Thread(target=function, args=arguments, daemon=True).start()
-
-
-def forward_with_delay(source, target):
-    chunks = queue.Queue()
-
-    def send_chunks():
-        with contextlib.suppress(OSError):
-            for due_time, chunk in iter(chunks.get, None):
-                time.sleep(max(0, due_time - time.monotonic()))
-                target.sendall(chunk)
-            target.shutdown(socket.SHUT_WR)
-
-    target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    start_thread(send_chunks)
-    with contextlib.suppress(OSError):
-        while chunk := source.recv(65536):
-            chunks.put((time.monotonic() + ONE_WAY_DELAY_SECONDS, chunk))
-    chunks.put(None)
-
-
-def accept_connections(listener, member):
-    while True:
-        accepted, upstream = listener.accept()[0], socket.create_connection((member.ip, NATIVE_PORT))
-        start_thread(forward_with_delay, accepted, upstream)
-        start_thread(forward_with_delay, upstream, accepted)
 
 
 def save_cursor_repeatedly(member, name):
@@ -57,7 +26,7 @@ def check_write_succeeds():
     cluster.start_until_ready()
     gateway.append_events("payment", 1)
     proxy_ip = allocate_ip()
-    start_thread(accept_connections, socket.create_server((proxy_ip, NATIVE_PORT)), gateway)
+    start_thread(accept_connections, socket.create_server((proxy_ip, NATIVE_PORT)), gateway, ONE_WAY_DELAY_SECONDS)
     start_thread(save_cursor_repeatedly, gateway, "analytics" if IS_CONTROL else "billing")
     time.sleep(0.5)
     start_time = time.monotonic()

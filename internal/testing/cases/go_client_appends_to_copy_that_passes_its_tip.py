@@ -21,8 +21,8 @@ def check_append_is_not_stored_in_copy():
     gateway = cluster.add_member("gateway")
     cluster.start_until_ready()
     append_lines(cluster, "orders", range(10))
-    process = start_process("client.log", "bin/filtered_read_then_append", gateway.address, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-    require((result := call_client(process, "read orders")) == "ok 10", f"the filtered read returned {result}")
+    process = start_process("client.log", "bin/read_then_append", gateway.address, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    require((result := call_client(process, "filter orders")) == "ok 10", f"the filtered read returned {result}")
     reuse_gateway_address(gateway, copy)
 
     load = threading.Timer(0 if IS_CONTROL else 1.5, upload_lines, [copy.voters[0], [("load-test", [{"data_base64": "eA=="}] * 20)]])
@@ -36,4 +36,4 @@ def check_append_is_not_stored_in_copy():
     return f"the append returned [{result[:100]}] and is not in the copy"
 
 
-run_case(check_append_is_not_stored_in_copy, go_programs=["filtered_read_then_append"])
+run_case(check_append_is_not_stored_in_copy, go_programs=["read_then_append"])
