@@ -140,3 +140,32 @@ func TestMoveIsRecordedOnlyWithAnUploadOfALaterTerm(t *testing.T) {
 	requireMoves(lagging, 6, 4)
 	requireMoves(startVoter("a", "copy", 7), 8, 4)
 }
+
+func TestRestartAtTheNewAddressesDoesNotRaiseTheMoveTerm(t *testing.T) {
+	const archivedTerm = 3
+	for name, test := range map[string]struct {
+		startTerms map[string][]event.Term
+		expected   event.Term
+	}{
+		"lagging voter":                     {map[string][]event.Term{"a": {4}, "b": {4}, "c": {2, 5}}, 4},
+		"empty voter":                       {map[string][]event.Term{"a": {4}, "c": {0, 5}}, 4},
+		"only a lagging voter":              {map[string][]event.Term{"c": {2, 5}}, archivedTerm},
+		"first start without the archive":   {map[string][]event.Term{"a": {4}, "b": {3}, "c": {5}}, 4},
+		"lagging voter and an earlier copy": {map[string][]event.Term{"a": {1, 4}, "b": {1, 4}, "c": {1, 2, 5}}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := &memoryStore{}
+			for voterName, terms := range test.startTerms {
+				archiver := newNamedArchiver(store, voterName, "copy")
+				for _, term := range terms {
+					archiver.config.StartTerm = term
+					segmenttest.RequireNoError(t, archiver.recordStartTerm(t.Context(), archiver.newWriter(testClusterID)))
+				}
+			}
+			uploader := newNamedArchiver(store, "c", "copy")
+			if term, err := uploader.findMoveTerm(t.Context(), uploader.newWriter(testClusterID), archivedTerm); err != nil || term != test.expected {
+				t.Errorf("findMoveTerm returned %d and the error %v, expected %d", term, err, test.expected)
+			}
+		})
+	}
+}

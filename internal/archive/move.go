@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -37,25 +38,38 @@ func (a *Archiver) recordStartTerm(ctx context.Context, writer Writer) error {
 }
 
 // findMoveTerm returns the last term at the registered addresses, which is at least archivedTerm. Only a voter's first
-// start at the new addresses shows that term, and only if the voter was not lagging. Lower terms may be those of an earlier copy.
+// start at the new addresses shows that term, and only if the voter was not lagging. Every majority includes such a
+// voter. The lowest majority decides, because a voter may have restarted before it first reached the archive.
 func (a *Archiver) findMoveTerm(ctx context.Context, writer Writer, archivedTerm event.Term) (event.Term, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	firstTerms := map[string]event.Term{}
+	startTerms := map[string][]event.Term{}
 	if err := writer.store.ListKeys(ctx, a.getStartDirectory(writer.ClusterID), func(key string) {
 		voterDirectory, name := path.Split(key)
-		term, err := strconv.ParseUint(name, 10, 64)
-		if first, exists := firstTerms[voterDirectory]; err == nil && event.Term(term) >= archivedTerm && (!exists || event.Term(term) < first) {
-			firstTerms[voterDirectory] = event.Term(term)
+		if term, err := strconv.ParseUint(name, 10, 64); err == nil {
+			startTerms[voterDirectory] = append(startTerms[voterDirectory], event.Term(term))
 		}
 	}); err != nil {
 		return 0, newOutageError(writer.store, err)
 	}
-	moveTerm := archivedTerm
-	for _, term := range firstTerms {
-		moveTerm = max(moveTerm, term)
+	majority := len(a.config.VoterNames)/2 + 1
+	firstTerms := listFirstTerms(startTerms, 0)
+	// A majority cannot lag behind archivedTerm, so these terms are those of an earlier copy at the same addresses.
+	if len(firstTerms) >= majority && slices.Max(firstTerms) < archivedTerm {
+		firstTerms = listFirstTerms(startTerms, archivedTerm)
 	}
-	return moveTerm, nil
+	return slices.Max(append(firstTerms[:min(majority, len(firstTerms))], archivedTerm)), nil
+}
+
+// listFirstTerms returns each voter's lowest start term that is at least minTerm, in ascending order.
+func listFirstTerms(startTerms map[string][]event.Term, minTerm event.Term) (firstTerms []event.Term) {
+	for _, terms := range startTerms {
+		if terms = slices.DeleteFunc(slices.Clone(terms), func(term event.Term) bool { return term < minTerm }); len(terms) > 0 {
+			firstTerms = append(firstTerms, slices.Min(terms))
+		}
+	}
+	slices.Sort(firstTerms)
+	return firstTerms
 }
 
 // recordPendingMove precedes an upload that extends the archive from archivedTerm to uploadTerm. If that is the first with
