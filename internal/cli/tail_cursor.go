@@ -78,8 +78,7 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 		case tailErr = <-tailResult:
 			isFinal = true
 		case <-ctx.Done():
-			notify.WaitWithTimeout(context.Background(), tailResult, outputGracePeriod)
-			isFinal = true
+			tailErr, isFinal = waitForStoppedTail(output, tailResult), true
 		}
 		if ctx.Err() != nil && output.queue != nil {
 			output.queue.waitForClose(consumerExitDelay)
@@ -102,6 +101,20 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 		}
 	}
 	return tailErr
+}
+
+// waitForStoppedTail waits for a pending write, which ends by itself, but not for the consumer to read it.
+func waitForStoppedTail(output *trackedOutput, tailResult <-chan error) error {
+	for {
+		select {
+		case err := <-tailResult:
+			return err
+		case <-time.After(outputGracePeriod):
+			if !output.isWriting.Load() {
+				return nil
+			}
+		}
+	}
 }
 
 // syncOutputFile keeps a power loss from removing events that the cursor covers.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorlog/quorlog/client"
 )
@@ -17,6 +18,8 @@ type trackedOutput struct {
 	// queue is nil for a file or a terminal, where an event is delivered once it is written.
 	queue        *outputQueue
 	writtenCount int
+	// isWriting is true during a write, and stays true if that fails, so that its error is awaited.
+	isWriting atomic.Bool
 
 	mutex sync.Mutex
 	// Invariant: processedOffset <= readOffset.
@@ -72,8 +75,9 @@ func (o *trackedOutput) writeRecords(records []client.Record) error {
 	o.mutex.Lock()
 	o.isIdle = false
 	o.mutex.Unlock()
+	o.isWriting.Store(true)
 	err := o.printer.printRecords(records)
-	if err == nil && o.queue != nil {
+	if o.isWriting.Store(err != nil); err == nil && o.queue != nil {
 		err = o.queue.waitUntilEmpty()
 	}
 	if err != nil {
