@@ -138,13 +138,14 @@ func (o *serveOptions) run(command *cobra.Command, _ []string) error {
 	defer logOutput.flush()
 	config.Logger = newLogger(logOutput, o.logLevel, logOutput.isJSON)
 	config.Logger.Info("sized for the available resources", "memory_limit", humanize.IBytes(uint64(config.Memory.LimitBytes)), "thread_count", budget.GetThreadLimit())
-	for {
-		err := runFunctionsByRole[config.Role](command.Context(), config)
-		if !errors.Is(err, member.ErrWrongCluster) {
-			return err
-		}
-		config.Logger.Error("appends that this member has acknowledged and events that it has served since its start are the other cluster's; remove that cluster's addresses from --join", "error", err)
+	err = runFunctionsByRole[config.Role](command.Context(), config)
+	if errors.Is(err, member.ErrWrongCluster) {
+		// After an exit, a supervisor would restart the member into the other cluster, which may be the wrong one.
+		config.Logger.Error("this member serves nothing until it is restarted; first remove the wrong cluster's addresses from --join, "+
+			"and if this member had joined the wrong cluster, the appends that it has acknowledged are in that one, and its Kafka clients need a restart too", "error", err)
+		<-command.Context().Done()
 	}
+	return err
 }
 
 // buildConfig applies the defaults that depend on other flags, and validates the result.

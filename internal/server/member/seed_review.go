@@ -2,30 +2,33 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/backoff"
 	"github.com/quorlog/quorlog/internal/base/notify"
-	"github.com/quorlog/quorlog/internal/base/service"
 )
 
-// ErrWrongCluster ends a follower or gateway that must select its cluster again. The caller runs the role anew,
-// because the member's cluster ID, log, gossip and client connections all belong to the other cluster.
-var ErrWrongCluster = fmt.Errorf("%w, because most addresses in --join are in another cluster than the one that it joined", service.ErrRestarting)
+// ErrWrongCluster ends a follower or gateway whose selection the seeds dispute. The caller must not run the role again:
+// either the selection was wrong, or another cluster has reused outdated addresses, and only the operator knows which.
+var ErrWrongCluster = errors.New("most addresses in --join are in another cluster than the one that this member joined")
 
 // selectionReview is what one survey of the seeds says about the cluster that a member follows.
 type selectionReview struct {
 	// dissenting lists the seeds of other clusters, unless more seeds agree with the member.
 	dissenting []string
-	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if one agrees on another cluster.
+	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if the seeds of one copy and those with other cluster IDs are one.
 	isConfirmed, isOverruled bool
 }
 
 // compareSelection takes own without an origin, because the seeds may report the leaders before and after a failover.
-func compareSelection(own seedReport, reports []seedReport, seedCount int) (review selectionReview) {
+// mismatched has the addresses of the seeds with another cluster ID, which give no report.
+func compareSelection(own seedReport, reports []seedReport, mismatched []string, seedCount int) (review selectionReview) {
+	review.dissenting = slices.Clone(mismatched)
 	agreeingCount := 0
 	var dissentingReports []seedReport
 	for _, report := range reports {
@@ -35,11 +38,11 @@ func compareSelection(own seedReport, reports []seedReport, seedCount int) (revi
 			agreeingCount++
 		}
 	}
-	if agreeingCount > len(dissentingReports) {
+	if agreeingCount > len(review.dissenting) {
 		review.dissenting = nil
 	}
 	review.isConfirmed = 2*agreeingCount > seedCount
-	review.isOverruled = 2*chooseCluster(dissentingReports, seedCount).supportCount > seedCount
+	review.isOverruled = 2*(chooseCluster(dissentingReports, seedCount).supportCount+len(mismatched)) > seedCount
 	return review
 }
 
@@ -59,8 +62,8 @@ func (h *Host) reviewSelection(ctx context.Context) error {
 		if h.Uplink.GetOrigin() == nil {
 			continue
 		}
-		reports := h.surveySeeds(ctx, addresses)
-		review := compareSelection(seedReport{clusterID: h.Identity.ClusterID(), voters: h.Uplink.GetStatedVoters()}, reports, len(addresses))
+		reports, mismatched := h.surveySeeds(ctx, addresses)
+		review := compareSelection(seedReport{clusterID: h.Identity.ClusterID(), voters: h.Uplink.GetStatedVoters()}, reports, mismatched, len(addresses))
 		dissenting := strings.Join(review.dissenting, ", ")
 		switch {
 		case review.isOverruled && h.Uplink.GetOrigin() != nil && time.Since(startTime) < provisionalPeriod:

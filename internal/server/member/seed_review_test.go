@@ -20,7 +20,7 @@ func TestOnlyAMajorityOfAllSeedsEndsAProvisionalSelection(t *testing.T) {
 		return report
 	}
 	for name, test := range map[string]struct {
-		reports                              []string
+		reports, mismatched                  []string
 		isConfirmed, isOverruled, hasWarning bool
 	}{
 		"outdated list":           {reports: []string{"ap1"}},
@@ -30,12 +30,14 @@ func TestOnlyAMajorityOfAllSeedsEndsAProvisionalSelection(t *testing.T) {
 		"majority in a copy":      {reports: []string{"ap1", "ac1", "ac1", "ac1"}, isOverruled: true, hasWarning: true},
 		"majority without leader": {reports: []string{"ac-", "ac-", "ac-"}, isOverruled: true, hasWarning: true},
 		"two other clusters":      {reports: []string{"bc1", "bc1", "ad1", "ad1"}, hasWarning: true},
+		"minority with other IDs": {reports: []string{"ap1"}, mismatched: []string{"x", "y"}, hasWarning: true},
+		"majority with other IDs": {reports: []string{"ap1"}, mismatched: []string{"x", "y", "z"}, isOverruled: true, hasWarning: true},
 	} {
 		var reports []seedReport
 		for _, text := range test.reports {
 			reports = append(reports, makeReport(text))
 		}
-		review := compareSelection(makeReport("ap-"), reports, 5)
+		review := compareSelection(makeReport("ap-"), reports, test.mismatched, 5)
 		if review.isConfirmed != test.isConfirmed || review.isOverruled != test.isOverruled || len(review.dissenting) > 0 != test.hasWarning {
 			t.Errorf("%s: the review is %+v, expected %+v", name, review, test)
 		}

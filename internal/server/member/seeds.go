@@ -17,6 +17,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
+	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // selectCluster decides which cluster a follower or gateway joins, before it gossips. Gossip with
@@ -32,7 +33,7 @@ func (h *Host) selectCluster(ctx context.Context, readCachePosition func() Cache
 	})
 	var firstAnswerTime time.Time
 	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
-		reports := h.surveySeeds(ctx, addresses)
+		reports, _ := h.surveySeeds(ctx, addresses)
 		choice := chooseCluster(reports, len(addresses))
 		if firstAnswerTime.IsZero() && len(reports) > 0 {
 			firstAnswerTime = time.Now()
@@ -87,7 +88,8 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 			continue
 		}
 		delay = searchBackoff.GetDelay(delay)
-		choice := chooseCluster(h.surveySeeds(ctx, addresses), len(addresses))
+		reports, _ := h.surveySeeds(ctx, addresses)
+		choice := chooseCluster(reports, len(addresses))
 		if _, isAccepted := h.acceptedSeeds.Load(choice.chosen.address); choice.confirmsLeader(isAccepted) {
 			if choice.isFinal {
 				h.setOrigin(choice.chosen, choice.chosen.origin.Commit) // This replaces a choice that has never led to a leader.
@@ -153,37 +155,40 @@ func (h *Host) querySeed(ctx context.Context, address string) (seedReport, error
 	return seedReport{address: address, clusterID: peer.ClusterID, origin: discovery.Origin, voters: discovery.Voters, isVersion1: peer.version == wire.Version1}, err
 }
 
-// surveySeeds returns the reports of the seeds that answer in time.
-func (h *Host) surveySeeds(ctx context.Context, addresses []string) (reports []seedReport) {
+// surveySeeds returns the reports of the seeds that answer in time, and the addresses whose handshake failed on the cluster ID.
+func (h *Host) surveySeeds(ctx context.Context, addresses []string) (reports []seedReport, mismatched []string) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	results := make(chan *seedReport, len(addresses))
+	type queryResult struct {
+		report seedReport
+		err    error
+	}
+	results := make(chan queryResult, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			report, err := h.querySeed(ctx, address)
-			if err != nil {
-				if !errors.Is(ctx.Err(), context.Canceled) {
-					h.surveyWarning.Do(func() {
-						h.Config.Logger.Warn("an address in --join does not answer and will be retried", "address", address, "error", err)
-					})
-				}
-				results <- nil
-				return
+			if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+				h.surveyWarning.Do(func() {
+					h.Config.Logger.Warn("an address in --join does not answer and will be retried", "address", address, "error", err)
+				})
 			}
-			results <- &report
+			results <- queryResult{report, err}
 		}()
 	}
 	for range addresses {
-		report := <-results
-		if report == nil {
+		result := <-results
+		if errors.Is(result.err, transport.ErrClusterMismatch) {
+			mismatched = append(mismatched, result.report.address)
+		}
+		if result.err != nil {
 			continue
 		}
-		if reports = append(reports, *report); chooseCluster(reports, len(addresses)).isFinal {
+		if reports = append(reports, result.report); chooseCluster(reports, len(addresses)).isFinal {
 			break
 		}
 		if len(reports) == 1 {
 			defer time.AfterFunc(seedGracePeriod, cancel).Stop()
 		}
 	}
-	return reports
+	return reports, mismatched
 }

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from harness import IS_CONTROL, Cluster, drop_packets, stop_members, wait_until
+from harness import IS_CONTROL, Cluster, drop_packets, start_process, stop_members, wait_until
 from lib_known import create_cold_copy, read_page, start_follower
 
 
@@ -20,6 +20,17 @@ def start_gateway_beside_copy():
         drop_packets(f"ip daddr {{ {production_ips} }} tcp dport 7400 tcp flags == syn")
     gateway.start_process()
     return cluster, gateway
+
+
+def is_disputed(member):
+    """Return whether member has logged that most of its --join addresses are in another cluster."""
+    return "serves nothing until it is restarted" in member.log_path.read_text()
+
+
+def restart_if_disputed(member):
+    if is_disputed(member):
+        stop_members([member], signal.SIGTERM)
+        member.process = start_process(member.log_path, *member.process.args)
 
 
 def restart_follower_beside_copy():

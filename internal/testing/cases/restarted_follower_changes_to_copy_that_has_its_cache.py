@@ -7,7 +7,7 @@ import time
 
 from harness import IS_CONTROL, are_ready, expect, poll_until, run_case, start_members, wait_until
 from lib_known import describe_warnings, read_page
-from lib_minority_seed import restart_follower_beside_copy
+from lib_minority_seed import restart_follower_beside_copy, restart_if_disputed
 
 
 def check_follower_keeps_its_cluster():
@@ -17,7 +17,10 @@ def check_follower_keeps_its_cluster():
         start_members(cluster.voters[:2])
     wait_until(lambda: are_ready(cluster.voters), "all production voters to be ready")
     time.sleep(10)
-    shown = poll_until(lambda: read_page(follower, "from=10&limit=10"), 10) or {}
+    if not (shown := poll_until(lambda: read_page(follower, "from=10&limit=10"), 10)):
+        restart_if_disputed(follower)
+        shown = poll_until(lambda: read_page(follower, "from=10&limit=10"), 15)
+    expect(shown, "the follower serves no event")
     expect(shown.items() <= acknowledged.items(), f"the follower shows {shown.get(10)} at offset 10, expected {acknowledged[10]}; warnings: {describe_warnings([follower])}")
     return f"the follower returned {len(shown)} production events"
 
