@@ -173,6 +173,7 @@ func (c mixedCluster) requireRestoreKeepsFeatureLevel(config localcluster.Config
 
 func (c mixedCluster) requireReleasedMembersAreRefused(releasedLevel wire.FeatureLevel) {
 	c.appendFiller(1)
+	c.requireEqualLogs() // A replica outside the append's majority may not have stored any batch yet.
 	leader, replicas := c.findLeader()
 	c.requireReleasedVoterRefusesItsData(replicas[0])
 	oldNames := []string{"follower-1", "gateway-2", replicas[0]}
