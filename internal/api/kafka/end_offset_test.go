@@ -201,6 +201,25 @@ func TestCommitOfNoOffsetDeletesTheCursor(t *testing.T) {
 	}
 }
 
+func TestCommitOfNoOffsetKeepsACursorThatHasAnOwner(t *testing.T) {
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	expected := service.Cursor{Name: "billing@scans:0", NextOffset: 2, Owner: "billing"}
+	config.Backend.CursorStore = &memoryCursors{cursor: expected}
+	commitEvents(t, log, "scans", 0, 5, 1)
+	conn := dialNewServer(t, config)
+	conn.version = 5
+	commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: "scans", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1}}},
+	}}).(*kmsg.OffsetCommitResponse)
+	requireCode(t, commit.Topics[0].Partitions[0].ErrorCode, kerr.PolicyViolation)
+	cursors, err := config.Backend.ListCursors(t.Context(), "billing")
+	requireNoError(t, err)
+	if len(cursors) != 1 || cursors[0].Cursor != expected {
+		t.Errorf("after a commit of -1 the cursors are %+v, expected %+v", cursors, expected)
+	}
+}
+
 func TestOffsetFetchOfACommittedRecordReadsOneStep(t *testing.T) {
 	log := servicetest.NewLog()
 	config, reader := newConfig(log), &countingReader{Reader: log}

@@ -31,6 +31,7 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 	var changes []*cursorChange
 	filter := c.newPartitionFilter(received)
 	fence, groupError := c.getCommitFence(ctx, received, kafkagroup.Sender{GroupName: body.Group, Generation: body.Generation, MemberID: body.MemberID, InstanceID: body.InstanceID})
+	listCursors := sync.OnceValues(func() ([]service.CursorStatus, error) { return c.listGroupCursors(ctx, received, body.Group) })
 	for _, topic := range body.Topics {
 		for _, committed := range topic.Partitions {
 			write := service.CursorWrite{Name: kafkastate.FormatCursorName(body.Group, topic.Topic, committed.Partition), NextOffset: event.Offset(committed.Offset), Fence: fence}
@@ -45,7 +46,7 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 			case committed.Offset == earliestTimestamp:
 				write.NextOffset = selected.topic.FirstOffset
 			case committed.Offset == noCommittedOffset:
-				write.NextOffset, write.IsDeletion = 0, true
+				write, err = convertToDeletion(write, listCursors)
 			}
 			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
 		}
@@ -60,6 +61,28 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results})
 	}
 	return response
+}
+
+// convertToDeletion turns the write of a commit of -1 into a deletion. It refuses a cursor that has an owner,
+// because only its cursors record a group's owner, and any token could take a group that has none left.
+func convertToDeletion(write service.CursorWrite, listCursors func() ([]service.CursorStatus, error)) (service.CursorWrite, error) {
+	write.NextOffset, write.IsDeletion = 0, true
+	cursors, err := listCursors()
+	switch position, exists := findCursor(cursors, write.Name); {
+	case !exists:
+		// A cursor that is created after the list may have an owner.
+		write.ExpectedVersion = new(event.Index(0))
+	case cursors[position].Owner != "":
+		err = kerr.PolicyViolation
+	}
+	return write, err
+}
+
+// findCursor searches cursors, which are sorted by name.
+func findCursor(cursors []service.CursorStatus, name string) (position int, exists bool) {
+	return slices.BinarySearchFunc(cursors, name, func(other service.CursorStatus, name string) int {
+		return strings.Compare(other.Name, name)
+	})
 }
 
 // getCommitFence checks the group's owner only for a sender outside the group. JoinGroup has done that for the others.
@@ -121,9 +144,7 @@ func (s *server) fetchGroupOffsets(ctx context.Context, received *request, group
 		errorCode := received.reportError(groupErrors, cmp.Or(err, received.authorizeTopic(topic.Topic)))
 		response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: topic.Topic, Partitions: mapSlice(topic.Partitions, func(index int32) kmsg.OffsetFetchResponseTopicPartition {
 			result := kmsg.OffsetFetchResponseTopicPartition{Partition: index, Offset: noCommittedOffset, LeaderEpoch: -1, Metadata: new(""), ErrorCode: errorCode}
-			position, exists := slices.BinarySearchFunc(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index), func(other service.CursorStatus, name string) int {
-				return strings.Compare(other.Name, name)
-			})
+			position, exists := findCursor(cursors, kafkastate.FormatCursorName(groupName, topic.Topic, index))
 			if exists && errorCode == 0 {
 				if offset, err := s.clampCursor(ctx, topic.Topic, index, cursors[position].NextOffset, getLogEnd); err == nil {
 					result.Offset = int64(offset)
