@@ -48,6 +48,9 @@ type Log struct {
 	// spools holds the unfinished repairs by the first index of their range. Only the writer
 	// changes it, under the mutex.
 	spools map[event.Index]spool
+	// repairSpans are the ranges within which all damage must be replaced by one repair. Their intact
+	// batches stay readable, because the repairs of other members may need them. The mutex guards it.
+	repairSpans []Range
 	// scrubbedIndex is the last batch that the current pass of ScrubNext has covered.
 	// scrubEndIndex is the tip when the pass began, so that it ends however fast the log grows.
 	scrubbedIndex, scrubEndIndex event.Index

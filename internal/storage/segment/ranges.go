@@ -31,3 +31,16 @@ func removeRange(ranges []Range, removed Range) (remaining []Range) {
 	}
 	return remaining
 }
+
+// joinRanges returns a copy of the ascending ranges in which neighbors are one range if one of spans overlaps both.
+func joinRanges(ranges, spans []Range) (joined []Range) {
+	for _, next := range ranges {
+		last := len(joined) - 1
+		if last >= 0 && slices.ContainsFunc(spans, func(span Range) bool { return span.First <= joined[last].Last && span.Last >= next.First }) {
+			joined[last].Last = next.Last
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}

@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"io"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -25,21 +26,30 @@ type recordWriter struct {
 	// partialBlock holds the file's bytes from the last block boundary to the end of the
 	// records. It is empty unless isDirect.
 	partialBlock []byte
-	salt         uint64
-	buffer       []byte
+	// replacedPartialBlock is the partialBlock of the file with which a repair has just replaced the
+	// last segment, or nil. It saves openDirect a read. closeFile discards it.
+	replacedPartialBlock []byte
+	salt                 uint64
+	buffer               []byte
 }
 
 // openDirect opens a segment whose records end at endPosition, which is 0 for a new file.
 func (w *recordWriter) openDirect(fileSystem vfs.FS, path string, endPosition int64) error {
+	replaced := w.replacedPartialBlock
 	w.closeFile()
 	file, err := fileSystem.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}
 	block, partialBytes := w.getBuffer(vfs.BlockBytes), int(endPosition%vfs.BlockBytes)
-	if err = file.EnableDirectIO(); err == nil && partialBytes > 0 {
+	if err = file.EnableDirectIO(); len(replaced) == partialBytes {
+		copy(block, replaced)
+	} else if err == nil && partialBytes > 0 {
 		var length int
-		if length, err = file.ReadAt(block, vfs.RoundDownToBlock(endPosition)); errors.Is(err, io.EOF) && length >= partialBytes {
+		if length, err = file.ReadAt(block, vfs.RoundDownToBlock(endPosition)); errors.Is(err, syscall.EIO) {
+			length, err = file.ReadAt(block, vfs.RoundDownToBlock(endPosition))
+		}
+		if errors.Is(err, io.EOF) && length >= partialBytes {
 			err = nil
 		}
 	}
@@ -93,6 +103,7 @@ func (w *recordWriter) writeRecords(index sparseIndex, batches []event.Batch, sy
 }
 
 func (w *recordWriter) closeFile() {
+	w.replacedPartialBlock = nil
 	if w.file != nil {
 		w.file.Close()
 		w.file = nil

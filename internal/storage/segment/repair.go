@@ -13,11 +13,11 @@ import (
 )
 
 // ListDamage returns, in ascending order and without I/O, the batches that Repair still needs.
-// Reads of a partly repaired range fail until all of it is repaired.
+// Reads of the damaged batches of a partly repaired range fail until all of it is repaired.
 func (l *Log) ListDamage() []Range {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	needed := slices.Clone(l.damage)
+	needed := joinRanges(l.damage, l.repairSpans)
 	for i, damaged := range needed {
 		needed[i].First = max(damaged.First, l.getSpool(damaged).tip.Index+1)
 	}
@@ -28,7 +28,7 @@ func (l *Log) ListDamage() []Range {
 func (l *Log) ListUnreadableRanges() []Range {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.Clone(l.damage)
+	return joinRanges(l.damage, l.repairSpans)
 }
 
 // RereadDamage is Read for a range of ListDamage, whose cause may have been a transient read error. The batches
@@ -177,6 +177,7 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 	} else if !owner.isSealed && !l.needsTrim {
 		copyBytes = owner.index.end.position // Only preallocated space follows.
 	}
+	var partialBlock []byte
 	err = l.rewriteSegment(segment, owner.readMode, copyBytes, func(original *fileReader, output vfs.File) error {
 		salt, err := l.restoreHeader(original, output)
 		for err == nil && source.batch != nil && next.tip.Index < owner.end.Index && hasRoomFor(source.batch, next.position, maxBytes) {
@@ -186,6 +187,10 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 			}
 			next = boundary{tip: repaired.batch.Tip(), position: repaired.getEndPosition()}
 			err = source.readNextBatch()
+		}
+		if err == nil && !owner.isSealed {
+			// The next Append cannot retry a read error, but a repair can.
+			partialBlock, err = readPartialBlock(output, owner.index.end.position)
 		}
 		if err != nil || original.unreadableEnd == 0 {
 			return err
@@ -203,6 +208,7 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 		err = l.rebuildIndex(segment)
 	} else if !owner.isSealed {
 		l.writer.closeFile()
+		l.writer.replacedPartialBlock = partialBlock
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -210,12 +216,22 @@ func (l *Log) repairSegment(source *spoolReader, lastIndex event.Index) error {
 		l.segments = slices.Insert(l.segments, slices.Index(l.segments, owner.descriptor)+1, segment)
 	}
 	l.damage = removeRange(l.damage, Range{First: firstIndex, Last: next.tip.Index})
+	l.repairSpans = removeRange(l.repairSpans, Range{First: firstIndex, Last: next.tip.Index})
 	l.invalidateReads()
 	return err
 }
 
+// readPartialBlock returns the bytes of output from the last block boundary to endPosition. Those that a short file lacks are zero.
+func readPartialBlock(output vfs.File, endPosition int64) ([]byte, error) {
+	block := make([]byte, endPosition%vfs.BlockBytes)
+	if _, err := output.ReadAt(block, vfs.RoundDownToBlock(endPosition)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return block, nil
+}
+
 // verifyCopy fails unless output, a copy of original that lacks its unreadable blocks, has every batch of segment.
-// It then lists one range from the first to the last batch that is missing or in repaired, so that the next
+// It then lists the missing batches as damaged, and joins them with repaired in repairSpans, so that the next
 // repair replaces all unreadable blocks together. Separate repairs would each fail on the blocks of the others.
 func (l *Log) verifyCopy(segment *view, original *fileReader, output vfs.File, repaired Range) error {
 	size, err := output.Size()
@@ -227,7 +243,12 @@ func (l *Log) verifyCopy(segment *view, original *fileReader, output vfs.File, r
 		return err
 	}
 	if copied.checkEnd(segment.descriptor, segment.end); len(copied.gaps) > 0 {
-		l.recordDamage(segment.generation, Range{First: min(repaired.First, copied.gaps[0].First), Last: max(repaired.Last, copied.gaps[len(copied.gaps)-1].Last)})
+		for _, gap := range copied.gaps {
+			l.recordDamage(segment.generation, gap)
+		}
+		l.mutex.Lock()
+		l.repairSpans = addRange(l.repairSpans, Range{First: min(repaired.First, copied.gaps[0].First), Last: max(repaired.Last, copied.gaps[len(copied.gaps)-1].Last)})
+		l.mutex.Unlock()
 	}
 	// Until they are trimmed, the bytes after the tip decide whether the next OpenLog reports a loss.
 	if len(copied.gaps) > 0 || !segment.isSealed && l.needsTrim && original.unreadableEnd > segment.index.end.position {

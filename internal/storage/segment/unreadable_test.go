@@ -140,6 +140,76 @@ func TestRepairKeepsABlockThatItCanNeitherReadNorReplace(t *testing.T) {
 	})
 }
 
+func TestIntactBatchesBetweenUnreadableBlocksStayReadable(t *testing.T) {
+	runOnLastAndSealedSegment(t, func(t *testing.T, log *Log, disk *badSegmentFS, batches []event.Batch) {
+		readWithBadSector(t, log, disk, batches, 2)
+		disk.position = findBlockInBatch(batches, 5)
+		if err := log.Repair(batches[1:2]); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Repair returned %v, expected EIO", err)
+		}
+		for index := event.Index(2); index <= 5; index++ {
+			if _, err := log.Read(index, index, 0); (err == nil) != (index == 3 || index == 4) {
+				t.Fatalf("Read of batch %d returned %v, expected an error only for batches 2 and 5", index, err)
+			}
+			RequireNoError(t, log.Repair(batches[index-1:index]))
+		}
+		disk.position = -1 // The repaired file has other sectors.
+		RequireStored(t, log, batches)
+	})
+}
+
+// failingReadFS fails the next failureCount reads of the files that it opens for writing.
+type failingReadFS struct {
+	vfs.FS
+	failureCount int
+}
+
+type failingReadFile struct {
+	vfs.File
+	disk *failingReadFS
+}
+
+func (f *failingReadFS) OpenReadWrite(path string) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path)
+	return failingReadFile{File: file, disk: f}, err
+}
+
+func (f failingReadFile) ReadAt(buffer []byte, position int64) (int, error) {
+	if f.disk.failureCount > 0 {
+		f.disk.failureCount--
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, position)
+}
+
+func TestAppendAfterARepairNeedsNoRead(t *testing.T) {
+	batches := ExtendLog(nil, 1, 8, 0)
+	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches[:5])
+	disk := &failingReadFS{FS: memory}
+	log, _ := openTestLog(t, disk, unreadableTestSegmentBytes)
+	// The writer reads the damaged bytes with its partial block, and must not write them again after the repair.
+	DamageBatch(t, memory, testDirectory, batches[3])
+	RequireNoError(t, log.Append(batches[5:6]))
+	if _, err := log.Read(4, 4, 0); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("Read returned %v, expected ErrDamaged", err)
+	}
+	disk.failureCount = 100
+	RequireNoError(t, log.Repair(batches[:6]))
+	RequireNoError(t, log.Append(batches[6:]))
+	log, _ = openTestLog(t, memory, unreadableTestSegmentBytes)
+	RequireStored(t, log, batches)
+}
+
+func TestAppendRetriesTheReadOfThePartialBlock(t *testing.T) {
+	batches := ExtendLog(nil, 1, 8, 0)
+	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches[:5])
+	disk := &failingReadFS{FS: memory}
+	log, _ := openTestLog(t, disk, unreadableTestSegmentBytes)
+	disk.failureCount = 1
+	RequireNoError(t, log.Append(batches[5:]))
+	RequireStored(t, log, batches)
+}
+
 func TestRepairIgnoresUnreadablePreallocatedSpace(t *testing.T) {
 	batches := buildZeroFilledLog()
 	memory, _ := writeTestLog(t, unreadableTestSegmentBytes, batches[:7])

@@ -37,8 +37,6 @@ def check_events_survive():
     time.sleep(2)
     for voter in cluster.voters:
         read_during_read_errors(voter)
-        if voter.process.poll() is not None:  # A read error in the write path ends the process.
-            voter.start_process()
         poll_until(lambda: are_ready(cluster.voters) and not list_warnings(cluster.voters), 10)
     stop_members(cluster.voters, signal.SIGTERM)
     segments = [find_first_segment(voter).read_bytes() for voter in cluster.voters]
