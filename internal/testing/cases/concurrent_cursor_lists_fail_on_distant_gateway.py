@@ -4,26 +4,15 @@ GET /v1/cursors?prefix=billing at the same time.
 Expected: all requests succeed. Each response has under 200 bytes.
 With CONTROL=1, the packets are not delayed."""
 import collections
-import socket
 
-from harness import IS_CONTROL, NATIVE_PORT, allocate_ip, are_ready, expect, run_case, run_required, start_members, wait_until
-from lib_delay import accept_connections, start_thread
+from harness import IS_CONTROL, are_ready, expect, run_case, start_members, wait_until
+from lib_delay import delay_connections
 from lib_guards import run_in_threads
 from lib_kafka import create_cluster, run_cli
 from lib_reads import send_timed_request
 
 CLIENT_COUNT = 60
 ONE_WAY_DELAY_SECONDS = 0.05
-
-
-def delay_connections(member, voters):
-    """Redirect the connections from member to each of voters through a proxy."""
-    rules = ""
-    for voter in voters:
-        proxy_ip = allocate_ip()
-        start_thread(accept_connections, socket.create_server((proxy_ip, NATIVE_PORT)), voter, ONE_WAY_DELAY_SECONDS)
-        rules += f"ip saddr {member.ip} ip daddr {voter.ip} tcp dport {NATIVE_PORT} dnat to {proxy_ip}\n"
-    run_required("nft", "-f", "-", input=f"table ip delay {{ chain output {{ type nat hook output priority -100;\n{rules}}}\n}}\n")
 
 
 def check_all_lists_succeed():
@@ -33,7 +22,7 @@ def check_all_lists_succeed():
     start_members(cluster.voters)
     wait_until(lambda: are_ready(cluster.voters), "the voters to be ready")
     if not IS_CONTROL:
-        delay_connections(gateway, cluster.voters)
+        delay_connections(gateway, cluster.voters, ONE_WAY_DELAY_SECONDS)
     gateway.start_process()
     wait_until(gateway.is_ready, "the gateway to be ready")
     run_cli(cluster, "cursors", "set", "billing", 0)

@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 
-from harness import NATIVE_PORT
+from harness import NATIVE_PORT, allocate_ip, run_required
 
 
 def start_thread(function, *arguments):
@@ -35,3 +35,13 @@ def accept_connections(listener, member, delay_seconds):
         accepted, upstream = listener.accept()[0], socket.create_connection((member.ip, NATIVE_PORT))
         start_thread(forward_with_delay, accepted, upstream, delay_seconds)
         start_thread(forward_with_delay, upstream, accepted, delay_seconds)
+
+
+def delay_connections(member, voters, delay_seconds):
+    """Redirect the connections from member to each of voters through a proxy."""
+    rules = ""
+    for voter in voters:
+        proxy_ip = allocate_ip()
+        start_thread(accept_connections, socket.create_server((proxy_ip, NATIVE_PORT)), voter, delay_seconds)
+        rules += f"ip saddr {member.ip} ip daddr {voter.ip} tcp dport {NATIVE_PORT} dnat to {proxy_ip}\n"
+    run_required("nft", "-f", "-", input=f"table ip delay {{ chain output {{ type nat hook output priority -100;\n{rules}}}\n}}\n")
