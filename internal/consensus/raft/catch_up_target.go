@@ -28,3 +28,17 @@ func (r *Replica) GetCatchUpTarget() event.Tip {
 	}
 	return target
 }
+
+// commitStoredBatches is the catch-up, without a leader, of batches that this log already has. The trusted
+// peer that knows them to be committed may have only damaged copies, and may have the only log that can win
+// an election. It cannot lead until it has repaired them, and voters serve only committed batches.
+func (r *Replica) commitStoredBatches() {
+	if r.following.leader != NoVoter || r.getCatchUp() == CatchUpNone {
+		return
+	}
+	for _, id := range r.peerIDs {
+		if peer := &r.contacts[id]; r.isInContact(id) && peer.flags.Has(FlagTrusted) && r.log.contains(peer.commit) {
+			r.commitThrough(peer.commit.Index)
+		}
+	}
+}

@@ -139,12 +139,14 @@ func (r *Replica) Tick(now clock.Instant) {
 		r.tickRecovery()
 	case PhaseRestoring:
 		r.tickFollowing()
+		r.commitStoredBatches()
 		r.tickRestore()
 	case PhaseVerified:
 		if r.leading != nil {
 			r.tickLeader()
 		} else {
 			r.tickFollowing()
+			r.commitStoredBatches()
 			r.tickElection()
 		}
 	}
