@@ -21,7 +21,7 @@ var ErrWrongCluster = errors.New("most addresses in --join are in another cluste
 type selectionReview struct {
 	// dissenting lists the seeds of other clusters, unless more seeds agree with the member.
 	dissenting []string
-	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if the seeds of one copy and those with other cluster IDs are one.
+	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if the seeds of one copy with a leader and those with other cluster IDs are one.
 	isConfirmed, isOverruled bool
 }
 
@@ -33,7 +33,11 @@ func compareSelection(own seedReport, reports []seedReport, mismatched []string,
 	var dissentingReports []seedReport
 	for _, report := range reports {
 		if report.contradicts(own) {
-			dissentingReports, review.dissenting = append(dissentingReports, report), append(review.dissenting, report.address)
+			review.dissenting = append(review.dissenting, report.address)
+			// A seed without a leader may only have missed a move of this member's voters.
+			if report.origin != nil {
+				dissentingReports = append(dissentingReports, report)
+			}
 		} else if report.namesVoter() {
 			agreeingCount++
 		}

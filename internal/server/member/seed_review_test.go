@@ -28,7 +28,7 @@ func TestOnlyAMajorityOfAllSeedsEndsAProvisionalSelection(t *testing.T) {
 		"outnumbered copy":        {reports: []string{"ap1", "ap1", "ac1"}},
 		"minority in a copy":      {reports: []string{"ap1", "ac1", "ac1"}, hasWarning: true},
 		"majority in a copy":      {reports: []string{"ap1", "ac1", "ac1", "ac1"}, isOverruled: true, hasWarning: true},
-		"majority without leader": {reports: []string{"ac-", "ac-", "ac-"}, isOverruled: true, hasWarning: true},
+		"majority without leader": {reports: []string{"ac-", "ac-", "ac-"}, hasWarning: true},
 		"two other clusters":      {reports: []string{"bc1", "bc1", "ad1", "ad1"}, hasWarning: true},
 		"minority with other IDs": {reports: []string{"ap1"}, mismatched: []string{"x", "y"}, hasWarning: true},
 		"majority with other IDs": {reports: []string{"ap1"}, mismatched: []string{"x", "y", "z"}, isOverruled: true, hasWarning: true},

@@ -34,11 +34,6 @@ type statedAddresses struct {
 	usesGossip bool
 	// suggested holds the addresses from SuggestVoters.
 	suggested map[string]string
-	// contradictedAt is when checkFirstLeader first rejected a leader, if isContradicted is true.
-	contradictedAt clock.Instant
-	isContradicted bool
-	// reported holds the voters that each voter last announced before the first leader, by its name and dialed address.
-	reported map[service.Endpoint]service.VoterSet
 }
 
 // encodeVoterAddresses returns NAME=ADDRESS,... for the voters that have an address.
@@ -72,51 +67,21 @@ func (s *statedAddresses) replaceAddresses(encoded string) {
 
 // checkFirstLeader rejects a first leader whose voters contradict those that the seeds stated or have suggested since.
 // One of the stated addresses may belong to a copy of the cluster, and no anchor excludes the copy of an idle cluster.
-func (c *Client) checkFirstLeader(voter string, received announcement) error {
+func (c *Client) checkFirstLeader(received announcement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.config.IsVoter || c.stated.term > 0 {
-		return nil
-	}
-	announced := decodeVoterAddresses(received.voterAddresses)
-	if c.stated.reported == nil {
-		c.stated.reported = map[service.Endpoint]service.VoterSet{}
-	}
-	c.stated.reported[service.Endpoint{Name: voter, Address: c.peers[voter].dialedAddress}] = announced
-	if received.Leader == "" {
+	if c.config.IsVoter || c.stated.term > 0 || received.Leader == "" {
 		return nil
 	}
 	var suggested service.VoterSet
 	for name, address := range c.stated.suggested {
 		suggested = append(suggested, service.Endpoint{Name: name, Address: address})
 	}
+	announced := decodeVoterAddresses(received.voterAddresses)
 	if !c.stated.lineage.Contradicts(announced) || len(suggested) > 0 && !suggested.Contradicts(announced) {
 		return nil
 	}
-	if !c.stated.isContradicted {
-		c.stated.isContradicted, c.stated.contradictedAt = true, clock.Now()
-	}
-	// The delay lets the voters that state other addresses connect.
-	if clock.Now().Sub(c.stated.contradictedAt) >= leaderLossDelay && c.isMoveConfirmedLocked(announced) {
-		return nil
-	}
 	return fmt.Errorf("%w: it states the voters %.400q, and the addresses in --join state %.400q", errForeignHistory, received.voterAddresses, c.stated.encoded)
-}
-
-// isMoveConfirmedLocked reports whether two voters at their stated addresses agree with announced, and no connected one contradicts it.
-// One voter is not enough, because a copy's voter at its namesake's address announces the same as the only voter that did not move.
-func (c *Client) isMoveConfirmedLocked(announced service.VoterSet) bool {
-	agreeingCount := 0
-	for name, address := range c.stated.byName {
-		switch reported := c.stated.reported[service.Endpoint{Name: name, Address: address}]; {
-		case len(reported) == 0:
-		case !reported.Contradicts(announced):
-			agreeingCount++
-		case c.peers[name].conn != nil && c.peers[name].dialedAddress == address:
-			return false
-		}
-	}
-	return agreeingCount >= 2
 }
 
 // GetStatedVoters omits the addresses that only gossip or a seed has suggested.

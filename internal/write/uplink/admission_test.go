@@ -256,19 +256,3 @@ func TestFirstLeaderMustHaveTheVotersOfTheSeeds(t *testing.T) {
 		return gateway.GetOrigin() != nil && slices.Equal(gateway.ListVoters(), duplicate.listVoters())
 	})
 }
-
-func TestTwoVotersAtTheirStatedAddressesConfirmAMove(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t)
-	stated, announced := cluster.listVoters()[:2], cluster.listVoters()[:2]
-	// No listener has port 0.
-	for _, name := range []string{"c", "d", "e"} {
-		stated = append(stated, service.Endpoint{Name: name, Address: "127.0.0.1:0"})
-		announced = append(announced, service.Endpoint{Name: name, Address: "127.0.0.2:0"})
-	}
-	cluster.statedVoters.Store(&announced)
-	gateway := cluster.newClient("gateway")
-	gateway.SetOrigin(stated, event.Tip{})
-	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
-	waitUntil(t, "the gateway follows the leader", func() bool { return gateway.GetOrigin() != nil })
-}

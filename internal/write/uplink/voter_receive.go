@@ -33,7 +33,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 				c.applyInput(deliverReplies)
 			}
 		case kindAnnouncement:
-			received, err := c.verifyAnnouncement(voter, frame.Payload)
+			received, err := c.verifyAnnouncement(frame.Payload)
 			if err != nil {
 				return err
 			}
@@ -85,10 +85,10 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 // verifyAnnouncement returns an empty view unless the voter is known to be in this member's
 // cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
 // was started on another cluster's disk cannot bind new members to that cluster.
-func (c *Client) verifyAnnouncement(voter string, payload []byte) (announcement, error) {
+func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
 	received, err := decodeAnnouncement(payload)
 	if err == nil {
-		err = c.checkFirstLeader(voter, received)
+		err = c.checkFirstLeader(received)
 	}
 	if err != nil {
 		return announcement{}, err

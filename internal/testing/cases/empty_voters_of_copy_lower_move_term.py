@@ -1,0 +1,49 @@
+#!/usr/bin/env -S python3 -B
+"""Steps: voter-5 stops. The others elect a leader in a later term, and acknowledge 30 events that they do not upload. A copy of the directories of voters 3 to 5 runs
+at other addresses with two empty voters, by mistake with the original's --archive, and takes 20 appends.
+The operator restores the original from the archive and one of its directories, and passes the printed --end-offset.
+Expected: the restored log ends at offset 40, where the original's does. It fails in about one run of three, depending on the uploader.
+Control: the copy has all five directories."""
+import json
+import re
+import shutil
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_required, start_members, stop_members
+
+
+def check_restore_ends_with_original():
+    production = Cluster(voter_flags=create_archive_flags()).start_until_ready()
+    production.voters[0].append_events("first", 10)
+    production.wait_until_archived(10)
+    stop_members(production.voters)
+    production.voter_flags = create_archive_flags("1h")
+    start_members(production.voters[:4])
+    production.voters[0].append_events("second", 30)
+    stop_members(production.voters[:4])
+    run_required("cp", "-a", "production", "copy")
+    copy = Cluster("copy", voter_flags=create_archive_flags())
+    for voter in [] if IS_CONTROL else copy.voters[:2]:
+        shutil.rmtree(voter.data_directory)
+    start_members(copy.voters)
+    time.sleep(6)
+    if not copy.voters[2].is_ready():
+        run_command(QUORLOG, "recover", "--servers", copy.servers, "--attest-not-restored")
+    time.sleep(8)
+    copy.voters[2].append_events("copy", 20)
+    copy.wait_until_archived(60)
+    stop_members(copy.members)
+
+    command = [QUORLOG, "restore", "--json", "--archive", "archive", "--source", "production/voter-1", "--data-dir", "restored"]
+    first = result = run_command(*command)
+    if match := re.search(r"--end-offset (\d+)", first.stderr):
+        result = run_command(*command, "--end-offset", match[1])
+    require(result.returncode == 0, f"restore failed: {result.stderr}")
+    end_offset = json.loads(result.stdout)["end_offset"]
+    markers = [str(path.relative_to(path.parents[1])) for pattern in ("*/moves/*", "*/starts/*/*/*") for path in Path("archive").glob(pattern)]
+    expect(end_offset == 40, f"end_offset is {end_offset}, expected 40; markers: {markers}; the first restore exited with {first.returncode} and printed {first.stderr!r}")
+    return "the restored log has exactly the original's events"
+
+
+run_case(check_restore_ends_with_original)
