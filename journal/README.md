@@ -141,3 +141,161 @@ these entries. An entry's figures are those of its time; [docs/performance.md](.
 - [assumptions-kafka](assumptions-kafka.md): Assumptions about Kafka, compared with its source
 - [assumptions-network](assumptions-network.md): Assumptions about TCP, Linux and libraries, compared with their sources
 - [package-tree](package-tree.md): Directories for the subsystems
+
+## Bugs
+
+Each entry says who found a bug, how it showed, its cause, its fix or the attempts at one, and its tests. The [README](../README.md#known-issues) lists those that are open.
+
+- [loss-1-kafkajs-empty-produce](loss-1-kafkajs-empty-produce.md): kafkajs took the answer to an empty Produce for success
+- [loss-2-successor-of-refused-kafka-batch](loss-2-successor-of-refused-kafka-batch.md): A Kafka batch was acknowledged after its predecessor was refused
+- [loss-3-success-after-failed-comparison](loss-3-success-after-failed-comparison.md): A conflicting Kafka record was reported as delivered
+- [loss-4-unverified-archive-deletion](loss-4-unverified-archive-deletion.md): voters deleted the last good copy of a damaged archive object
+- [loss-5-unreadable-archive-object](loss-5-unreadable-archive-object.md): an unreadable archive object was taken for an outage
+- [loss-6-verification-from-page-cache](loss-6-verification-from-page-cache.md): the check before a deletion read the page cache
+- [loss-7-voter-addresses-from-gossip](loss-7-voter-addresses-from-gossip.md): A member without a leader followed a copy of the cluster that gossip listed
+- [loss-8-minority-join-address](loss-8-minority-join-address.md): One `--join` address in a copy won during an outage
+- [loss-9-replaced-cluster-omitted](loss-9-replaced-cluster-omitted.md): A second restore omitted the cluster that had replaced its source
+- [loss-10-unmounted-archive-in-restore](loss-10-unmounted-archive-in-restore.md): Restore took an empty mount point for an archive without later events
+- [loss-11-copy-writes-to-archive](loss-11-copy-writes-to-archive.md): A copy of the cluster wrote its history into the original's archive
+- [loss-12-cursor-passes-unprocessed-events](loss-12-cursor-passes-unprocessed-events.md): `tail --cursor` skipped events for a consumer that reads ahead
+- [loss-13-damaged-last-batch](loss-13-damaged-last-batch.md): A damaged last batch passed for a torn write
+- [loss-14-unfenced-incarnation](loss-14-unfenced-incarnation.md): An unfenced incarnation hid a replacement
+- [loss-15-takeover-of-a-copy](loss-15-takeover-of-a-copy.md): Takeovers let a copy's directory win
+- [loss-16-new-log-at-new-addresses](loss-16-new-log-at-new-addresses.md): Empty voters at new addresses formed a new log beside the archive
+- [loss-17-unmounted-archive-at-formation](loss-17-unmounted-archive-at-formation.md): Empty voters formed a new log beside an unmounted archive
+- [loss-18-unreadable-last-block](loss-18-unreadable-last-block.md): Verify called an unreadable last block intact
+- [loss-19-objects-after-lost-objects](loss-19-objects-after-lost-objects.md): Restore ignored the intact parts of a damaged archive
+- [loss-20-missing-last-segment](loss-20-missing-last-segment.md): A directory without its last segment passed for complete
+- [loss-21-kafka-upload-without-acks](loss-21-kafka-upload-without-acks.md): A Kafka upload with `acks=0` lost records on a healthy cluster
+- [loss-22-marker-evidence-hidden](loss-22-marker-evidence-hidden.md): A loss that the marker proved was forgotten
+- [loss-23-prune-deletes-running-group](loss-23-prune-deletes-running-group.md): `cursors prune` deleted the cursors of a running Kafka group
+- [loss-24-copy-at-one-stated-address](loss-24-copy-at-one-stated-address.md): A new gateway followed a copy at one voter's address
+- [loss-25-wrong-31-provisional-selection](loss-25-wrong-31-provisional-selection.md): A member stayed in a copy that one `--join` address had led it to
+- [loss-27-member-left-for-copy](loss-27-member-left-for-copy.md): A running gateway left production for a copy
+- [loss-28-review-ignored-other-cluster-id](loss-28-review-ignored-other-cluster-id.md): A gateway stayed in an unrelated cluster
+- [loss-29-kafka-clients-stay-in-copy](loss-29-kafka-clients-stay-in-copy.md): Kafka producers stay in a copy that their gateway has left
+- [loss-30-server-errors-taken-for-damage](loss-30-server-errors-taken-for-damage.md): Restore took a brief S3 error for damage
+- [loss-31-move-recorded-without-upload](loss-31-move-recorded-without-upload.md): A copy that uploaded nothing made restore discard the original's events
+- [loss-32-move-recorded-too-early](loss-32-move-recorded-too-early.md): A lagging voter of a copy recorded the move too early
+- [loss-33-source-of-ancestor](loss-33-source-of-ancestor.md): Restore skipped a directory that had the events of a lost object
+- [loss-34-objects-of-ancestor](loss-34-objects-of-ancestor.md): Lost objects hid the intact objects of an ancestor
+- [loss-37-running-gateway-follows-copy](loss-37-running-gateway-follows-copy.md): A running gateway follows a copy at one voter's address
+- [loss-38-two-voters-of-a-copy](loss-38-two-voters-of-a-copy.md): Two voters of a copy captured a new gateway
+- [loss-40-repair-overwrites-unreadable-blocks](loss-40-repair-overwrites-unreadable-blocks.md): A repair overwrote intact blocks that it could not read
+- [loss-50-commit-of-no-offset](loss-50-commit-of-no-offset.md): A commit of -1 skipped records
+- [loss-60-timeout-taken-for-archive-failure](loss-60-timeout-taken-for-archive-failure.md): The Go client took a timeout for an archive failure, and appended to a copy
+- [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
+- [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
+- [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
+- [wrong-4-wrong-28-cursor-outside-partition](wrong-4-wrong-28-cursor-outside-partition.md): sarama ignored a cursor outside its partition's offsets
+- [wrong-5-follower-changes-cluster](wrong-5-follower-changes-cluster.md): A restarted follower changed cluster on the word of one address
+- [wrong-6-reader-ignores-last-append](wrong-6-reader-ignores-last-append.md): A Go client read a copy's event at the offset of its own receipt
+- [wrong-7-offset-admitted-by-another-reader](wrong-7-offset-admitted-by-another-reader.md): After a restore, one Go reader admitted another's old offset
+- [wrong-8-partial-append-import](wrong-8-partial-append-import.md): An import stored part of an atomic append
+- [wrong-9-partial-line-from-pipe](wrong-9-partial-line-from-pipe.md): `append` stored a half-written last line from a pipe
+- [wrong-10-overlapping-kafka-batches](wrong-10-overlapping-kafka-batches.md): Overlapping kafkajs sends stored a record twice
+- [wrong-11-successor-of-reused-sequence](wrong-11-successor-of-reused-sequence.md): A Kafka batch was stored after its rejected predecessor
+- [wrong-12-kafka-go-restarts-partition](wrong-12-kafka-go-restarts-partition.md): segmentio/kafka-go read idle partitions again from the start
+- [wrong-13-interrupted-offset-search](wrong-13-interrupted-offset-search.md): An incomplete search gave an offset
+- [wrong-14-kafkajs-reset-offsets](wrong-14-kafkajs-reset-offsets.md): kafkajs's resetOffsets reset nothing
+- [wrong-15-cursor-before-since](wrong-15-cursor-before-since.md): A cursor that was set by time could start before that time
+- [wrong-16-partial-output-line](wrong-16-partial-output-line.md): `tail --cursor >> FILE` joined a partial line with the next event
+- [wrong-17-header-variable](wrong-17-header-variable.md): `QUORLOG_HEADER` filtered `read` and `tail`
+- [wrong-18-kafka-import-duplicates](wrong-18-kafka-import-duplicates.md): An import with `--topic` reported Kafka events as stored, and stored none
+- [wrong-19-readings-of-stopped-voters](wrong-19-readings-of-stopped-voters.md): Stopped voters' wrong clocks counted for ever
+- [wrong-20-refused-settled-duplicate](wrong-20-refused-settled-duplicate.md): A Producer stored an append after one that it reported as refused
+- [wrong-21-nested-request-id](wrong-21-nested-request-id.md): An invalid line failed the dependents of another line
+- [wrong-22-renewal-of-unknown-id](wrong-22-renewal-of-unknown-id.md): `token renew` accepted an unknown ID
+- [wrong-23-examples-change-request-ids](wrong-23-examples-change-request-ids.md): Two examples depended on request IDs that had been changed
+- [wrong-24-array-from-slow-pipe](wrong-24-array-from-slow-pipe.md): `append` stored a JSON array as one event if its pipe closed late
+- [wrong-25-verify-restored-directory](wrong-25-verify-restored-directory.md): Verify called a newly restored directory damaged
+- [wrong-26-slow-clock-refuses-since](wrong-26-slow-clock-refuses-since.md): A slow clock refused a valid since
+- [wrong-27-sequence-error-after-refused-batch](wrong-27-sequence-error-after-refused-batch.md): A wrong sequence error made librdkafka store records twice
+- [wrong-28-sarama-replays-topic](wrong-28-sarama-replays-topic.md): sarama replayed a topic after `cursors set` to the end
+- [wrong-29-import-repeats-resent-record](wrong-29-import-repeats-resent-record.md): An import repeated a Kafka record that its producer had resent
+- [wrong-30-live-group-listed-empty](wrong-30-live-group-listed-empty.md): A live Kafka group was `Empty` after its coordinator restarted
+- [wrong-42-restarted-voter-hides-move](wrong-42-restarted-voter-hides-move.md): A restart of a copy's lagging voter hid the move from restore
+- [wrong-43-restart-before-archive-hides-move](wrong-43-restart-before-archive-hides-move.md): A copy that restarts before it reaches the archive hides its first events from restore
+- [wrong-60-overlap-lookups-miss-deadline](wrong-60-overlap-lookups-miss-deadline.md): Overlap lookups made a large kafkajs send fail and repeat
+- [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
+- [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
+- [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
+- [security-4-restore-revives-token](security-4-restore-revives-token.md): A restore revived a revoked token
+- [security-5-future-ticket](security-5-future-ticket.md): A ticket from the future undid `set-owner`
+- [security-6-token-channel-frames](security-6-token-channel-frames.md): The token channel bypassed the memory budget
+- [security-7-readiness-lists-cursors](security-7-readiness-lists-cursors.md): `/readyz` sorted all cursors
+- [security-9-token-commands-beside-cut-off-voter](security-9-token-commands-beside-cut-off-voter.md): Token commands failed beside a cut-off voter
+- [security-10-rotation-between-intermediates](security-10-rotation-between-intermediates.md): A rotation between intermediates kept the old certificates valid
+- [security-20-revocation-waits-for-takeover](security-20-revocation-waits-for-takeover.md): A revocation waited for a dead uploader
+- [security-22-offset-reset-removes-owner](security-22-offset-reset-removes-owner.md): A commit of -1 removed a group's owner
+- [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
+- [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
+- [crash-4-held-append-aliases-read](crash-4-held-append-aliases-read.md): Held appends kept their whole socket reads in memory
+- [crash-5-uncharged-documents-and-joins](crash-5-uncharged-documents-and-joins.md): Unread cursor lists and padded JoinGroup requests exceeded the memory limit
+- [crash-6-node-exits-silently](crash-6-node-exits-silently.md): The Node examples exited with 13 and no message
+- [crash-7-unreadable-block-in-last-segment](crash-7-unreadable-block-in-last-segment.md): An unreadable block in the last segment stopped a voter at every start
+- [crash-8-wrong-12-empty-batches](crash-8-wrong-12-empty-batches.md): Empty batches broke librdkafka and kafka-go
+- [crash-9-describe-cluster-crashes-confluent-kafka](crash-9-describe-cluster-crashes-confluent-kafka.md): confluent-kafka crashes in `describe_cluster()`
+- [crash-10-read-error-after-repair](crash-10-read-error-after-repair.md): A read error after a repair stopped the voter
+- [hang-1-leader-that-gets-no-appends](hang-1-leader-that-gets-no-appends.md): A leader that no append could reach kept leading
+- [hang-2-leader-that-drops-large-packets](hang-2-leader-that-drops-large-packets.md): A leader whose large packets were dropped blamed the others
+- [hang-4-archived-predecessor](hang-4-archived-predecessor.md): An idle producer could not append while the archive was unreadable
+- [hang-5-client-check-reads-archive](hang-5-client-check-reads-archive.md): A Go client could not reconnect while the archive was unreadable
+- [hang-6-archived-anchor](hang-6-archived-anchor.md): A member could not return from a partition while the archive was unreadable
+- [hang-7-voters-dial-gossip-addresses](hang-7-voters-dial-gossip-addresses.md): Voters dialed the voters of a copy that gossip listed
+- [hang-14-only-the-leaders-address](hang-14-only-the-leaders-address.md): A new member knew only the leader's address
+- [hang-18-unproven-origin](hang-18-unproven-origin.md): Intact voters can be taken for a copy's
+- [hang-19-unconfirmed-supersession](hang-19-unconfirmed-supersession.md): An unconfirmed supersession stops the cluster
+- [hang-26-full-cursor-quota](hang-26-full-cursor-quota.md): A full quota stopped existing cursors
+- [hang-28-keyless-kafkajs-retries](hang-28-keyless-kafkajs-retries.md): Keyless kafkajs sends with request IDs failed after a reconnect
+- [hang-29-blocked-error-message](hang-29-blocked-error-message.md): A voter whose log pipe was full did not exit after a failed sync
+- [hang-30-slow-links](hang-30-slow-links.md): Timeouts covered a whole request on a slow link
+- [hang-31-tail-ignores-until-and-signals](hang-31-tail-ignores-until-and-signals.md): `tail` ignored `--until` with a new cursor, and SIGTERM on a full pipe
+- [hang-32-leader-without-replicated-state](hang-32-leader-without-replicated-state.md): A leader without its replicated state kept leading
+- [hang-33-damaged-state-of-restored-directory](hang-33-damaged-state-of-restored-directory.md): Voters elected no leader on a restored directory with damaged state
+- [hang-34-leader-with-empty-index](hang-34-leader-with-empty-index.md): A leader with the damaged index of a short log kept leading
+- [hang-35-transient-index-read-error](hang-35-transient-index-read-error.md): One failed read deleted the request ID index
+- [hang-36-repair-of-archived-prefix](hang-36-repair-of-archived-prefix.md): A voter without state files copied the archive to its disk
+- [hang-37-librdkafka-fenced-after-restore](hang-37-librdkafka-fenced-after-restore.md): librdkafka could not fetch from a restored cluster
+- [hang-40-moved-voters-called-a-copy](hang-40-moved-voters-called-a-copy.md): The commands took moved voters for a copy of the cluster
+- [hang-41-client-checks-of-last-append](hang-41-client-checks-of-last-append.md): The Go client's check of its last append failed tails and reads
+- [hang-43-cached-tip-in-unreadable-archive](hang-43-cached-tip-in-unreadable-archive.md): A restarted follower needed the archive to join
+- [hang-44-first-leader-after-move](hang-44-first-leader-after-move.md): A gateway rejected its first leader after most voters had moved
+- [hang-46-seeds-that-missed-a-move](hang-46-seeds-that-missed-a-move.md): Seeds that had missed a move stopped a healthy gateway
+- [hang-50-lagging-voter-during-archive-outage](hang-50-lagging-voter-during-archive-outage.md): Rebooted voters waited for the archive beside a lagging voter
+- [hang-60-read-errors-stored-as-loss](hang-60-read-errors-stored-as-loss.md): Read errors at start-up were stored as a loss
+- [hang-61-damage-outlasts-read-errors](hang-61-damage-outlasts-read-errors.md): Damage stayed listed after its read errors had ended
+- [hang-63-damaged-batch-with-unknown-commit](hang-63-damaged-batch-with-unknown-commit.md): One damaged batch stopped the cluster when only its voter knew of the commit
+- [hang-64-voters-block-each-others-repairs](hang-64-voters-block-each-others-repairs.md): Voters blocked each other's repairs
+- [hang-70-kafkajs-seed-without-quorum](hang-70-kafkajs-seed-without-quorum.md): kafkajs could not start beside a partitioned gateway
+- [hang-71-unbounded-search-by-time](hang-71-unbounded-search-by-time.md): A search by time lost its bound
+- [hang-72-offset-fetch-scans](hang-72-offset-fetch-scans.md): OffsetFetch scanned the log for each topic
+- [hang-80-recover-ignores-key-in-credentials](hang-80-recover-ignores-key-in-credentials.md): `recover` ignored the signing key in `--credentials`
+- [hang-81-attestation-to-voter-with-fast-clock](hang-81-attestation-to-voter-with-fast-clock.md): A voter with a fast clock refused an attestation
+- [hang-90-anchor-never-requested-again](hang-90-anchor-never-requested-again.md): A member stayed without a leader after the archive had returned
+- [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
+- [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
+- [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
+- [promise-6-expired-tokens](promise-6-expired-tokens.md): Expired tokens made no room
+- [promise-8-examples-stop](promise-8-examples-stop.md): The Go uploader and the erasure example stopped on ordinary input
+- [promise-13-corrupt-inode](promise-13-corrupt-inode.md): A corrupt inode stopped the scrubber without a report
+- [promise-15-takeover-by-older-process](promise-15-takeover-by-older-process.md): `recover --take-over` could not reach an older process
+- [promise-20-blocked-replica-disqualifies-healthy-voters](promise-20-blocked-replica-disqualifies-healthy-voters.md): One replica with blocked paths disqualified the healthy voters
+- [promise-60-small-lists-wait-for-large-slots](promise-60-small-lists-wait-for-large-slots.md): Small lists of cursors failed on a distant gateway
+- [promise-61-large-cursor-lists](promise-61-large-cursor-lists.md): Large lists of cursors fail on a distant gateway
+- [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
+- [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one
+- [limit-3-restore-keeps-conflicting-append](limit-3-restore-keeps-conflicting-append.md): Restore keeps an append whose retry got a conflict
+- [limit-6-kafkajs-repartitioned-retry](limit-6-kafkajs-repartitioned-retry.md): kafkajs stores a keyless record twice, and one partition then fails
+- [limit-10-outdated-archive](limit-10-outdated-archive.md): Restore accepts an outdated copy of the archive
+- [checkpoint-file-lost-in-rename](checkpoint-file-lost-in-rename.md): A checkpoint was installed without one of its files
+- [cost-of-fixes](cost-of-fixes.md): What the fixes after v0.2.0 cost at peak load
+- [feed-idle-gateway-test-race](feed-idle-gateway-test-race.md): The test of an idle gateway raced with its first confirmation
+- [kafka-list-groups-calls-live-group-empty](kafka-list-groups-calls-live-group-empty.md): ListGroups called a live group Empty
+- [kafka-paused-gateway-unwraps-too-high](kafka-paused-gateway-unwraps-too-high.md): A paused gateway unwrapped a Kafka sequence too high
+- [killed-restore](killed-restore.md): A killed restore left a directory that passed for a voter's
+- [restore-damaged-tail](restore-damaged-tail.md): restore dropped the damaged last batches of a source
+- [restore-of-older-cluster](restore-of-older-cluster.md): Restoring an older cluster forgot those in between
+- [s3-listing-and-region](s3-listing-and-region.md): Any XML passed for an empty bucket
+- [token-expiry-after-clock-step](token-expiry-after-clock-step.md): A cached grant outlived its expiry after a clock step
+- [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history
