@@ -40,3 +40,12 @@ That excess over the budget is real and brief: by the code, an evicted upload ke
 
 With 24 copies on one CPU, 2 of 480 runs of the third test failed in another way: a client on the lagging server never returned to the slow one. The likely cause is that each hedge reaches the
 lagging server first. It has no case yet. `TestRotationOfEveryKeyUnderLoadFailsNoAppend` still fails when twelve clusters share eight CPUs under the race detector.
+
+## Two tests of the feed
+
+| Test | Failures on four CPUs | Cause | Change |
+|---|---|---|---|
+| `TestForeignHistoryIsNeverServed` | 9 of 120, in 12 copies | A voter confirms the end of the log at its start. If the foreign one noticed its divergence first, it offered the follower nothing to reject. | It is cut off until the follower has reported the mismatch. |
+| `TestProvenWatchBecomesFeedWithoutNewConnection` | 18 of 400, in 40 copies | A hedge had replaced the watch shortly before the test made new connections impossible, so no watch was proven. | The test counts confirmations and batches from the last new connection. |
+
+Both then passed 400 of 400 runs in 40 copies.

@@ -99,10 +99,10 @@ type testMember struct {
 	store *memoryStore
 	stop  func()
 	// isCutOff makes confirmations fail, and isSilent makes new connections get no answer.
-	isCutOff, isSilent                atomic.Bool
-	confirmationCount, fetchConnCount atomic.Int32
-	errorCount                        lineCounter
-	leaderHash                        atomic.Uint64
+	isCutOff, isSilent                               atomic.Bool
+	confirmationCount, fetchConnCount, feedConnCount atomic.Int32
+	errorCount                                       lineCounter
+	leaderHash                                       atomic.Uint64
 }
 
 type lineCounter struct{ atomic.Int32 }
@@ -159,7 +159,10 @@ func (c *testCluster) startMember(role service.Role, name string) *testMember {
 			m.fetchConnCount.Add(1)
 			m.ServeFetches(conn)
 		}),
-		transport.ChannelFeed: injectFaults(m.ServeFeed),
+		transport.ChannelFeed: injectFaults(func(conn *transport.Conn) {
+			m.feedConnCount.Add(1)
+			m.ServeFeed(conn)
+		}),
 	}
 	var goroutines sync.WaitGroup
 	// A stopped member resets its connections but keeps its port, which its peers still dial

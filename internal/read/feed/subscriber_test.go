@@ -125,7 +125,10 @@ func TestForeignHistoryIsNeverServed(t *testing.T) {
 			c := startCluster(t, 1, 1<<20)
 			c.commitBatches(1, 1, 50)
 			c.clusterID[0] ^= idMask
+			// A voter that had confirmed the end of the log would know of the mismatch, and offer the follower nothing to reject.
+			c.startsCutOff = true
 			foreign := c.startMember(service.RoleVoter, "voter-2")
+			c.startsCutOff = false
 			for range 5 {
 				requireNoError(t, foreign.installBatches([]event.Batch{buildBatch(t, foreign.Tip(), 7, 1, 50)}))
 			}
@@ -134,9 +137,11 @@ func TestForeignHistoryIsNeverServed(t *testing.T) {
 			c.waitForChildCounts(c.replicas, 1)
 			c.commitBatches(4, 1, 50)
 			c.requirePage(follower, newLeaderRead(0), 0, 5)
+			c.waitUntil("the follower has reported the mismatch", func() bool { return follower.errorCount.Load() > 0 })
+			foreign.isCutOff.Store(false)
 			c.requireReadError(foreign, newFollowerRead(0), problem.Lagging)
-			if follower.errorCount.Load() == 0 || foreign.errorCount.Load() == 0 || foreign.CheckDivergence() == nil {
-				t.Fatal("a member did not report the mismatch")
+			if foreign.errorCount.Load() == 0 || foreign.CheckDivergence() == nil {
+				t.Fatal("the foreign voter did not report the mismatch")
 			}
 		})
 	}
@@ -149,12 +154,19 @@ func TestProvenWatchBecomesFeedWithoutNewConnection(t *testing.T) {
 	follower := c.startMember(service.RoleFollower, "follower-1")
 	c.waitForChildCounts(voters, 0, 1, 0)
 	// The proof needs a confirmation that began after the watch was opened, and later batches.
-	c.waitUntil("the follower has confirmed four times", func() bool {
+	// A hedge on busy CPUs replaces the watch, so each new connection or feed restarts the counts.
+	var connCount, firstConfirmationCount int32
+	var laterBatchCount int
+	c.waitUntil("one watch has been open for two confirmations and 100 later batches", func() bool {
 		c.commitBatches(1, 1, 50)
-		return follower.confirmationCount.Load() >= 4 && len(c.listCommitted()) > 500
+		if count := voters[2].feedConnCount.Load(); count != connCount || voters[2].childCount.Load() > 0 || voters[1].childCount.Load() == 0 {
+			connCount, firstConfirmationCount, laterBatchCount = count, follower.confirmationCount.Load(), 0
+		}
+		if follower.confirmationCount.Load() >= firstConfirmationCount+2 {
+			laterBatchCount++
+		}
+		return laterBatchCount > 100
 	})
-	c.waitUntilCurrent(follower)
-	c.waitForChildCounts(voters, 0, 1, 0)
 	voters[0].isSilent.Store(true)
 	voters[2].isSilent.Store(true)
 	c.replicas = voters[2:]
