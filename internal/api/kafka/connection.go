@@ -32,7 +32,8 @@ type connection struct {
 	// hasAbandonedAppend means that a retryingAppend has failed. Its successors would retry until their deadlines.
 	hasAbandonedAppend atomic.Bool
 	// queue leads from the receiver to the responder.
-	queue chan pendingResponse
+	queue         chan pendingResponse
+	metadataDelay metadataDelay
 
 	// These fields belong to the receiver.
 	reader       *bufio.Reader
@@ -98,7 +99,10 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) error {
 	}()
 	for pending := range c.queue {
 		if sendError == nil {
-			if sendError = c.sendResponse(ctx, pending); sendError != nil {
+			if sendError = c.sendResponse(ctx, pending); sendError == nil {
+				sendError = c.pollDelayedFrames(ctx)
+			}
+			if sendError != nil {
 				abortAndCancel()
 			}
 		}

@@ -78,7 +78,9 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	if err := c.setReadTimeout(ctx, idleTimeout); err != nil {
 		return nil, err
 	}
+	c.metadataDelay.isBetweenRequests.Store(c.reader.Buffered() == 0)
 	prefix, err := c.reader.Peek(lengthBytes + 2)
+	c.metadataDelay.isBetweenRequests.Store(false)
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +103,7 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 	}
 	if received.key == kmsg.Produce {
 		received.produce = (&produceDecoder{frameReader: frame, received: received, memory: &c.memory}).decodeRequest()
+		c.metadataDelay.recordProduce(received.produce.acks, received.produce.timeout)
 	} else if frame.err == nil {
 		frame.err = received.reserveMemory(&c.memory, length)
 		received.body = frame.readBytes(frame.remainingBytes)
@@ -154,9 +157,5 @@ func (c *connection) writeResponse(ctx context.Context, received *request, respo
 		}
 		defer c.memory.release(cap(frame))
 	}
-	if ctx.Err() == nil {
-		_ = c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) // Write reports a closed socket.
-	}
-	_, err := c.socket.Write(frame)
-	return err
+	return c.sendFrame(ctx, received, frame)
 }

@@ -2,6 +2,7 @@ package kafkaapi
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -13,6 +14,7 @@ import (
 type produceRequest struct {
 	transactionalID *string
 	acks            int16
+	timeout         time.Duration
 	batches         []producedBatch
 	// unreadBatches is set with acks=0, for which decodeRequest reads only the fields before the topics.
 	unreadBatches *produceDecoder
@@ -49,7 +51,7 @@ func (d *produceDecoder) decodeRequest() *produceRequest {
 		if d.received.version >= 3 {
 			d.body.transactionalID = new(d.readString(fields))
 		}
-		d.body.acks, _, d.topicCount = fields.Int16(), fields.Int32(), d.readLength(fields)
+		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.readLength(fields)
 	})
 	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 {
 		d.body.unreadBatches = d

@@ -1,0 +1,60 @@
+package kafkaapi
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+// sendMetadataInBacklog sends a batch with acks=0, a Metadata request, and a second batch without its last byte, which it returns.
+func (c *testConn) sendMetadataInBacklog(timeout time.Duration) (remainder []byte) {
+	body := buildPlainRequest(0, strings.Repeat("x", 8<<10))
+	body.TimeoutMillis = int32(timeout.Milliseconds())
+	batch := c.encodeRequest(body)
+	_, err := c.Write(append(append(batch[:len(batch):len(batch)], c.encodeRequest(&kmsg.MetadataRequest{})...), batch[:len(batch)-1]...))
+	requireNoError(c.t, err)
+	return batch[len(batch)-1:]
+}
+
+func TestMetadataResponseWaitsForTheBacklogOfBatchesWithoutAcks(t *testing.T) {
+	log := servicetest.NewLog()
+	conn := dialNewServer(t, newConfig(log))
+	remainder := conn.sendMetadataInBacklog(time.Minute)
+	requireNoError(t, conn.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a read during the backlog returned the error %v, expected a timeout", err)
+	}
+	requireNoError(t, conn.SetReadDeadline(time.Now().Add(maxMetadataDelay*2/3)))
+	_, err := conn.Write(remainder)
+	requireNoError(t, err)
+	conn.readResponse(kmsg.Metadata)
+	conn.finishUpload()
+	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 1})
+	if requireNoError(t, err); page.EndOffset != 2 {
+		t.Errorf("the log has %d events, expected 2", page.EndOffset)
+	}
+}
+
+func TestDelayedMetadataResponseIsSentWithinTheProducersTimeout(t *testing.T) {
+	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+	conn.sendMetadataInBacklog(100 * time.Millisecond)
+	requireNoError(t, conn.SetReadDeadline(time.Now().Add(maxMetadataDelay*2/3)))
+	conn.readResponse(kmsg.Metadata)
+}
+
+func TestDelayedMetadataResponsePrecedesALaterResponse(t *testing.T) {
+	conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+	_, err := conn.Write(append(conn.sendMetadataInBacklog(time.Minute), conn.encodeRequest(buildPlainRequest(-1, "a"))...))
+	requireNoError(t, err)
+	requireNoError(t, conn.Conn.(*net.TCPConn).CloseWrite())
+	conn.readResponse(kmsg.Metadata)
+	conn.expectOffset(2)
+}
