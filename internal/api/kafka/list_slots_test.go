@@ -6,29 +6,50 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-// slotCountingCursors reports how many of slots are in use during each ListCursors.
-type slotCountingCursors struct {
-	service.CursorStore
-	slots      budget.DecoderSlots
-	usedCounts chan int
+// largeCursorList takes the slot of a large list, as the state's client does.
+type largeCursorList struct{ service.CursorStore }
+
+func (largeCursorList) ListCursors(ctx context.Context, _ string) ([]service.CursorStatus, error) {
+	if slots := service.GetListSlots(ctx); slots.IsSmall() {
+		return nil, slots.AcquireLarge(ctx)
+	}
+	return nil, nil
 }
 
-func (c slotCountingCursors) ListCursors(context.Context, string) ([]service.CursorStatus, error) {
-	c.usedCounts <- len(c.slots)
-	return nil, nil
+// slotCountingState reports how many small and large slots are in use while the claims are listed, which follows the cursors.
+type slotCountingState struct {
+	kafkastate.State
+	resources  *budget.Resources
+	usedCounts chan [2]int
+}
+
+func (s slotCountingState) countUsedSlots() [2]int {
+	return [2]int{len(s.resources.SmallListSlots), len(s.resources.ListSlots)}
+}
+
+func (s slotCountingState) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
+	// The expiry of claims lists them too, without slots.
+	if service.GetListSlots(ctx) != nil {
+		s.usedCounts <- s.countUsedSlots()
+	}
+	return s.State.ListState(ctx, prefix)
 }
 
 func TestListGroupsHoldsAListSlot(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
-	cursors := slotCountingCursors{slots: config.Backend.Resources.SmallListSlots, usedCounts: make(chan int, 1)}
-	config.Backend.CursorStore = cursors
-	dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{})
-	if usedCount := <-cursors.usedCounts; usedCount != 1 || len(cursors.slots) != 0 {
-		t.Errorf("%d slots were in use during the request and %d afterwards, expected 1 and 0", usedCount, len(cursors.slots))
+	state := slotCountingState{config.Store.State, config.Backend.Resources, make(chan [2]int, 1)}
+	config.Backend.CursorStore, config.Store.State = largeCursorList{}, state
+	requireCode(t, dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{}).(*kmsg.ListGroupsResponse).ErrorCode, nil)
+	if len(state.usedCounts) == 0 {
+		t.Fatal("the claims were listed without slots")
+	}
+	if during, after := <-state.usedCounts, state.countUsedSlots(); during != [2]int{1, 1} || after != [2]int{} {
+		t.Errorf("%v small and large slots were in use during the request and %v afterwards, expected [1 1] and [0 0]", during, after)
 	}
 }
