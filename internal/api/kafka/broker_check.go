@@ -12,8 +12,17 @@ import (
 // Gossip keeps listing a member that follows a copy of the cluster, and a Kafka client cannot tell
 // the difference. A member therefore asks each broker for its voters before it names that broker.
 
+// BrokerState is another member's answer to a check.
+type BrokerState struct {
+	// FollowsOtherVoters means that the member is in a copy of this cluster.
+	FollowsOtherVoters bool
+	// HasLeader means that the member has a route to a leader.
+	HasLeader bool
+}
+
 // brokerCheck is guarded by topologyCache.mutex.
 type brokerCheck struct {
+	leaderComparison
 	// isForeign is the broker's last answer.
 	isForeign bool
 	// isRefused shows a dead process before gossip does, which takes seconds when many die together.
@@ -23,13 +32,13 @@ type brokerCheck struct {
 	done chan struct{}
 }
 
-// checkBrokers returns false if one of brokers is foreign, or a gateway that has just died. The next topology omits it.
+// checkBrokers returns false if one of brokers is foreign, or a gateway that has just died or is partitioned. The next topology omits it.
 func (c *topologyCache) checkBrokers(brokers []broker, ownName string) bool {
 	checks := map[*brokerCheck]broker{}
 	var results []chan struct{}
 	c.mutex.Lock()
 	for _, selected := range brokers {
-		if c.followsOtherVoters != nil && selected.name != ownName {
+		if c.inspectBroker != nil && selected.name != ownName {
 			check := c.refreshCheckLocked(time.Now(), selected.address)
 			checks[check], results = selected, append(results, check.done)
 		}
@@ -41,7 +50,7 @@ func (c *topologyCache) checkBrokers(brokers []broker, ownName string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for check, selected := range checks {
-		if check.isForeign || check.isRefused && selected.isAliveGateway {
+		if check.isForeign || (check.isRefused || check.isPartitioned) && selected.isAliveGateway {
 			return false
 		}
 	}
@@ -69,7 +78,8 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 	defer close(done)
 	ctx, cancel := context.WithTimeout(context.Background(), brokerCheckTimeout)
 	defer cancel()
-	isForeign, err := c.followsOtherVoters(ctx, address)
+	state, err := c.inspectBroker(ctx, address)
+	isForeign, hasOwnLeader := state.FollowsOtherVoters, c.hasOwnLeader()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isRefused := errors.Is(err, syscall.ECONNREFUSED); isRefused != check.isRefused {
@@ -77,6 +87,15 @@ func (c *topologyCache) runCheck(address string, check *brokerCheck, done chan<-
 	}
 	if err == nil && isForeign != check.isForeign {
 		check.isForeign, c.expiry = isForeign, time.Time{}
+	}
+	wasPartitioned := check.isPartitioned
+	if err == nil {
+		check.recordAnswer(time.Now(), state.HasLeader, hasOwnLeader)
+	} else {
+		check.recordFailure()
+	}
+	if check.isPartitioned != wasPartitioned {
+		c.expiry = time.Time{}
 	}
 }
 
@@ -88,8 +107,10 @@ func (c *topologyCache) removeForeignLocked(now time.Time, members []service.Mem
 		check := previous[member.Address]
 		if check != nil {
 			c.checks[member.Address] = check
-			if check.isRefused && isAliveGateway(member) {
+			if (check.isRefused || check.isPartitioned) && isAliveGateway(member) {
 				member.State = service.Suspect
+				c.refreshCheckLocked(now, member.Address)
+			} else if !check.differenceStart.IsZero() {
 				c.refreshCheckLocked(now, member.Address)
 			}
 		}

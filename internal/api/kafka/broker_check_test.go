@@ -26,12 +26,12 @@ func TestMetadataOmitsABrokerWhileItFollowsOtherVoters(t *testing.T) {
 		var isSilent, isCorrected atomic.Bool
 		c := connection{server: &server{Config: Config{Backend: service.Backend{Inspector: twoFollowers{}}}}}
 		c.topology.inspector = twoFollowers{}
-		c.topology.followsOtherVoters = func(ctx context.Context, address string) (bool, error) {
+		c.topology.inspectBroker = func(ctx context.Context, address string) (BrokerState, error) {
 			if isSilent.Load() {
 				<-ctx.Done()
-				return false, ctx.Err()
+				return BrokerState{}, ctx.Err()
 			}
-			return address == "other" && !isCorrected.Load(), nil
+			return BrokerState{FollowsOtherVoters: address == "other" && !isCorrected.Load()}, nil
 		}
 		requireNamed := func(expected bool) {
 			t.Helper()

@@ -52,6 +52,8 @@ type connection struct {
 	softwareName string
 	// isKafkaJSSeed is true from an ApiVersions of kafkaJSAPIVersionsVersion until the next Metadata.
 	isKafkaJSSeed bool
+	// isRedirected makes the next request close the connection. sarama's ListTopics then fails, and kafka-python selects another broker.
+	isRedirected bool
 	// isSetUp is true from the first request that is neither version negotiation nor login.
 	isSetUp bool
 }
@@ -143,6 +145,9 @@ func (c *connection) submitRequest(ctx context.Context, received *request) error
 func (c *connection) sendResponse(ctx context.Context, pending pendingResponse) error {
 	defer c.memory.release(pending.request.reservedBytes)
 	defer c.fetcher.pages.Release()
+	if c.isRedirected {
+		return errStaleTopics
+	}
 	key := pending.request.key
 	c.isSetUp = c.isSetUp || key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate
 	response, err := pending.respond(ctx)

@@ -49,7 +49,7 @@ type request struct {
 	overlapBudget    lookupBudget
 	// isSeedMetadata marks the first Metadata that kafkajs sends to a bootstrap server, from which it takes only the brokers.
 	isSeedMetadata bool
-	// hasStaleTopics means that such a request gets a list of all topics that may be incomplete.
+	// hasStaleTopics means that the list of topics for a Metadata may be incomplete.
 	hasStaleTopics bool
 }
 

@@ -45,6 +45,9 @@ func (c *connection) serveMetadata(ctx context.Context, received *request, body 
 		result.AuthorizedOperations = operations.encodeOperations(received.grant, body.IncludeTopicAuthorizedOperations)
 		response.Topics = append(response.Topics, result)
 	}
+	if received.hasStaleTopics {
+		c.redirectClient(received, body, response)
+	}
 	return response
 }
 
@@ -71,7 +74,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
 	for _, listed := range c.selectClientBrokers(received) {
-		// kafkajs would keep sending its requests for all topics on this connection.
+		// A redirected client would keep sending its requests to this member.
 		isOmitted := received.hasStaleTopics && listed.name == c.Name && len(response.Brokers) > 0
 		if !isOmitted && !slices.Contains(template.Replicas, listed.NodeID) {
 			response.Brokers, template.Replicas = append(response.Brokers, listed.MetadataResponseBroker), append(template.Replicas, listed.NodeID)

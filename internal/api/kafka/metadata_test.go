@@ -101,11 +101,11 @@ func TestMetadataOmitsGatewaysThatRefuseConnectionsBeforeGossipListsThemAsDead(t
 		inspector := servicetest.Member{Status: service.Status{HasQuorum: true}, Members: members}
 		c := connection{server: &server{Config: Config{Name: members[0].Name, Role: service.RoleGateway, Backend: service.Backend{Inspector: inspector}}}}
 		c.topology.inspector = inspector
-		c.topology.followsOtherVoters = func(_ context.Context, address string) (bool, error) {
+		c.topology.inspectBroker = func(_ context.Context, address string) (BrokerState, error) {
 			if index, _ := strconv.ParseInt(address, 10, 64); index >= runningCount.Load() {
-				return false, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+				return BrokerState{}, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 			}
-			return false, nil
+			return BrokerState{}, nil
 		}
 		for _, expectedCount := range []int{gatewayCount, survivorCount, gatewayCount} {
 			runningCount.Store(int64(expectedCount))

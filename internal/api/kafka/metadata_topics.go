@@ -47,6 +47,11 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 		} else if found.err = received.authorizeTopic(name); found.err == nil {
 			found = s.findNamedTopic(ctx, filter, name, false)
 		}
+		// kafkajs takes no brokers from a response with an error. It asks one of them for a topic that the response omits.
+		if received.isSeedMetadata && metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum {
+			received.hasStaleTopics = true
+			continue
+		}
 		topics = append(topics, found)
 	}
 	return topics
@@ -63,16 +68,9 @@ func (s *server) findNamedTopic(ctx context.Context, filter *partitionFilter, na
 	return requestedTopic{Topic: found, id: getTopicID(name)}
 }
 
-// listTopics returns those that the token may use. Without a quorum it closes the connection, after which clients
-// ask another broker. The response has no field for an error, and clients take a topic that it omits for deleted.
-// kafkajs never leaves a bootstrap server that accepts connections, so its first request gets the last list.
+// listTopics returns those that the token may use. Without a quorum it returns the last list, for redirectClient.
 func (s *server) listTopics(ctx context.Context, received *request) (topics []requestedTopic) {
-	err := s.topicList.refreshTopics(ctx)
-	if err != nil && !received.isSeedMetadata {
-		received.fatalError = err
-		return nil
-	}
-	received.hasStaleTopics = err != nil
+	received.hasStaleTopics = s.topicList.refreshTopics(ctx) != nil
 	for id, listed := range s.topicList.getTopicsByID() {
 		if received.grant.PermitsTopic(listed.Name) {
 			topics = append(topics, requestedTopic{Topic: listed, id: id})

@@ -29,8 +29,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Registry gets the metrics.
 	Registry metrics.Registry
-	// FollowsOtherVoters, unless nil, asks the member at a native address whether it is in a copy of this cluster.
-	FollowsOtherVoters func(ctx context.Context, address string) (bool, error)
+	// InspectBroker, unless nil, asks the member at a native address for its state.
+	InspectBroker func(ctx context.Context, address string) (BrokerState, error)
 }
 
 type server struct {
@@ -47,8 +47,8 @@ type server struct {
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
-	s.topology.followsOtherVoters = config.FollowsOtherVoters
-	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.topology.listCoordinatorNames})
+	s.topology.inspectBroker = config.InspectBroker
+	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)
 	return s
 }

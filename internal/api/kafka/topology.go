@@ -102,8 +102,8 @@ func (t topology) selectGateways(routingKey string) []broker {
 }
 
 type topologyCache struct {
-	inspector          service.Inspector
-	followsOtherVoters func(ctx context.Context, address string) (bool, error)
+	inspector     service.Inspector
+	inspectBroker func(ctx context.Context, address string) (BrokerState, error)
 
 	mutex   sync.Mutex
 	current topology

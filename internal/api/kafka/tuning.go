@@ -120,4 +120,6 @@ const (
 	brokerCheckLifetime = 2 * time.Second
 	// brokerCheckTimeout is the longest that a silent broker delays a metadata request.
 	brokerCheckTimeout = 250 * time.Millisecond
+	// minPartitionDuration exceeds the time in which the members learn a new leader, so that an election moves no group.
+	minPartitionDuration = 3 * time.Second
 )

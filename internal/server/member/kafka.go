@@ -9,6 +9,7 @@ import (
 	kafkaapi "github.com/quorlog/quorlog/internal/api/kafka"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -53,13 +54,16 @@ func (h *Host) serveKafka(ctx context.Context, backend service.Backend) {
 	if h.sockets.kafka != nil {
 		kafkaapi.Serve(ctx, h.wrapListener(h.sockets.kafka), kafkaapi.Config{
 			Name: h.Config.Name, Role: h.Config.Role, Backend: backend, Logger: h.Config.Logger, Registry: h.Metrics,
-			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, FollowsOtherVoters: h.followsOtherVoters,
+			Store: kafkastate.Store{State: h.State, GetFeatureLevel: h.Identity.FeatureLevel}, InspectBroker: h.inspectBroker,
 		})
 	}
 }
 
-func (h *Host) followsOtherVoters(ctx context.Context, address string) (bool, error) {
+func (h *Host) inspectBroker(ctx context.Context, address string) (kafkaapi.BrokerState, error) {
 	var discovery clientproto.Discovery
-	_, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
-	return discovery.Voters.Contradicts(h.Uplink.GetStatedVoters()), err
+	peer, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
+	if err == nil && peer.version < wire.Version2 {
+		discovery.Origin = h.Uplink.GetOrigin() // Such a member states no leader, and must not seem to differ from this one.
+	}
+	return kafkaapi.BrokerState{FollowsOtherVoters: discovery.Voters.Contradicts(h.Uplink.GetStatedVoters()), HasLeader: discovery.Origin != nil}, err
 }

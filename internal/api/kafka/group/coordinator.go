@@ -33,6 +33,8 @@ type Config struct {
 	Store kafkastate.Store
 	// ListCandidates returns the names of the members that may coordinate a group, best first.
 	ListCandidates func(groupName string) []string
+	// IsPartitioned, unless nil, reports whether other candidates reach a leader that this member does not.
+	IsPartitioned func() bool
 }
 
 // Coordinator is safe for concurrent use. Without groups it has no timer but that of RunClaimExpiry.

@@ -45,13 +45,14 @@ func (c *Coordinator) RecordHeartbeat(ctx context.Context, sender Sender) error 
 	checkContext, cancel := context.WithTimeout(ctx, claimCheckTimeout)
 	defer cancel()
 	coordinatorName, claim, checkError := c.FindCoordinator(checkContext, sender.GroupName)
+	isPartitioned := checkError != nil && c.config.IsPartitioned != nil && c.config.IsPartitioned()
 	current, _, err := c.lockSender(ctx, sender)
 	if err != nil {
 		return err
 	}
 	defer current.mutex.Unlock()
 	// The sender learned its generation before the check, so claim is not older than the group's.
-	if checkError == nil && (claim != current.claim || coordinatorName != c.config.Name) {
+	if isPartitioned || checkError == nil && (claim != current.claim || coordinatorName != c.config.Name) {
 		current.unloadGroup()
 		return kerr.NotCoordinator
 	}
