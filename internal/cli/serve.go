@@ -167,6 +167,10 @@ func (o *serveOptions) buildConfig() (config member.Config, err error) {
 		if config.RuntimeDirectory, err = prepareRuntimeDirectory(sharedMemoryDirectory, dataDirectory); err != nil {
 			return config, fmt.Errorf("%w; set --runtime-dir to a private directory on tmpfs", err)
 		}
+		config.PrepareRuntimeDirectory = func() error {
+			_, err := prepareRuntimeDirectory(sharedMemoryDirectory, dataDirectory)
+			return err
+		}
 	}
 	return config, config.Validate()
 }

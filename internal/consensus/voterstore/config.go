@@ -19,6 +19,8 @@ type Config struct {
 	DataDirectory string
 	// RuntimeDirectory holds the freshness marker. It must never be restored with DataDirectory.
 	RuntimeDirectory string
+	// PrepareRuntimeDirectory, unless nil, must succeed before a deleted RuntimeDirectory is used again.
+	PrepareRuntimeDirectory func() error
 	// BootID identifies the current boot of the kernel; see ReadBootID.
 	BootID string
 	// Name is one of VoterNames, whose order does not matter.

@@ -1,7 +1,6 @@
 package voterstore
 
 import (
-	"bytes"
 	"reflect"
 	"testing"
 )
@@ -19,9 +18,11 @@ func FuzzDecodeStateRecord(f *testing.F) {
 
 func FuzzDecodeMarker(f *testing.F) {
 	f.Add((&marker{1, 8, 9, 10, 2, 3, 11, 12, 4, 5, 6, 7}).encode())
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		if decoded, err := decodeMarker(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
-			t.Fatalf("%x decodes as %+v", payload, decoded)
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		if decoded, err := decodeMarker(contents); err == nil {
+			if repeated, err := decodeMarker(decoded.encode()); err != nil || repeated != decoded {
+				t.Fatalf("%+v decodes as %+v, %v", decoded, repeated, err)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -18,8 +19,8 @@ import (
 
 const (
 	markerVersion = 1
-	// releasedFieldCount is the number of fields in a marker of release v0.1.0, which has no directory hash.
-	releasedFieldCount = 7
+	// frameOverheadBytes is what vfs.EncodeChecksummed adds to a payload.
+	frameOverheadBytes = 12
 )
 
 // marker is a lower bound on what a verified voter's disk holds.
@@ -39,26 +40,37 @@ type marker struct {
 	tipChecksum              event.Checksum
 }
 
-// encode returns the payload of the marker file, which vfs.EncodeChecksummed frames:
+// encode returns the contents of the marker file, which are two frames of vfs.EncodeChecksummed:
 //
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
-//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 |
+//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64
+//
+//	XXH3 of the first payload u64 |
 //	directory hash u64 | cluster hash u64 | incarnation number u64 | state hash u64 | next state hash u64
+//
+// Earlier releases read and overwrite only the first, so the second counts only beside the payload that it names.
 func (m *marker) encode() []byte {
-	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
-	encoder.PutUint8(markerVersion)
-	values := []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum),
-		m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash}
+	first := wire.Encoder{Buffer: make([]byte, 0, 64)}
+	first.PutUint8(markerVersion)
+	for _, value := range []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum)} {
+		first.PutUint64(value)
+	}
 	if m.directoryHash == 0 {
-		values = values[:releasedFieldCount]
+		return vfs.EncodeChecksummed(first.Buffer)
 	}
-	for _, value := range values {
-		encoder.PutUint64(value)
+	second := wire.Encoder{Buffer: make([]byte, 0, 48)}
+	for _, value := range []uint64{xxh3.Hash(first.Buffer), m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash} {
+		second.PutUint64(value)
 	}
-	return encoder.Buffer
+	return slices.Concat(vfs.EncodeChecksummed(first.Buffer), vfs.EncodeChecksummed(second.Buffer))
 }
 
-func decodeMarker(payload []byte) (marker, error) {
+// decodeMarker also reads the marker of release v0.1.0, which has only the first frame, and that of v0.2.0, which has all fields in it.
+func decodeMarker(contents []byte) (marker, error) {
+	payload, err := vfs.DecodeChecksummed(contents)
+	if err != nil {
+		return marker{}, err
+	}
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("marker", markerVersion)
 	decoded := marker{
@@ -70,12 +82,16 @@ func decodeMarker(payload []byte) (marker, error) {
 		tipIndex:     event.Index(decoder.ReadUint64()),
 		tipChecksum:  event.Checksum(decoder.ReadUint64()),
 	}
-	if decoder.Len() > 0 {
-		decoded.directoryHash, decoded.clusterHash, decoded.incarnationNumber = decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64()
-		decoded.stateHash, decoded.nextStateHash = decoder.ReadUint64(), decoder.ReadUint64()
-		if decoded.directoryHash == 0 {
-			decoder.Failf("the marker has a directory hash of 0")
+	if decoder.Err() == nil && decoder.Len() == 0 {
+		second, err := vfs.DecodeChecksummed(contents[len(payload)+frameOverheadBytes:])
+		if decoder = wire.NewDecoder(second); err != nil || decoder.ReadUint64() != xxh3.Hash(payload) {
+			return decoded, nil //nolint:nilerr // An earlier release wrote the first frame.
 		}
+	}
+	decoded.directoryHash, decoded.clusterHash, decoded.incarnationNumber = decoder.ReadUint64(), decoder.ReadUint64(), decoder.ReadUint64()
+	decoded.stateHash, decoded.nextStateHash = decoder.ReadUint64(), decoder.ReadUint64()
+	if decoded.directoryHash == 0 {
+		decoder.Failf("the marker has a directory hash of 0")
 	}
 	return decoded, decoder.Finish()
 }
@@ -109,13 +125,13 @@ func (f *markerFile) load(isStale func(marker) bool) error {
 	if err := f.fileSystem.MkdirAll(filepath.Dir(f.path)); err != nil {
 		return fmt.Errorf("create the runtime directory: %w; check --runtime-dir", err)
 	}
-	payload, err := vfs.ReadChecksummedFile(f.fileSystem, f.path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) {
+	contents, err := vfs.ReadFile(f.fileSystem, f.path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if stored, err := decodeMarker(payload); err == nil && stored.bootHash == f.bootHash &&
+	if stored, err := decodeMarker(contents); err == nil && stored.bootHash == f.bootHash &&
 		cmp.Or(stored.directoryHash, f.directoryHash) == f.directoryHash && !isStale(stored) {
 		f.current, f.isValid = stored, true
 	}
@@ -126,10 +142,10 @@ func (f *markerFile) load(isStale func(marker) bool) error {
 // claims nothing, and the voter can still vote on a full disk.
 func (f *markerFile) write(updated marker) error {
 	updated.bootHash, updated.directoryHash = f.bootHash, f.directoryHash
-	if f.isValid && updated == f.current {
+	if f.isValid && updated == f.current && f.file != nil {
 		return nil
 	}
-	contents := vfs.EncodeChecksummed(updated.encode())
+	contents := updated.encode()
 	if f.file == nil {
 		f.isRemoved = false
 		err := f.fileSystem.MkdirAll(filepath.Dir(f.path))
@@ -145,6 +161,37 @@ func (f *markerFile) write(updated marker) error {
 	f.current, f.isValid = updated, true
 	_, err := f.file.WriteAt(contents, 0)
 	return vfs.WrapWriteFailure(err)
+}
+
+// RecreateMarker writes the freshness marker again if its file was deleted, as systemd-logind does at a logout.
+// An error leaves the store usable.
+func (s *Store) RecreateMarker() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	f := s.marker
+	if s.failure != nil || !f.isValid || f.file == nil {
+		return nil
+	}
+	if linkCount, err := f.file.CountLinks(); err != nil || linkCount > 0 {
+		return err
+	}
+	if s.config.PrepareRuntimeDirectory != nil {
+		if err := s.config.PrepareRuntimeDirectory(); err != nil {
+			return err
+		}
+	}
+	if err := f.fileSystem.MkdirAll(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	contents := f.current.encode()
+	file, err := openOrCreateFile(f.fileSystem, f.path, int64(len(contents)))
+	if err != nil {
+		return err
+	}
+	f.close()
+	f.file = file
+	_, err = file.WriteAt(contents, 0)
+	return err
 }
 
 func (f *markerFile) remove() error {

@@ -37,6 +37,8 @@ type Config struct {
 	DataDirectory string
 	// RuntimeDirectory holds a voter's freshness marker. It is outside DataDirectory.
 	RuntimeDirectory string
+	// PrepareRuntimeDirectory is voterstore.Config.PrepareRuntimeDirectory.
+	PrepareRuntimeDirectory func() error
 	// Voters is the voter set, on voters only.
 	Voters []service.Endpoint
 	// JoinAddresses are members to join through, on followers and gateways.

@@ -107,7 +107,7 @@ func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, nam
 	}
 	storeConfig := voterstore.Config{
 		FS: fileSystem, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
-		BootID: bootID, Name: config.Name, VoterNames: names,
+		PrepareRuntimeDirectory: config.PrepareRuntimeDirectory, BootID: bootID, Name: config.Name, VoterNames: names,
 		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
 	}
 	for attempt := 0; ; attempt++ {
