@@ -21,7 +21,8 @@ type fastConn struct {
 	handler *handler
 	// received holds the unanswered bytes.
 	received, response []byte
-	deadline           time.Time
+	// deadline is the read deadline.
+	deadline, writeDeadline time.Time
 	// allowedHost is the last Host that passed the check for DNS rebinding.
 	allowedHost string
 	// skippableBytes is how many more CR and LF bytes may precede the next request.
@@ -48,7 +49,8 @@ func serveSimpleRequests(conn net.Conn, h *handler) net.Conn {
 
 // serveRequests returns errNotSimple before it has acted on the first request in c.received.
 func (c *fastConn) serveRequests() error {
-	c.setDeadline(time.Now().Add(readTimeout))
+	c.writeDeadline = time.Now().Add(readTimeout) // The first read may write a TLS handshake.
+	c.setDeadline(c.writeDeadline)
 	for c.handler.serving.Err() == nil {
 		request, err := c.readRequest()
 		if err != nil {
@@ -133,6 +135,10 @@ func (c *fastConn) writeResponse(result appendResult) error {
 	if c.deadline.Sub(now) < idleTimeout {
 		c.setDeadline(now.Add(idleTimeout + deadlineSlack))
 	}
+	if c.writeDeadline.Sub(now) < writeTimeout-writeDeadlineSlack {
+		c.writeDeadline = now.Add(writeTimeout)
+		c.setDeadline(c.deadline)
+	}
 	contentType, body := jsonContentType[0], appendReceipt(c.response[:0], result.receipt, false)
 	if result.failure != nil {
 		contentType, body = problemContentType, appendProblem(body[:0], statusCode, result.failure)
@@ -153,7 +159,7 @@ func (c *fastConn) writeResponse(result appendResult) error {
 
 func (c *fastConn) setDeadline(deadline time.Time) {
 	c.deadline = deadline
-	_ = c.SetDeadline(deadline) // A closed connection fails the next read or write.
+	_ = errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(c.writeDeadline)) // A closed connection fails the next read or write.
 	if c.handler.serving.Err() != nil {
 		c.interruptRead()
 	}

@@ -20,6 +20,8 @@ const (
 	maxFragmentDelay = 500 * time.Millisecond
 	// deadlineSlack lets many requests share one update of the idle deadline.
 	deadlineSlack = 10 * time.Second
+	// writeDeadlineSlack does the same for the write deadline.
+	writeDeadlineSlack = time.Second
 	// minReadBytes is the least free capacity for a read. It is small, because idle connections keep it.
 	minReadBytes = 1 << 10
 	// maxTrailingLineEndBytes is how many CR and LF bytes net/http skips after the body of a POST.
