@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -47,7 +49,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return nil, err
 	}
-	unlock, err := lockDirectory(config.Directory)
+	unlock, err := lockDirectory(ctx, config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +74,9 @@ func (c *Cluster) launchMembers(ctx context.Context, config Config) error {
 	for _, runStep := range []func() error{
 		func() error { return os.RemoveAll(c.manifestPath) },
 		func() error { return checkVoterCount(config) },
-		func() error { return checkPorts(config) },
+		func() error {
+			return retryUntilReleased(ctx, unix.EADDRINUSE, func() error { return checkPorts(config) })
+		},
 		func() error { return recordVoterCount(config) },
 		func() error { return issueCredentials(config, c.planned) },
 		func() error { return c.startMembers(voters) },

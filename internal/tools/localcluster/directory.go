@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,10 +11,24 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
+// retryUntilReleased repeats acquire for releaseTimeout while it fails with busyError.
+// The children of a killed launcher hold its ports and its lock until they have exited too.
+func retryUntilReleased(ctx context.Context, busyError error, acquire func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	err := acquire()
+	for errors.Is(err, busyError) && notify.Sleep(ctx, pollInterval) {
+		err = acquire()
+	}
+	return err
+}
+
 // lockDirectory creates directory and locks it until unlock is called or the process exits.
-func lockDirectory(directory string) (unlock func(), err error) {
+func lockDirectory(ctx context.Context, directory string) (unlock func(), err error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -21,7 +36,7 @@ func lockDirectory(directory string) (unlock func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := retryUntilReleased(ctx, unix.EWOULDBLOCK, func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		file.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("a cluster is already running in %s; stop it, or choose another --data-dir and --base-port", directory)

@@ -12,6 +12,8 @@ const (
 	requestTimeout = 2 * time.Second
 	// maxQuotedLogBytes bounds the end of a member's log that an error quotes.
 	maxQuotedLogBytes = 4096
+	// releaseTimeout is how long a start waits for a port or a directory that is in use.
+	releaseTimeout = 2 * time.Second
 	// terminationTimeout is how long a member has between SIGTERM and SIGKILL.
 	terminationTimeout = 15 * time.Second
 )
