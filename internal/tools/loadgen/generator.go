@@ -34,6 +34,8 @@ type Generator struct {
 	workload workload
 	protocol appendProtocol
 	topology topology
+	// movedTopology, unless nil, is from after the voters of topology stopped answering.
+	movedTopology atomic.Pointer[topology]
 	// servers are the members that producers connect to.
 	servers []service.Member
 	// fallbackServerCount counts the last servers, which a producer uses only after a failure.
@@ -101,6 +103,7 @@ func Start(ctx context.Context, config Config) (*Generator, error) {
 	if g.topology, err = discoverTopology(ctx, g.dialer, config.Servers, config.getAttemptTimeout()); err != nil {
 		return nil, err
 	}
+	g.firstOffset = g.fetchRecentOffset(ctx)
 	if g.firstOffset, err = g.fetchEndOffset(ctx); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,33 @@ import (
 )
 
 func (g *Generator) newVoterSession(firstIndex int) *session {
-	return &session{dialer: g.dialer, addresses: g.topology.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
+	current := cmp.Or(g.movedTopology.Load(), &g.topology)
+	return &session{dialer: g.dialer, addresses: current.listAddresses(service.RoleVoter, firstIndex), timeout: readTimeout}
+}
+
+// discoverMovedVoters asks Config.Servers for the voters again, and reports whether their addresses have changed.
+func (g *Generator) discoverMovedVoters(ctx context.Context) (hasMoved bool) {
+	discovered, err := discoverTopology(ctx, g.dialer, g.config.Servers, g.config.getAttemptTimeout())
+	if err != nil || slices.Equal(discovered.listAddresses(service.RoleVoter, 0), g.topology.listAddresses(service.RoleVoter, 0)) {
+		return false
+	}
+	g.movedTopology.Store(&discovered)
+	return true
+}
+
+// fetchRecentOffset returns the end of the log on the first ready voter, or 0. A read at 0 may need the archive.
+func (g *Generator) fetchRecentOffset(ctx context.Context) event.Offset {
+	source := g.newVoterSession(0)
+	source.timeout = g.config.getAttemptTimeout()
+	defer source.close()
+	for index := range source.addresses {
+		source.selectAddress(index)
+		var status service.Status
+		if source.fetchDocument(ctx, clientproto.KindStatus, &status) == nil && status.IsReady {
+			return status.EndOffset
+		}
+	}
+	return 0
 }
 
 // fetchEndOffset makes a leader read at the offset where the run started.
