@@ -15,9 +15,11 @@ function compareUrgency(a, b) {
   return healthsByUrgency.indexOf(a.health) - healthsByUrgency.indexOf(b.health) || roles.indexOf(a.role) - roles.indexOf(b.role) || compareNames(a, b);
 }
 
-function renderRole(role, members, { leadership, isReduced }) {
+function renderRole(role, members, { leadership, isReduced, members: allMembers }) {
   const aliveCount = members.filter((member) => member.state === "alive").length;
-  setText(`${role}-count`, isReduced ? `The ${role}s are unknown` : `${aliveCount} of ${formatCount(members.length, role)} alive`);
+  // Every cluster has a voter, so a member that lists none has not joined.
+  const isUnknown = isReduced || !allMembers.some((member) => member.role === "voter");
+  setText(`${role}-count`, isUnknown ? `The ${role}s are unknown` : `${aliveCount} of ${formatCount(members.length, role)} alive`);
   updateChildren(getElement(`${role}-tiles`), members.toSorted(compareNames).map(({ name, health, address }) => createElement("i", {
     className: health === "alive" && name === leadership?.leader ? "leader" : health, title: `${name}: ${health}, ${address}`, dataset: { key: name },
   })));

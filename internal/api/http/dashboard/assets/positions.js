@@ -34,7 +34,10 @@ export class PositionPanels {
     { heading: "Lag, events", getText: (cursor) => formatNumber(cursor.lag) },
   ]);
 
-  renderSnapshot({ replicas, voters, leadership }) {
+  renderSnapshot({ members, replicas: askedReplicas, voters, leadership }) {
+    // The page's member asks no dead follower for its status.
+    const isOmitted = ({ name, role, state }) => role === "follower" && state === "dead" && !askedReplicas.some((reply) => reply.name === name);
+    const replicas = [...askedReplicas, ...members.filter(isOmitted).map(({ name, role }) => ({ name, role }))];
     // A replica that answered later than the leader can have a higher end offset, but the leader does not lag.
     const leader = voters.find((status) => status.name === leadership?.leader);
     const endOffset = leader?.end_offset ?? Math.max(0, ...replicas.map((reply) => reply.status?.end_offset ?? 0));

@@ -34,7 +34,7 @@ export class TrafficPanels {
     this.#previousStalls = appends?.stalls;
 
     setText("rate", formatNumber(rate) || "unknown");
-    setText("failure-rate", failureRate ? formatCount(failureRate, "failed append") : "");
+    setText("failure-rate", failureRate ? formatCount(failureRate, "failed attempt") : "");
     updateChildren(getElement("wait"), createWaitLabels(appends, rate));
     const sources = appends && `, on ${appends.sampledGatewayCount} of ${formatCount(gatewayCount, "gateway")} and ${formatCount(appends.voterCount, "voter")}`;
     setText("wait-source", `From an append's arrival to its receipt${sources ?? ""}.`);
