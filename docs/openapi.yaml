@@ -538,6 +538,7 @@ components:
         next_offset: {$ref: "#/components/schemas/Offset"}
         version: {type: integer, format: int64, description: It rises with each write.}
         owner: {type: string, description: The token name that may change the cursor besides admins}
+        has_no_kafka_offset: {type: boolean, description: "The last commit was Kafka's -1, so Kafka consumers ignore next_offset."}
         lag: {type: integer, format: int64, description: The number of events from next_offset on. Only lists have it.}
         has_consumers: {type: boolean, description: The cursor's Kafka group may have consumers. Only lists have it.}
     CursorList:

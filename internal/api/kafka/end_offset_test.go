@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
@@ -152,6 +153,10 @@ func (m *memoryCursors) ListCursors(_ context.Context, prefix string) ([]service
 func (m *memoryCursors) WriteCursor(_ context.Context, write service.CursorWrite) (service.Cursor, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if write.RemovesKafkaOffset {
+		m.cursor.HasNoKafkaOffset = true
+		return m.cursor, nil
+	}
 	m.cursor = service.Cursor{Name: write.Name, NextOffset: write.NextOffset}
 	if write.IsDeletion {
 		m.cursor = service.Cursor{}
@@ -202,21 +207,30 @@ func TestCommitOfNoOffsetDeletesTheCursor(t *testing.T) {
 }
 
 func TestCommitOfNoOffsetKeepsACursorThatHasAnOwner(t *testing.T) {
-	log := servicetest.NewLog()
-	config := newConfig(log)
-	expected := service.Cursor{Name: "billing@scans:0", NextOffset: 2, Owner: "billing"}
-	config.Backend.CursorStore = &memoryCursors{cursor: expected}
-	commitEvents(t, log, "scans", 0, 5, 1)
-	conn := dialNewServer(t, config)
-	conn.version = 5
-	commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
-		{Topic: "scans", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1}}},
-	}}).(*kmsg.OffsetCommitResponse)
-	requireCode(t, commit.Topics[0].Partitions[0].ErrorCode, kerr.PolicyViolation)
-	cursors, err := config.Backend.ListCursors(t.Context(), "billing")
-	requireNoError(t, err)
-	if len(cursors) != 1 || cursors[0].Cursor != expected {
-		t.Errorf("after a commit of -1 the cursors are %+v, expected %+v", cursors, expected)
+	for level, expectedError := range map[wire.FeatureLevel]*kerr.Error{wire.FeatureLevel2: kerr.PolicyViolation, wire.FeatureLevel3: nil} {
+		log := servicetest.NewLog()
+		config := newConfig(log)
+		expected, expectedOffset := service.Cursor{Name: "billing@scans:0", NextOffset: 2, Owner: "billing"}, int64(2)
+		config.Backend.CursorStore, config.Store.GetFeatureLevel = &memoryCursors{cursor: expected}, func() wire.FeatureLevel { return level }
+		if expectedError == nil {
+			expected.HasNoKafkaOffset, expectedOffset = true, noCommittedOffset
+		}
+		commitEvents(t, log, "scans", 0, 5, 1)
+		conn := dialNewServer(t, config)
+		conn.version = 5
+		commit := conn.roundTrip(&kmsg.OffsetCommitRequest{Group: "billing", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+			{Topic: "scans", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: -1}}},
+		}}).(*kmsg.OffsetCommitResponse)
+		requireCode(t, commit.Topics[0].Partitions[0].ErrorCode, expectedError)
+		cursors, err := config.Backend.ListCursors(t.Context(), "billing")
+		requireNoError(t, err)
+		if len(cursors) != 1 || cursors[0].Cursor != expected {
+			t.Errorf("at level %d, after a commit of -1 the cursors are %+v, expected %+v", level, cursors, expected)
+		}
+		fetched := conn.roundTrip(&kmsg.OffsetFetchRequest{Group: "billing", Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "scans", Partitions: []int32{0}}}})
+		if offset := fetched.(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0].Offset; offset != expectedOffset {
+			t.Errorf("at level %d the committed offset is %d, expected %d", level, offset, expectedOffset)
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 )
 
 // noCommittedOffset stands for a partition without a commit, in OffsetCommit and OffsetFetch.
@@ -46,7 +47,7 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 			case committed.Offset == earliestTimestamp:
 				write.NextOffset = selected.topic.FirstOffset
 			case committed.Offset == noCommittedOffset:
-				write, err = convertToDeletion(write, listCursors)
+				write, err = c.convertToDeletion(write, listCursors)
 			}
 			changes = append(changes, &cursorChange{write, cmp.Or(groupError, err, c.checkPosition(received, write.NextOffset))})
 		}
@@ -63,17 +64,20 @@ func (c *connection) serveOffsetCommit(ctx context.Context, received *request, b
 	return response
 }
 
-// convertToDeletion turns the write of a commit of -1 into a deletion. It refuses a cursor that has an owner,
+// convertToDeletion turns the write of a commit of -1 into a deletion. A cursor that has an owner is only marked,
 // because only its cursors record a group's owner, and any token could take a group that has none left.
-func convertToDeletion(write service.CursorWrite, listCursors func() ([]service.CursorStatus, error)) (service.CursorWrite, error) {
+func (s *server) convertToDeletion(write service.CursorWrite, listCursors func() ([]service.CursorStatus, error)) (service.CursorWrite, error) {
 	write.NextOffset, write.IsDeletion = 0, true
 	cursors, err := listCursors()
 	switch position, exists := findCursor(cursors, write.Name); {
 	case !exists:
 		// A cursor that is created after the list may have an owner.
 		write.ExpectedVersion = new(event.Index(0))
-	case cursors[position].Owner != "":
+	case cursors[position].Owner == "":
+	case s.Store.GetFeatureLevel() < wire.FeatureLevel3:
 		err = kerr.PolicyViolation
+	default:
+		write.IsDeletion, write.RemovesKafkaOffset = false, true
 	}
 	return write, err
 }
@@ -135,6 +139,7 @@ func convertToGroupTopic(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchRe
 // fetchGroupOffsets returns all of the group's offsets if requested is nil.
 func (s *server) fetchGroupOffsets(ctx context.Context, received *request, groupName string, requested []kmsg.OffsetFetchRequestTopic) *kmsg.OffsetFetchResponse {
 	cursors, err := s.listGroupCursors(ctx, received, groupName)
+	cursors = slices.DeleteFunc(cursors, func(current service.CursorStatus) bool { return current.HasNoKafkaOffset })
 	if requested == nil {
 		requested = listCommittedPartitions(received, groupName, cursors)
 	}

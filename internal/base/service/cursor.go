@@ -15,6 +15,8 @@ type Cursor struct {
 	Version event.Index `json:"version"`
 	// Owner is the token name that may change the cursor, besides admins. If it is empty, any may.
 	Owner string `json:"owner,omitempty"`
+	// HasNoKafkaOffset means that the last commit was Kafka's -1, so that Kafka consumers apply their reset policy. Other readers use NextOffset.
+	HasNoKafkaOffset bool `json:"has_no_kafka_offset,omitempty"`
 }
 
 // CursorStatus is a Cursor with the number of events from it to the end of the log.
@@ -37,6 +39,8 @@ type CursorWrite struct {
 	// Fence is a condition on another key of the replicated state, such as a consumer group's
 	// generation. It applies only if ExpectedVersion is nil. Clients cannot set it.
 	Fence event.StateCondition
+	// RemovesKafkaOffset sets HasNoKafkaOffset in an existing cursor, and ignores NextOffset. It needs feature level 3. Clients cannot set it.
+	RemovesKafkaOffset bool
 	// Ticket, unless zero, is from IssueTicket and makes repetitions take effect once. The
 	// caller then handles problem.StaleTicket.
 	Ticket event.WriteTicket

@@ -118,12 +118,23 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 	if written.Owner, err = s.authorizeWrite(ctx, write); err != nil {
 		return written, err
 	}
+	if write.RemovesKafkaOffset || write.Owner != nil {
+		current, err := s.GetCursor(ctx, write.Name)
+		if err != nil && !errors.Is(err, problem.NotFound) {
+			return written, err
+		}
+		if write.RemovesKafkaOffset {
+			written.NextOffset, write.IsDeletion = current.NextOffset, err != nil
+		}
+		// A change of only the owner is no commit of an offset.
+		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && current.NextOffset == write.NextOffset
+	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
 	if write.ExpectedVersion != nil {
 		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
 	}
 	if !write.IsDeletion {
-		change.Value = encodeValue(write.NextOffset, written.Owner)
+		change.Value = encodeValue(written)
 	}
 	written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
 	if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {

@@ -10,21 +10,25 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
-// Only a cursor with an owner has the second version, which needs feature level 2.
+// Only a cursor with an owner has the second version, which needs feature level 2. The third means HasNoKafkaOffset, and needs level 3.
 const (
 	unownedValueVersion = 1
 	ownedValueVersion   = 2
+	resetValueVersion   = 3
 )
 
 // encodeValue returns the value of the key logstate.CursorPrefix + name:
 //
 //	version u8 | next offset uvarint | [owner bytes]
-func encodeValue(nextOffset event.Offset, owner string) []byte {
+func encodeValue(stored service.Cursor) []byte {
 	encoder := wire.Encoder{Buffer: []byte{unownedValueVersion}}
-	encoder.PutUvarint(uint64(nextOffset))
-	if owner != "" {
+	encoder.PutUvarint(uint64(stored.NextOffset))
+	if stored.HasNoKafkaOffset {
+		encoder.Buffer[0] = resetValueVersion
+		encoder.PutString(stored.Owner)
+	} else if stored.Owner != "" {
 		encoder.Buffer[0] = ownedValueVersion
-		encoder.PutString(owner)
+		encoder.PutString(stored.Owner)
 	}
 	return encoder.Buffer
 }
@@ -32,11 +36,14 @@ func encodeValue(nextOffset event.Offset, owner string) []byte {
 func decodeCursor(entry service.StateEntry) (service.Cursor, error) {
 	decoder := wire.NewDecoder(entry.Value)
 	version := decoder.ReadUint8()
-	if version != unownedValueVersion {
-		decoder.CheckVersion("cursor", uint32(version), ownedValueVersion)
+	if version != unownedValueVersion && version != ownedValueVersion {
+		decoder.CheckVersion("cursor", uint32(version), resetValueVersion)
 	}
 	decoded := service.Cursor{Name: strings.TrimPrefix(entry.Key, logstate.CursorPrefix), NextOffset: event.Offset(decoder.ReadUvarint()), Version: entry.Version}
-	if version == ownedValueVersion {
+	switch version {
+	case resetValueVersion:
+		decoded.Owner, decoded.HasNoKafkaOffset = decoder.ReadString(), true
+	case ownedValueVersion:
 		if decoded.Owner = decoder.ReadString(); decoded.Owner == "" {
 			decoder.Failf("a cursor of version %d has no owner", version)
 		}

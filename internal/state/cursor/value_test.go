@@ -8,11 +8,12 @@ import (
 )
 
 func FuzzDecodeCursor(f *testing.F) {
-	f.Add(encodeValue(300, ""))
-	f.Add(encodeValue(300, "billing"))
-	f.Add([]byte{ownedValueVersion + 1, 0})
+	f.Add(encodeValue(service.Cursor{NextOffset: 300}))
+	f.Add(encodeValue(service.Cursor{NextOffset: 300, Owner: "billing"}))
+	f.Add(encodeValue(service.Cursor{NextOffset: 300, Owner: "billing", HasNoKafkaOffset: true}))
+	f.Add([]byte{resetValueVersion + 1, 0})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if decoded, err := decodeCursor(service.StateEntry{Value: value}); err == nil && !bytes.Equal(encodeValue(decoded.NextOffset, decoded.Owner), value) {
+		if decoded, err := decodeCursor(service.StateEntry{Value: value}); err == nil && !bytes.Equal(encodeValue(decoded), value) {
 			t.Fatalf("%x decodes as %+v", value, decoded)
 		}
 	})

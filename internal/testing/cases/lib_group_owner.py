@@ -23,13 +23,15 @@ async function main() {
   await runAsToken('billing', setOffset('1'))
   await runAsToken('credentials/admin/token', method === 'reset' ? admin => admin.resetOffsets(target) : setOffset('3'))
   await runAsToken('analytics', setOffset('2'))
+  await runAsToken('billing', admin => admin.fetchOffsets({ groupId: target.groupId, topics: [target.topic] })
+    .then(([topic]) => console.log('offset', topic.partitions[0].offset)))
 }
 main().then(() => console.log('done'), error => console.log('done', error))
 """
 
 
 def reset_owned_group():
-    """Returns the results of the calls of billing, the admin and analytics, and the output of `cursors list`."""
+    """Returns the results of the calls of billing, the admin, analytics and billing again, and the output of `cursors list`."""
     cluster = Cluster()
     gateway = cluster.add_member("gateway")
     run_required(QUORLOG, "init", "--dir", "credentials", "--voters", ",".join(f"{voter.name}={voter.ip}" for voter in cluster.voters),
@@ -50,5 +52,5 @@ def reset_owned_group():
     start_node_script("client", CLIENT, gateway.kafka_address, "set" if IS_CONTROL else "reset")
     wait_until(lambda: read_lines("client.log", "done"), "the client to finish", 40)
     results, cursors = read_lines("client.log", "result"), run_admin("cursors", "list")
-    require(len(results) == 3 and results[0] == "success", f"the results are {results}")
+    require(len(results) == 4 and results[0] == "success", f"the results are {results}")
     return results, cursors
