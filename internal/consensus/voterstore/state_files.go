@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -71,8 +72,11 @@ func (c *stateCopies) isUnreadable() bool { return c[0].record.stateCounter == 0
 type stateFiles struct {
 	files   []vfs.File
 	current stateRecord
-	// syncedIndex is what this process last wrote beside the state files. Only Store.RecordSyncedIndex uses it.
-	syncedIndex syncedIndexRecord
+	// syncedIndex is what this process last wrote beside the state files. syncedIndexMutex guards it and its file.
+	syncedIndex      syncedIndexRecord
+	syncedIndexMutex sync.Mutex
+	// syncedIndexTrigger is that of the last write by Store.recordLastSegment.
+	syncedIndexTrigger syncedIndexTrigger
 }
 
 // open loads the newest intact copy and overwrites the other if it differs. It raises no counter.

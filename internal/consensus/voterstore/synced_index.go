@@ -23,27 +23,39 @@ const (
 type syncedIndexRecord struct {
 	stateCounter, stateHash uint64
 	index                   event.Index
+	logCounterBase          uint64
+}
+
+// syncedIndexTrigger has the values whose change makes Apply write a syncedIndexRecord.
+type syncedIndexTrigger struct {
+	stateCounter    uint64
+	lastSegmentBase event.Index
 }
 
 // encode returns the payload of the file, which vfs.EncodeChecksummed frames:
 //
-//	version u8 | state counter u64 | state hash u64 | index u64
+//	version u8 | state counter u64 | state hash u64 | index u64 | log counter base u64
 func (r syncedIndexRecord) encode() []byte {
 	var encoder wire.Encoder
 	encoder.PutUint8(syncedIndexVersion)
 	encoder.PutUint64(r.stateCounter)
 	encoder.PutUint64(r.stateHash)
 	encoder.PutUint64(uint64(r.index))
+	encoder.PutUint64(r.logCounterBase)
 	return encoder.Buffer
 }
 
 func (r *stateRecord) describeSyncedIndex(index event.Index) syncedIndexRecord {
-	return syncedIndexRecord{stateCounter: r.stateCounter, stateHash: hashState(&r.hardState), index: index}
+	return syncedIndexRecord{stateCounter: r.stateCounter, stateHash: hashState(&r.hardState), index: index, logCounterBase: r.logCounterBase}
 }
 
 // loadSyncedIndex returns an index through which other files than the segments show that the log was durable.
 func (s *Store) loadSyncedIndex() (event.Index, error) {
-	index, err := readSyncedIndex(s.config.FS, s.config.DataDirectory, &s.state.current)
+	record, err := readSyncedIndexRecord(s.config.FS, s.config.DataDirectory)
+	var index event.Index
+	if record == s.state.current.describeSyncedIndex(record.index) {
+		index = record.index
+	}
 	// Only a single voter has every committed batch on its own disk. It also has no peer that would reveal their loss.
 	if len(s.config.VoterNames) == 1 {
 		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.Tip()))
@@ -51,32 +63,65 @@ func (s *Store) loadSyncedIndex() (event.Index, error) {
 	return index, err
 }
 
-// readSyncedIndex returns 0 if the file is missing, damaged, outdated or of another version, because it then proves nothing.
+// readSyncedIndex returns an index through which the log of a stopped voter was durable, with no truncation since, or 0.
+// Unlike loadSyncedIndex, it accepts a record that precedes the last state write, so it also reports a loss that the voter is recovering from.
 func readSyncedIndex(fileSystem vfs.FS, dataDirectory string, state *stateRecord) (event.Index, error) {
+	record, err := readSyncedIndexRecord(fileSystem, dataDirectory)
+	if record == state.describeSyncedIndex(record.index) || record.stateCounter < state.stateCounter && record.logCounterBase == state.logCounterBase {
+		return record.index, err
+	}
+	return 0, err
+}
+
+// readSyncedIndexRecord returns the zero record if the file is missing, damaged or of another version, because it then proves nothing.
+func readSyncedIndexRecord(fileSystem vfs.FS, dataDirectory string) (syncedIndexRecord, error) {
 	payload, err := vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, syncedIndexFileName))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, syscall.EIO) {
-		return 0, nil
+		return syncedIndexRecord{}, nil
 	} else if err != nil {
-		return 0, err
+		return syncedIndexRecord{}, err
 	}
 	decoder := wire.NewDecoder(payload)
 	decoder.ReadVersion("synced index", syncedIndexVersion)
-	stateCounter, stateHash, index := decoder.ReadUint64(), decoder.ReadUint64(), event.Index(decoder.ReadUint64())
-	if decoder.Finish() != nil || state.describeSyncedIndex(index) != (syncedIndexRecord{stateCounter, stateHash, index}) {
-		index = 0
+	record := syncedIndexRecord{stateCounter: decoder.ReadUint64(), stateHash: decoder.ReadUint64(), index: event.Index(decoder.ReadUint64()), logCounterBase: decoder.ReadUint64()}
+	if decoder.Finish() != nil {
+		return syncedIndexRecord{}, nil
 	}
-	return index, nil
+	return record, nil
 }
 
 // RecordSyncedIndex stores the end of the log, unless that is stored already. The driver calls it when the log is idle, and before Close.
-// Calls must not overlap each other or Close. Apply does not wait for its write, and an error leaves the store usable.
+// Calls must not overlap each other or Close. Only recordLastSegment waits for its write, and an error leaves the store usable.
 func (s *Store) RecordSyncedIndex() error {
 	s.writeMutex.Lock()
 	record := s.state.current.describeSyncedIndex(s.log.Tip().Index)
 	// While batches are lost, the stored record may be the only evidence of that.
-	isSkipped := s.failure != nil || s.hasLostBatches || record.index == 0 || record == s.state.syncedIndex
+	isSkipped := s.failure != nil || s.hasLostBatches
+	// Holding both mutexes keeps this record from overwriting a later one.
+	s.state.syncedIndexMutex.Lock()
+	defer s.state.syncedIndexMutex.Unlock()
 	s.writeMutex.Unlock()
 	if isSkipped {
+		return nil
+	}
+	return s.writeSyncedIndex(record)
+}
+
+// recordLastSegment stores the end of the log if a new segment or a state write has outdated the stored one. No other file shows that
+// the last segment exists, so a copy of the directory without it would pass for complete. The caller holds writeMutex.
+func (s *Store) recordLastSegment() {
+	trigger := syncedIndexTrigger{stateCounter: s.state.current.stateCounter, lastSegmentBase: s.log.GetLastSegmentBase().Index}
+	if s.hasLostBatches || trigger == s.state.syncedIndexTrigger {
+		return
+	}
+	s.state.syncedIndexTrigger = trigger
+	s.state.syncedIndexMutex.Lock()
+	defer s.state.syncedIndexMutex.Unlock()
+	_ = s.writeSyncedIndex(s.state.current.describeSyncedIndex(s.log.Tip().Index)) // The batches are durable. RecordSyncedIndex repeats the write, and reports its error.
+}
+
+func (s *Store) writeSyncedIndex(record syncedIndexRecord) error {
+	if record.index == 0 || record == s.state.syncedIndex {
 		return nil
 	}
 	file, err := openOrCreateFile(s.config.FS, s.getPath(syncedIndexFileName), vfs.BlockBytes)

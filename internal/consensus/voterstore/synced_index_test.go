@@ -3,6 +3,7 @@ package voterstore
 import (
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -47,4 +48,48 @@ func TestDamagedSyncedIndexIsIgnored(t *testing.T) {
 		RequireNoError(t, host.disk.FlipBit("/data/"+syncedIndexFileName, bitIndex))
 		host.openStore(t, raft.FreshnessUnknown)
 	}
+}
+
+func TestLostLastSegmentIsFoundDirectlyAfterApply(t *testing.T) {
+	batches := ExtendLog(nil, 1, 30, 0)
+	host, store := startVoter(t, batches[:1])
+	requireLoss := func(freshness raft.Freshness) {
+		t.Helper()
+		requireDamageCount(t, host.clone(), 0)
+		copied := host.cloneAfterPowerLoss(1)
+		removeLastSegment(t, copied)
+		requireDamageCount(t, copied, 1)
+		survivor, err := OpenSurvivor(copied.disk, "/data")
+		if err != nil || survivor.SyncedIndex <= survivor.Last.Index {
+			t.Fatalf("OpenSurvivor returned %+v and %v, expected a SyncedIndex beyond Last", survivor.Salvager, err)
+		}
+		RequireNoError(t, survivor.Close())
+		copied.openStore(t, freshness)
+	}
+	for i := 1; i < len(batches); i++ {
+		var state *raft.HardState
+		if i%7 == 0 {
+			state = newState(event.Term(i))
+		}
+		applyVerified(t, store, state, batches[i:i+1])
+		requireLoss(raft.FreshnessLost)
+	}
+	// After a state write without batches, only the offline commands use the record.
+	applyVerified(t, store, newState(99), nil)
+	requireLoss(raft.FreshnessUnknown)
+}
+
+func TestTruncatedLogPassesVerification(t *testing.T) {
+	old := ExtendLog(nil, 1, 30, 5)
+	host, store := startVoter(t, old)
+	RequireNoError(t, store.RecordSyncedIndex())
+	host.disk.SetFaultHook(func(vfs.Operation, string) error {
+		survivor, err := OpenSurvivor(host.clone().disk, "/data")
+		if err != nil || survivor.SyncedIndex > survivor.Last.Index {
+			t.Errorf("OpenSurvivor returned %+v and %v, expected no SyncedIndex beyond Last", survivor.Salvager, err)
+		}
+		return nil
+	})
+	applyVerified(t, store, nil, ExtendLog(old[:7], 2, 1, 5)[7:])
+	requireDamageCount(t, host.clone(), 0)
 }

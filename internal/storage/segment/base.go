@@ -35,6 +35,16 @@ func (l *Log) ListSegmentBases() []event.Tip {
 	return bases
 }
 
+// GetLastSegmentBase returns the tip before the last segment, or zero if there is none.
+func (l *Log) GetLastSegmentBase() event.Tip {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.segments) == 0 {
+		return event.Tip{}
+	}
+	return l.getLastSegment().previous
+}
+
 // DetachPrefix hides the sealed segments that end at or before base, which is committed. It must
 // not overlap Append or Repair. removeFiles, which is slower, may overlap any call.
 //
