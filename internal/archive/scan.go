@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -181,6 +182,41 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 		return err
 	}
 	return searchError
+}
+
+// ScanListedObjects passes to consume the intact batches of the objects of listing that are not in skippedKeys, whatever their history.
+// The calls do not overlap, and have no particular order.
+func (r *Reader) ScanListedObjects(ctx context.Context, listing Listing, skippedKeys map[string]bool, consume func(event.Batch)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scanAheadCount)
+	var mutex sync.Mutex
+	for _, object := range listing.objects {
+		if skippedKeys[object.GetKey()] {
+			continue
+		}
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			// Without its index, the object is salvaged by its key.
+			if catalog, err := retryRead(ctx, func() (Catalog, error) { return r.LoadCatalog(ctx, object) }); err == nil {
+				object = catalog.GetLast()
+			} else if !errors.Is(err, ErrDamaged) {
+				return err
+			}
+			download := make(chan ScannedObject, 1)
+			if err := r.downloadObject(ctx, ScannedObject{Reference: object}, download); err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, batch := range (<-download).Batches {
+				consume(batch)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // downloadObject sends object with its batches to result.

@@ -127,7 +127,7 @@ func (o *restoreOptions) describeResult(result restore.Result) []string {
 		lines = append(lines, fmt.Sprintf("Discarded %s of %s.", describeOffsets(branch.StartOffset, branch.EndOffset), branch.Source))
 	}
 	if result.LaterRevocationCount > 0 {
-		lines = append(lines, fmt.Sprintf("Kept %s from the discarded or damaged part of the log.", formatCount(result.LaterRevocationCount, "token revocation")))
+		lines = append(lines, fmt.Sprintf("Kept %s from the discarded or damaged part of the log, or from another cluster.", formatCount(result.LaterRevocationCount, "token revocation")))
 	}
 	for _, directory := range result.SkippedSources {
 		lines = append(lines, fmt.Sprintf("Skipped %s, which belongs to another cluster.", directory))

@@ -17,6 +17,7 @@ func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Re
 	if err != nil {
 		return nil, err
 	}
+	s.first = first
 	last := branch(s.sources).getLast()
 	var choices []string
 	for clusterID, listing := range s.listings {

@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if merged.tip.Index == 0 || copies.clusterID.IsZero() {
 		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
 	}
-	if err := copies.readRemainder(ctx); err != nil {
+	if err := copies.readRemainder(ctx, reader); err != nil {
 		return Result{}, err
 	}
 	revocationCount, err := built.addRevocations()

@@ -29,7 +29,9 @@ type selection struct {
 	// listings has every cluster in the archive, and catalog is the selected history there, if any.
 	listings map[event.ClusterID]archive.Listing
 	catalog  archive.Catalog
-	// revocations has those of sources that the restored log lacks so far.
+	// first is the result of findFirstTip.
+	first event.Tip
+	// revocations has those of all copies that the restored log lacks so far.
 	revocations tokenstore.RevocationSet
 }
 
@@ -64,9 +66,9 @@ func (s *selection) addDirectories(config Config) error {
 		if !survivor.ClusterID.IsZero() {
 			choices = append(choices, describeChoice(added.last, fmt.Sprintf("--cluster-id %s (%s)", survivor.ClusterID, directory)))
 		}
+		s.revocations.AddDirectory(directory, survivor.ClusterID)
 		if survivor.ClusterID.IsZero() || survivor.ClusterID == s.clusterID {
 			s.sources = append(s.sources, added)
-			s.revocations.AddDirectory(directory, survivor.ClusterID)
 		} else {
 			s.skipped = append(s.skipped, directory)
 		}
@@ -195,18 +197,6 @@ func (s *selection) markPreferred(names []string) error {
 			return fmt.Errorf("--prefer is %q, which is neither a --source nor a history in the archive; run without it to list the forks", name)
 		}
 		s.sources[i].isPreferred = true
-	}
-	return nil
-}
-
-// readRemainder reads the batches that the restored log omits, for their revocations.
-func (s *selection) readRemainder(ctx context.Context) error {
-	for _, current := range s.sources {
-		for err := current.skipThrough(0); err != nil || current.head != nil; err = current.skipThrough(current.head.Index()) {
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return fmt.Errorf("search %s for token revocations: %w", current.name, err)
-			}
-		}
 	}
 	return nil
 }

@@ -44,6 +44,8 @@ type source struct {
 	moveTerm *event.Term
 	// object holds head, if this is the archive.
 	object archive.ScannedObject
+	// scannedKeys are those of the objects that have been read.
+	scannedKeys []string
 	// damage explains the archive's gap before head, and endDamage why it ends before syncedIndex.
 	damage, endDamage error
 }
@@ -84,7 +86,7 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 			if s.object, isOpen = <-objects; !isOpen {
 				return nil, scanError, false
 			}
-			remaining = s.object.Batches
+			remaining, s.scannedKeys = s.object.Batches, append(s.scannedKeys, s.object.GetKey())
 		}
 		batch := remaining[0]
 		// The batches of newer extend the catalog, and are committed too.

@@ -1,0 +1,55 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+)
+
+// readRemainder reads the batches that the restored log omits, for their revocations. A token that another
+// cluster or history with the same start has revoked is as compromised in the selected one.
+func (s *selection) readRemainder(ctx context.Context, reader *archive.Reader) error {
+	scannedKeys := map[string]bool{}
+	for _, current := range s.opened {
+		for err := current.skipThrough(0); err != nil || current.head != nil; err = current.skipThrough(current.head.Index()) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return fmt.Errorf("search %s for token revocations: %w", current.name, err)
+			}
+		}
+		for _, key := range current.scannedKeys {
+			scannedKeys[key] = true
+		}
+	}
+	for clusterID, listing := range s.listings {
+		isRelated, err := s.maySharePrefix(ctx, reader, clusterID)
+		if err == nil && isRelated {
+			err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
+		}
+		if err != nil {
+			return fmt.Errorf("search the objects of cluster %s for token revocations: %w", clusterID, err)
+		}
+	}
+	return nil
+}
+
+// maySharePrefix reports whether the archived log of clusterID may start with the same batch as the selected one.
+func (s *selection) maySharePrefix(ctx context.Context, reader *archive.Reader, clusterID event.ClusterID) (bool, error) {
+	_, isRestored := clusterID.GetRestoreOffset()
+	_, isSelectedRestored := s.clusterID.GetRestoreOffset()
+	switch {
+	case clusterID == s.clusterID:
+		return true, nil
+	case !isRestored && !isSelectedRestored:
+		return false, nil
+	case s.first.Index == 0:
+		return true, nil
+	}
+	histories, err := reader.FindHistories(ctx, s.listings[clusterID])
+	if err != nil {
+		return false, err
+	}
+	return reader.MayContainTip(ctx, histories, s.first)
+}

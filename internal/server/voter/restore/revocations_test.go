@@ -1,0 +1,60 @@
+package restore
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/archive"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+)
+
+func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
+	t.Parallel()
+	shared := appendStateWrite(buildLog(2), buildTokenWrite(1, false))
+	revoking := appendStateWrite(extendLog(shared, 1, 1, 99, "other"), buildTokenWrite(1, true))
+	selected, successorID := extendLog(shared, 2, 3, 99, "selected"), deriveSuccessorID(2, testClusterID, shared)
+	// Each function adds the selected history and another one to config.Store, whose objects have shared, or to config.SourceDirectories.
+	for name, test := range map[string]struct {
+		addHistories  func(*testing.T, *Config, archive.Catalog)
+		expectedCount int
+	}{
+		"successor": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			uploadCluster(t, config.Store, successorID, "x", catalog, revoking[len(shared):])
+		}, 1},
+		"successor with a lost object": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			catalog = uploadCluster(t, config.Store, successorID, "x", catalog, revoking[len(shared):len(shared)+1])
+			uploadCluster(t, config.Store, successorID, "x", catalog, revoking[len(shared)+1:])
+			segmenttest.RequireNoError(t, os.Truncate(filepath.Join(config.Store.String(), catalog.GetLast().GetKey()), 2))
+		}, 1},
+		"directory of a successor": {func(t *testing.T, config *Config, _ archive.Catalog) {
+			config.SourceDirectories = []string{writeVoterInState(t, "a", revoking, raft.HardState{ClusterID: successorID, Term: 1})}
+		}, 1},
+		"ancestor": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			uploadCluster(t, config.Store, testClusterID, "a", catalog, revoking[len(shared):])
+			uploadCluster(t, config.Store, successorID, "x", catalog, selected[len(shared):])
+			config.ClusterID = successorID
+		}, 1},
+		"fork": {func(t *testing.T, config *Config, catalog archive.Catalog) {
+			uploadCluster(t, config.Store, testClusterID, "a", catalog, revoking[len(shared):])
+			config.Preferred = []string{path.Base(uploadCluster(t, config.Store, testClusterID, "a", catalog, selected[len(shared):]).GetLast().GetKey())}
+		}, 1},
+		"unrelated cluster": {func(t *testing.T, config *Config, _ archive.Catalog) {
+			unrelated := extendLog(nil, 1, 2, 99, "unrelated")
+			uploadCluster(t, config.Store, deriveSuccessorID(3, event.ClusterID{3}, unrelated), "x", archive.Catalog{}, appendStateWrite(slices.Clone(unrelated), buildTokenWrite(1, true)))
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := Config{Store: newStore(t), ClusterID: testClusterID}
+			test.addHistories(t, &config, uploadLog(t, config.Store, shared, 2))
+			if result, _, err := runRestore(t, config); err != nil || result.LaterRevocationCount != test.expectedCount {
+				t.Errorf("Run returned %+v and %v, expected a LaterRevocationCount of %d", result, err, test.expectedCount)
+			}
+		})
+	}
+}
