@@ -51,7 +51,7 @@ type Config struct {
 	VoterAddresses map[string]string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
-	// StartTerm is the term that this voter found on its disk.
+	// StartTerm is the term that this voter found on its disk when it first started after a change of all VoterAddresses. It is 0 if that disk was empty.
 	StartTerm event.Term
 	// Scheduler, unless nil, paces uploads and checks.
 	Scheduler *background.Scheduler
@@ -71,6 +71,8 @@ type Archiver struct {
 	isRegistered  atomic.Bool
 	// isMoveResolved means that the voters have not moved, or that the archive has recorded their move.
 	isMoveResolved atomic.Bool
+	// isMoveTermChecked means that raiseMoveTerm has nothing left to do.
+	isMoveTermChecked atomic.Bool
 
 	uploadFailure, checkFailure, readFailure, scrubFailure failureTracker
 	lastConfirmation                                       atomic.Pointer[confirmation]

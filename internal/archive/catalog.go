@@ -6,7 +6,7 @@
 //	CLUSTER_ID/objects/GROUP/NUMBER-END_INDEX-HASH   an object; GROUP is NUMBER / 1000
 //	CLUSTER_ID/voters/NAME                           shows that this voter uses this store, and has its address
 //	CLUSTER_ID/moves/TERM                            shows that all voters had other addresses after that term
-//	CLUSTER_ID/starts/ADDRESS_HASH/NAME/TERM         shows that this voter started with that term while all had other addresses
+//	CLUSTER_ID/starts/ADDRESS_HASH/NAME/TERM         shows that this voter had that term when it first started with those addresses
 //	formation/NAME                                   shows that this voter had this directory mounted while it had no cluster
 package archive
 

@@ -149,6 +149,7 @@ func TestRestartAtTheNewAddressesDoesNotRaiseTheMoveTerm(t *testing.T) {
 	}{
 		"lagging voter":                     {map[string][]event.Term{"a": {4}, "b": {4}, "c": {2, 5}}, 4},
 		"empty voter":                       {map[string][]event.Term{"a": {4}, "c": {0, 5}}, 4},
+		"empty and lagging voters":          {map[string][]event.Term{"a": {0}, "b": {2}, "c": {4}}, 4},
 		"only a lagging voter":              {map[string][]event.Term{"c": {2, 5}}, archivedTerm},
 		"first start without the archive":   {map[string][]event.Term{"a": {4}, "b": {3}, "c": {5}}, 4},
 		"lagging voter and an earlier copy": {map[string][]event.Term{"a": {1, 4}, "b": {1, 4}, "c": {1, 2, 5}}, 4},
@@ -168,4 +169,36 @@ func TestRestartAtTheNewAddressesDoesNotRaiseTheMoveTerm(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVoterThatReachesTheArchiveLateRaisesTheMoveTerm(t *testing.T) {
+	original, store, voter, _ := buildRecordedArchive(t, 3)
+	newArchiver := func(name, host string, startTerm event.Term) *Archiver {
+		config := newNamedArchiver(store, name, host).config
+		config.Options, config.Voter, config.StartTerm = original.config.Options, voter, startTerm
+		return NewArchiver(config)
+	}
+	requireMoveTerm := func(archiver *Archiver, expected event.Term) {
+		t.Helper()
+		segmenttest.RequireNoError(t, archiver.probeArchive(t.Context(), voter.record))
+		listings, err := archiver.reader.ListClusters(t.Context(), testClusterID)
+		if term, _ := listings[testClusterID].FindLastMove(event.Tip{Term: 99}); err != nil || term != expected {
+			t.Fatalf("the last move follows term %d, expected %d; the error is %v", term, expected, err)
+		}
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		store.objects.Store(getRegistrationKey(testClusterID, name), []byte(name+" old:1"))
+	}
+	// Only the lagging voter c reaches the archive before the upload.
+	voter.log = segmenttest.ExtendLog(segmenttest.ExtendLog(voter.log, 4, 5, 0), 6, 5, 0)
+	lagging := newArchiver("c", "copy", 2)
+	var err error
+	voter.record.Catalog, err = lagging.addNewObject(t.Context(), lagging.newWriter(testClusterID), voter.record.Catalog, voter.log[voter.record.GetLast().End.Index:])
+	segmenttest.RequireNoError(t, err)
+	requireMoveTerm(lagging, 2)
+
+	// A copy at other addresses that has uploaded nothing changes nothing.
+	requireMoveTerm(newArchiver("a", "idle", 6), 2)
+	requireMoveTerm(newArchiver("b", "idle", 5), 2)
+	requireMoveTerm(newArchiver("a", "copy", 4), 4)
 }

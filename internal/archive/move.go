@@ -37,20 +37,28 @@ func (a *Archiver) recordStartTerm(ctx context.Context, writer Writer) error {
 	return writer.putText(ctx, path.Join(a.getStartDirectory(writer.ClusterID), a.config.Name, term), term)
 }
 
-// findMoveTerm returns the last term at the registered addresses, which is at least archivedTerm. Only a voter's first
-// start at the new addresses shows that term, and only if the voter was not lagging. Every majority includes such a
-// voter. The lowest majority decides, because a voter may have restarted before it first reached the archive.
-func (a *Archiver) findMoveTerm(ctx context.Context, writer Writer, archivedTerm event.Term) (event.Term, error) {
+// listTerms groups the keys below directory whose last element is a term by their parent directory.
+func (r *Reader) listTerms(ctx context.Context, directory string) (map[string][]event.Term, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	startTerms := map[string][]event.Term{}
-	if err := writer.store.ListKeys(ctx, a.getStartDirectory(writer.ClusterID), func(key string) {
-		voterDirectory, name := path.Split(key)
-		if term, err := strconv.ParseUint(name, 10, 64); err == nil {
-			startTerms[voterDirectory] = append(startTerms[voterDirectory], event.Term(term))
+	terms := map[string][]event.Term{}
+	if err := r.store.ListKeys(ctx, directory, func(key string) {
+		if term, err := strconv.ParseUint(path.Base(key), 10, 64); err == nil {
+			terms[path.Dir(key)] = append(terms[path.Dir(key)], event.Term(term))
 		}
 	}); err != nil {
-		return 0, newOutageError(writer.store, err)
+		return nil, newOutageError(r.store, err)
+	}
+	return terms, nil
+}
+
+// findMoveTerm returns the last term at the registered addresses, which is at least archivedTerm. The StartTerm of a voter
+// shows that term unless the voter was lagging or empty. Every majority of voters that were not empty includes such a voter,
+// and so do all of them together if they are fewer. The lowest majority decides, so that one term that is too high does not.
+func (a *Archiver) findMoveTerm(ctx context.Context, writer Writer, archivedTerm event.Term) (event.Term, error) {
+	startTerms, err := writer.listTerms(ctx, a.getStartDirectory(writer.ClusterID))
+	if err != nil {
+		return 0, err
 	}
 	majority := len(a.config.VoterNames)/2 + 1
 	firstTerms := listFirstTerms(startTerms, 0)
@@ -58,6 +66,7 @@ func (a *Archiver) findMoveTerm(ctx context.Context, writer Writer, archivedTerm
 	if len(firstTerms) >= majority && slices.Max(firstTerms) < archivedTerm {
 		firstTerms = listFirstTerms(startTerms, archivedTerm)
 	}
+	firstTerms = slices.DeleteFunc(firstTerms, func(term event.Term) bool { return term == 0 })
 	return slices.Max(append(firstTerms[:min(majority, len(firstTerms))], archivedTerm)), nil
 }
 
@@ -95,4 +104,38 @@ func (a *Archiver) recordPendingMove(ctx context.Context, writer Writer, archive
 	}
 	a.isMoveResolved.Store(true)
 	return nil
+}
+
+// raiseMoveTerm repeats findMoveTerm after the recorded move, which may have preceded this voter's recordStartTerm.
+// That move is recorded once this cluster's objects end in an archivedTerm above StartTerm.
+func (a *Archiver) raiseMoveTerm(ctx context.Context, archivedTerm event.Term) (err error) {
+	if a.isMoveTermChecked.Load() || a.config.StartTerm == 0 || archivedTerm <= a.config.StartTerm {
+		return nil
+	}
+	defer func() { a.isMoveTermChecked.Store(err == nil) }()
+	writer := a.newWriter(a.voter.GetClusterID())
+	moveDirectory := path.Dir(getMoveKey(writer.ClusterID, 0))
+	moveTerms, err := writer.listTerms(ctx, moveDirectory)
+	if err != nil || len(moveTerms[moveDirectory]) == 0 {
+		return err
+	}
+	recordedTerm := slices.Max(moveTerms[moveDirectory])
+	if recordedTerm >= a.config.StartTerm {
+		return nil
+	}
+	// The recorded move concerns other voters if none has moved to these addresses, or if these have uploaded nothing.
+	if startTerms, err := writer.listTerms(ctx, a.getStartDirectory(writer.ClusterID)); err != nil || len(startTerms) == 0 {
+		return err
+	}
+	if _, hasMoved, err := a.prepareRegistration(ctx, writer); err != nil || hasMoved {
+		return err
+	}
+	if err := a.recordStartTerm(ctx, writer); err != nil {
+		return err
+	}
+	moveTerm, err := a.findMoveTerm(ctx, writer, recordedTerm)
+	if err != nil || moveTerm == recordedTerm {
+		return err
+	}
+	return writer.RecordMove(ctx, moveTerm)
 }

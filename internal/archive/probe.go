@@ -19,10 +19,15 @@ func (a *Archiver) probeArchive(ctx context.Context, record Record) error {
 	}
 	if record.GetLast().Number > 0 {
 		// A registration would make any store pass for the archive, so it follows the proof.
-		if err := a.repairNewestObjects(ctx, record); err != nil || a.isRegistered.Load() {
+		if err := a.repairNewestObjects(ctx, record); err != nil {
 			return err
 		}
-		return a.registerVoter(ctx)
+		if !a.isRegistered.Load() {
+			if err := a.registerVoter(ctx); err != nil {
+				return err
+			}
+		}
+		return a.raiseMoveTerm(ctx, record.GetLast().End.Term)
 	}
 	writer := a.newWriter(a.voter.GetClusterID())
 	if a.isRegistered.Load() && writer.checkStoreIdentity(ctx, Catalog{}) == nil {

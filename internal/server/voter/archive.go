@@ -16,6 +16,7 @@ import (
 	"github.com/quorlog/quorlog/internal/server/member"
 	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 var errNoArchive = errors.New("the cluster has an archive and this voter has no --archive, so it can neither read nor remove archived events; " +
@@ -43,17 +44,22 @@ type tieredLog struct {
 
 func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, image raft.DiskImage) (*tieredLog, error) {
 	t, options := &tieredLog{Log: store.Log(), host: host, store: store, consensus: c}, host.Config.Archive
-	if !options.IsEnabled() {
-		return t, nil
-	}
-	objects, err := objectstore.Open(options.Config)
 	addresses := map[string]string{}
 	for _, voter := range host.Config.Voters {
 		addresses[voter.Name] = voter.Address
 	}
+	// A copy of the cluster may get the original's --archive only at a later start.
+	startTerm, err := updateStartTerm(vfs.OS, host.Config.DataDirectory, addresses, image.State.Term)
+	if err != nil {
+		c.logger.Warn("cannot record the voters' addresses; if they have all changed, `quorlog restore` may report too late an offset for that move", "error", err)
+	}
+	if !options.IsEnabled() {
+		return t, nil
+	}
+	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
-		IsAccepted: c.isVerified, StartTerm: image.State.Term,
+		IsAccepted: c.isVerified, StartTerm: startTerm,
 	})
 	t.holdBootstrap(image)
 	return t, err
