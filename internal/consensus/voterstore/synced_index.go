@@ -52,6 +52,9 @@ func (r *stateRecord) describeSyncedIndex(index event.Index) syncedIndexRecord {
 // loadSyncedIndex returns an index through which other files than the segments show that the log was durable.
 func (s *Store) loadSyncedIndex() (event.Index, error) {
 	record, err := readSyncedIndexRecord(s.config.FS, s.config.DataDirectory)
+	if err != nil {
+		return 0, err
+	}
 	var index event.Index
 	if record == s.state.current.describeSyncedIndex(record.index) {
 		index = record.index
@@ -60,7 +63,7 @@ func (s *Store) loadSyncedIndex() (event.Index, error) {
 	if len(s.config.VoterNames) == 1 {
 		index = max(index, findCheckpointIndex(s.config.FS, s.config.DataDirectory, s.state.current.hardState.ClusterID, s.log.Tip()))
 	}
-	return index, err
+	return index, nil
 }
 
 // readSyncedIndex returns an index through which the log of a stopped voter was durable, with no truncation since, or 0.
