@@ -2,15 +2,14 @@
 """Steps: voter-5 stops. The others elect a leader in a later term, and acknowledge 30 events that they do not upload. A copy of the directories of voters 3 to 5 runs
 at other addresses with two empty voters, by mistake with the original's --archive, and takes 20 appends.
 The operator restores the original from the archive and one of its directories, and passes the printed --end-offset.
-Expected: the restored log ends at offset 40, where the original's does. It fails in about one run of three, depending on the uploader.
+Expected: the restored log ends at offset 40, where the original's does. Whether the trigger occurs depends on which voter uploads first.
 Control: the copy has all five directories."""
 import json
 import re
 import shutil
-import time
 from pathlib import Path
 
-from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, require, run_case, run_command, run_required, start_members, stop_members
+from harness import IS_CONTROL, QUORLOG, Cluster, create_archive_flags, expect, poll_until, require, run_case, run_command, run_required, start_members, stop_members, wait_until
 
 
 def check_restore_ends_with_original():
@@ -27,10 +26,15 @@ def check_restore_ends_with_original():
     for voter in [] if IS_CONTROL else copy.voters[:2]:
         shutil.rmtree(voter.data_directory)
     start_members(copy.voters)
-    time.sleep(6)
-    if not copy.voters[2].is_ready():
-        run_command(QUORLOG, "recover", "--servers", copy.servers, "--attest-not-restored")
-    time.sleep(8)
+
+    def attest_unless_ready():
+        if not copy.voters[2].is_ready():
+            run_command(QUORLOG, "recover", "--servers", copy.servers, "--attest-not-restored")
+        return all(voter.is_ready() for voter in copy.voters)
+
+    wait_until(attest_unless_ready, "the copy to be ready")
+    # Voters 3 and 4 have the original's last term, and each checks the archive every 5 s.
+    poll_until(lambda: any(Path("archive").glob("*/starts/*/voter-[34]/*")), 30)
     copy.voters[2].append_events("copy", 20)
     copy.wait_until_archived(60)
     stop_members(copy.members)
