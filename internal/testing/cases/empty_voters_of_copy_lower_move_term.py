@@ -34,7 +34,7 @@ def check_restore_ends_with_original():
 
     wait_until(attest_unless_ready, "the copy to be ready")
     # Voters 3 and 4 have the original's last term, and each checks the archive every 5 s.
-    poll_until(lambda: any(Path("archive").glob("*/starts/*/voter-[34]/*")), 30)
+    poll_until(lambda: any(any(Path("archive").glob(f"*/moves/{start.name}")) for start in Path("archive").glob("*/starts/*/voter-[34]/*")), 20)
     copy.voters[2].append_events("copy", 20)
     copy.wait_until_archived(60)
     stop_members(copy.members)
