@@ -155,7 +155,7 @@ func (c *connection) failFetch(received *request, err error, results ...*fetchRe
 	}
 	for _, result := range results {
 		if len(gateways) > 0 {
-			result.PreferredReadReplica = gateways[0].NodeID
+			result.PreferredReadReplica = c.convertNodeID(gateways[0].NodeID)
 		} else {
 			result.ErrorCode = received.reportError(readErrors, err)
 		}

@@ -74,6 +74,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 	clusterID := c.Backend.HistoryGuard.FindClusterID()
 	response, template := kmsg.NewPtrMetadataResponse(), kmsg.NewMetadataResponseTopicPartition()
 	for _, listed := range c.selectClientBrokers(received) {
+		listed.NodeID = c.convertNodeID(listed.NodeID)
 		// A redirected client would keep sending its requests to this member.
 		isOmitted := received.hasStaleTopics && listed.name == c.Name && len(response.Brokers) > 0
 		if !isOmitted && !slices.Contains(template.Replicas, listed.NodeID) {

@@ -72,6 +72,23 @@ func TestMetadataOmitsSlowGatewaysUnlessTheyAreTheMajority(t *testing.T) {
 	}
 }
 
+func TestConfluentClientsGetNodeIDsWhoseHighestByteIsZero(t *testing.T) {
+	fullID := getNodeID(listMembers(service.RoleGateway, 1)[0])
+	if fullID < 1<<24 {
+		t.Fatalf("the gateway has node ID %d, expected one of over 24 bits", fullID)
+	}
+	for softwareName, expectedID := range map[string]int32{"confluent-kafka-python": fullID % (1 << 24), franzSoftwareName: fullID} {
+		conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+		conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		response, leader := conn.fetchMetadata()
+		found := conn.roundTrip(&kmsg.FindCoordinatorRequest{CoordinatorKeys: []string{"billing"}}).(*kmsg.FindCoordinatorResponse)
+		ids := []int32{response.ControllerID, response.Brokers[0].NodeID, leader, found.Coordinators[0].NodeID}
+		if slices.Min(ids) != expectedID || slices.Max(ids) != expectedID {
+			t.Errorf("%s got the node IDs %v, expected only %d", softwareName, ids, expectedID)
+		}
+	}
+}
+
 func TestMetadataListsAnAddressOnceWithTheNodeIDOfItsLiveMember(t *testing.T) {
 	for _, role := range []service.Role{service.RoleGateway, service.RoleFollower} {
 		for _, hasQuorum := range []bool{false, true} {
