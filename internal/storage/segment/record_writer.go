@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"syscall"
@@ -72,7 +73,7 @@ func (w *recordWriter) getBuffer(length int64) []byte {
 }
 
 // writeRecords writes batches at the end of index with one system call, after a header if the
-// segment is empty, and returns the extended index.
+// segment is empty, and returns the extended index. A Log's write with a sector of zeros takes a sync and a second call.
 func (w *recordWriter) writeRecords(index sparseIndex, batches []event.Batch, syncedIndex event.Index) (sparseIndex, error) {
 	start, end := index.end.position-int64(len(w.partialBlock)), index.end.position
 	if index.isEmpty() {
@@ -89,17 +90,39 @@ func (w *recordWriter) writeRecords(index sparseIndex, batches []event.Batch, sy
 	if index.isEmpty() {
 		encoded = appendHeader(buffer[:0], w.clusterID, w.salt)
 	}
+	var current record
 	for _, batch := range batches {
-		current := record{batch: batch, previous: index.end.tip, position: index.end.position, syncedIndex: syncedIndex, salt: w.salt}
+		current = record{batch: batch, previous: index.end.tip, position: index.end.position, syncedIndex: syncedIndex, salt: w.salt}
 		encoded = current.appendTo(encoded)
 		index.addRecord(&current, w.strideBytes)
 	}
 	clear(buffer[len(encoded):])
+	if syncedIndex < index.end.tip.Index && resemblesTornWrite(encoded) {
+		if err := w.syncWithoutLastRecord(buffer, start, current); err != nil {
+			return index, err
+		}
+		blockStart := vfs.RoundDownToBlock(current.position)
+		buffer, start = buffer[blockStart-start:][:vfs.BlockBytes], blockStart
+	}
 	if w.isDirect {
 		w.partialBlock = append(w.partialBlock[:0], encoded[vfs.RoundDownToBlock(int64(len(encoded))):]...)
 	}
 	_, err := w.file.WriteAt(buffer, start)
 	return index, err
+}
+
+// syncWithoutLastRecord makes buffer, which starts at position start, durable except for the bytes of last in its first sector.
+// No scanner finds last until the caller writes that sector, so last is changed to state that its own index is durable.
+func (w *recordWriter) syncWithoutLastRecord(buffer []byte, start int64, last record) error {
+	last.syncedIndex = last.batch.Index()
+	withheld := last.appendTo(buffer[last.position-start:][:0])[:vfs.SectorBytes-last.position%vfs.SectorBytes]
+	contents := bytes.Clone(withheld)
+	clear(withheld)
+	defer copy(withheld, contents)
+	if _, err := w.file.WriteAt(buffer, start); err != nil {
+		return err
+	}
+	return w.file.Sync()
 }
 
 func (w *recordWriter) closeFile() {

@@ -2,6 +2,9 @@ package segment
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -14,6 +17,7 @@ const minRecordNonZeroBytes = 16
 //
 // Records are written over zeros, and a sector is written completely or not at all. A torn record therefore has
 // a sector that holds only zeros from the record's start on, or lies partly beyond the end of the file.
+// The last record of a write that has such a sector itself states that the write was complete; see syncWithoutLastRecord.
 func (l *Log) isFollowedByDamage(config LogConfig) (bool, error) {
 	end := l.lastIndex.end
 	// The records of an interrupted truncation, and those before the base, are not needed.
@@ -37,6 +41,8 @@ func (r *fileReader) hasDamagedRecord(end boundary) (bool, error) {
 	length, err := parseRecordLength(contents, end.position)
 	if err != nil {
 		length = minRecordBytes
+	} else if unsyncedCount := binary.LittleEndian.Uint32(contents[len(recordMagic):]); unsyncedCount == 0 {
+		return true, nil
 	}
 	sectorsEnd := (end.position + int64(length) + vfs.SectorBytes - 1) / vfs.SectorBytes * vfs.SectorBytes
 	if contents, err = r.readRange(end.position, sectorsEnd-end.position); err != nil || len(contents) < length {
@@ -53,3 +59,13 @@ func (r *fileReader) hasDamagedRecord(end boundary) (bool, error) {
 }
 
 func countNonZeroBytes(contents []byte) int { return len(contents) - bytes.Count(contents, []byte{0}) }
+
+// resemblesTornWrite reports whether contents, which start at a sector boundary, have a sector of zeros, or would after one flipped bit.
+func resemblesTornWrite(contents []byte) bool {
+	for sector := range slices.Chunk(contents, vfs.SectorBytes) {
+		if trimmed := bytes.Trim(sector, "\x00"); len(trimmed) == 0 || len(trimmed) == 1 && bits.OnesCount8(trimmed[0]) == 1 {
+			return true
+		}
+	}
+	return false
+}

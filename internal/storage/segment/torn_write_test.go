@@ -2,8 +2,11 @@ package segment
 
 import (
 	"bytes"
+	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -43,5 +46,63 @@ func TestLastRecordIsLostUnlessATornWriteExplainsIt(t *testing.T) {
 		if log, recovery := openTestLog(t, memory, segmentBytes); log.Tip() != batches[0].Tip() || recovery.HasLostBatches {
 			t.Fatalf("tip is %+v and HasLostBatches is %t without the sector at %d", log.Tip(), recovery.HasLostBatches, position)
 		}
+	}
+}
+
+// buildZeroPaddedLog returns a short batch, and then one batch for each of zeroCounts whose event ends in that many zeros.
+func buildZeroPaddedLog(zeroCounts ...int) []event.Batch {
+	batches := ExtendLog(nil, 1, 1, 0)
+	for _, zeroCount := range zeroCounts {
+		batches = append(batches, BuildBatch(GetTip(batches), 1, 1, slices.Concat([]byte("payment"), make([]byte, zeroCount))))
+	}
+	return batches
+}
+
+func TestDamageToAWriteWithZerosIsNoTornWrite(t *testing.T) {
+	const segmentBytes = 8 << 10
+	// The loop below puts the end of the write at every position in a sector.
+	groups := [][]int{{2 * vfs.SectorBytes, 0}, {0, 2 * vfs.SectorBytes}}
+	for zeroCount := range 2 * vfs.SectorBytes {
+		groups = append(groups, []int{zeroCount})
+	}
+	for _, zeroCounts := range groups {
+		batches := buildZeroPaddedLog(zeroCounts...)
+		original, log := writeTestLog(t, segmentBytes, batches[:1])
+		RequireNoError(t, log.Append(batches[1:]))
+		path, end := ListPaths(t, original, testDirectory, ".seg")[0], headerBytes+getRecordBytes(batches[0])
+		for _, batch := range batches[1:] {
+			end += getRecordBytes(batch)
+			memory := original.Clone()
+			RequireNoError(t, memory.FlipBit(path, 8*(end-int64(len(batch))+event.BatchHeaderBytes)))
+			if _, recovery := openTestLog(t, memory, segmentBytes); !recovery.HasLostBatches {
+				t.Fatalf("HasLostBatches is false after a flipped bit in batch %d of a write with %v zeros", batch.Index(), zeroCounts)
+			}
+		}
+	}
+}
+
+func TestInterruptedWriteWithZerosIsNoLoss(t *testing.T) {
+	const segmentBytes = 8 << 10
+	for seed := range uint64(600) {
+		random := NewRandom(seed)
+		batches := buildZeroPaddedLog(random.IntN(3*vfs.SectorBytes), 2*vfs.SectorBytes, random.IntN(3*vfs.SectorBytes))
+		memory, log := writeTestLog(t, segmentBytes, batches[:1])
+		remainingCount := seed % 5
+		memory.SetFaultHook(func(vfs.Operation, string) error {
+			if remainingCount == 0 {
+				return syscall.EINTR
+			}
+			remainingCount--
+			return nil
+		})
+		err := log.Append(batches[1:])
+		memory.SetFaultHook(nil)
+		memory.Crash(random)
+		log, recovery := openTestLog(t, memory, segmentBytes)
+		if recovery.HasLostBatches || err == nil && log.Tip() != GetTip(batches) {
+			t.Fatalf("seed %d: HasLostBatches is %t and the tip is %+v after Append returned %v", seed, recovery.HasLostBatches, log.Tip(), err)
+		}
+		RequireNoError(t, log.Append(batches[log.Tip().Index:]))
+		RequireStored(t, log, batches)
 	}
 }

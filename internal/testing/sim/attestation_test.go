@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
+	"github.com/quorlog/quorlog/internal/write/forward"
 )
 
 // attestAsRequested is an operator who gives each of voters the attestation that its status asks for.
@@ -150,6 +152,16 @@ func TestAttestationDoesNotCountADiskWithADamagedLastBatch(t *testing.T) {
 		"flipped bit": func(s *script) {
 			applyToEach((*voter).cutPower, s.voters...)
 			s.c.corruptEvent("on-a-b-c")
+		},
+		"flipped bit beside zeros": func(s *script) {
+			operation := s.buildOperation("padded", "")
+			var err error
+			operation.Append, err = event.NewAppend("padded", "", event.Event{Data: append(formatEventData("padded"), make([]byte, 2*vfs.SectorBytes)...)})
+			s.checker.requireSuccess(err)
+			s.a.serveRequest(forward.Request{Operation: operation, Timeout: appendTimeout}, s.checker.observeAttempt(operation.Append))
+			s.waitUntil("the padded event is committed", func() bool { return s.isCommitted("padded") })
+			applyToEach((*voter).cutPower, s.voters...)
+			s.c.corruptEvent("padded")
 		},
 		"zeros in an idle log": func(s *script) {
 			s.runFor(2 * idleLogInterval)

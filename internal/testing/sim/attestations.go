@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"math/bits"
 	"path"
 	"slices"
 	"syscall"
@@ -104,12 +103,11 @@ func (f *faultInjector) damageTailAfterPowerCut() {
 	})
 }
 
-// damageBatch flips a bit in the body of batch, if the stopped voter stores it. A batch that ends in zeros is
-// skipped, because a sector of zeros cannot be told from one that was never written.
+// damageBatch flips a bit in the body of batch, if the stopped voter stores it.
 func (v *voter) damageBatch(batch event.Batch) {
 	c, directory := v.cluster, path.Join(dataDirectory, voterstore.LogDirectoryName)
 	names, err := v.disk.data.List(directory)
-	if err != nil || len(batch) == event.BatchHeaderBytes || bits.OnesCount8(batch[len(batch)-1]) < 2 {
+	if err != nil || len(batch) == event.BatchHeaderBytes {
 		return
 	}
 	for _, name := range slices.Backward(names) {

@@ -95,6 +95,8 @@ var plantedBugs = []plantedBug{
 		"if isReplacement ||", "if false && isReplacement ||"},
 	{"attestation-overrides-a-reported-incarnation", "consensus/raft/recovery.go",
 		"(r.wasProvisional() || !r.state.Vector[r.config.Self].isBefore(r.announced))", "true"},
+	{"damage-beside-zeros-is-a-torn-write", "storage/segment/record_writer.go",
+		"&& resemblesTornWrite(encoded)", "&& false"},
 	{"damaged-last-batch-is-a-torn-write", "storage/segment/recover.go",
 		"|| isTipDamaged", "|| isTipDamaged && false"},
 	{"synced-index-is-ignored", "consensus/voterstore/synced_index.go",
