@@ -108,8 +108,20 @@ func listAcceptingVoters(report clusterReport, attestation service.Attestation) 
 }
 
 func printRemedies(output io.Writer, report clusterReport) {
-	if len(report.WaitingFor) > 0 {
-		fmt.Fprintf(output, "The safe remedy is to start or reconnect %s.\n", escapeText(strings.Join(report.WaitingFor, ", ")))
+	var silentNames, runningNames []string
+	for _, name := range report.WaitingFor {
+		if slices.ContainsFunc(report.Voters, func(voter voterReport) bool { return voter.Name == name && voter.Status != nil }) {
+			runningNames = append(runningNames, name)
+		} else {
+			silentNames = append(silentNames, name)
+		}
+	}
+	if len(silentNames) > 0 {
+		fmt.Fprintf(output, "The safe remedy is to start or reconnect %s.\n", escapeText(strings.Join(silentNames, ", ")))
+	}
+	if len(runningNames) > 0 {
+		fmt.Fprintf(output, "These voters run, but others wait for them: %s. Follow their warnings above, or else check the network between the voters.\n",
+			escapeText(strings.Join(runningNames, ", ")))
 	}
 	notRestored, takeovers := listAcceptingVoters(report, service.AttestNotRestored), listAcceptingVoters(report, service.AttestTakeover)
 	if len(notRestored)+len(takeovers) == 0 {

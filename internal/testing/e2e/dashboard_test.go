@@ -68,6 +68,16 @@ func TestDashboardShowsAFailoverAndWorksWithoutAQuorum(t *testing.T) {
 	page.waitForElementCount("#remedy[hidden]", 1)
 }
 
+func TestDashboardAdvisesARestoreAfterThreeLostDisks(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	requireStatusCode(t, postEvent(t, cluster.GetMember("gateway-1"), "scan"), http.StatusCreated)
+	requireNoError(t, cluster.Wipe("voter-1", "voter-2", "voter-3"))
+	page := openPage(t, cluster.GetMember("voter-5").HTTPURL)
+	page.waitForText("#warnings", "quorlog restore")
+	page.waitForText("#remedy", "Every voter runs. Follow their warnings")
+}
+
 func TestDashboardGivesTheRemedyForStalledCommits(t *testing.T) {
 	t.Parallel()
 	cluster := startSyncFaultCluster(t)

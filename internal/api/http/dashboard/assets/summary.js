@@ -25,12 +25,15 @@ function listMissingVoters({ statuses, replicas, voters }) {
 function describeLostQuorum(snapshot) {
   const missingNames = listMissingVoters(snapshot);
   const silentNames = missingNames.filter((name) => !snapshot.voters.some((voter) => voter.name === name));
+  const firstSteps = silentNames.length || !snapshot.voters.length ? [
+    `Start ${formatNames(silentNames) || "every voter"}, or repair the network. That is always safe.`,
+    `If the voters run, ${snapshot.source.name} may be cut off from them. Open another member's dashboard to compare.`,
+  ] : ["Every voter runs. Follow their warnings, or else check the network between them."];
   return {
     severity: "error",
     text: missingNames.length ? `No quorum: waiting for ${formatNames(missingNames)}` : "No quorum",
     steps: [
-      `Start ${formatNames(silentNames) || "every voter"}, or repair the network. That is always safe, and appends then resume by themselves.`,
-      `If the voters run, ${snapshot.source.name} may be cut off from them. Open another member's dashboard to compare.`,
+      ...firstSteps,
       "If voters still wait, `quorlog recover` shows why, and what you can attest.",
       "Never empty a voter's data directory while there is no quorum: it may hold the last copy of an event.",
     ],
