@@ -22,7 +22,8 @@ const (
 	MaxPayloadBytes = MaxAppendBytes + 10*MaxAppendEvents
 )
 
-// ContentHash distinguishes a resent append from different events under the same request ID.
+// ContentHash is the hash of a payload in a batch's directory, by which leaders of v0.1.0 and v0.2.0 recognize a
+// resent append. Collisions can be constructed, so equal hashes do not prove equal events.
 type ContentHash uint64
 
 // Append is a request ID with encoded events that commit atomically at consecutive offsets.

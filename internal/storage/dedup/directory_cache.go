@@ -31,21 +31,29 @@ type batchDirectory struct {
 }
 
 type cachedAppend struct {
-	contentHash    event.ContentHash
+	contentDigest  ContentDigest
 	relativeOffset uint32
 	// requestIDEnd is a position in requestIDs. The ID starts where the previous one ends.
 	requestIDEnd uint32
 }
 
+// cachedEntry is an append of a batchDirectory.
+type cachedEntry struct {
+	requestID []byte
+	original  Original
+}
+
 // findEntry returns the append that starts at offset, if one does.
-func (c *directoryCache) findEntry(offset event.Offset, readBatch BatchReader) (stored event.DirectoryEntry, exists bool, err error) {
+func (c *directoryCache) findEntry(offset event.Offset, readBatch BatchReader) (stored cachedEntry, exists bool, err error) {
 	found := c.findDirectory(offset)
 	if found == nil {
 		batch, err := readBatch(offset)
-		if err != nil {
-			return event.DirectoryEntry{}, false, err
+		if err == nil {
+			found, err = c.addDirectory(batch)
 		}
-		found = c.addDirectory(batch)
+		if err != nil {
+			return cachedEntry{}, false, err
+		}
 	}
 	stored, exists = found.findEntry(offset)
 	return stored, exists, nil
@@ -68,8 +76,8 @@ func (c *directoryCache) findDirectory(offset event.Offset) *batchDirectory {
 // FindCached returns the append at offset if it has requestID and its batch's directory is in memory.
 func (x *Index) FindCached(requestID string, offset event.Offset) (original Original, exists bool) {
 	if found := x.batchDirectories.findDirectory(offset); found != nil {
-		if stored, exists := found.findEntry(offset); exists && string(stored.RequestID) == requestID {
-			return NewOriginal(stored), true
+		if stored, exists := found.findEntry(offset); exists && string(stored.requestID) == requestID {
+			return stored.original, true
 		}
 	}
 	return Original{}, false
@@ -86,12 +94,15 @@ func (x *Index) OfferBatch(batch event.Batch) {
 	isHalfFull := cache.byteCount > cache.maxBytes/2
 	cache.mutex.RUnlock()
 	if !isCached && (!isHalfFull || cache.offerCount.Add(1)%admissionInterval == 0) {
-		cache.addDirectory(batch)
+		_, _ = cache.addDirectory(batch) // The caller's own use of batch reports the error.
 	}
 }
 
-func (c *directoryCache) addDirectory(batch event.Batch) *batchDirectory {
-	added := newBatchDirectory(batch)
+func (c *directoryCache) addDirectory(batch event.Batch) (*batchDirectory, error) {
+	added, err := newBatchDirectory(batch)
+	if err != nil {
+		return nil, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// The checksum makes eviction random, which keeps a part of a retry cycle that exceeds the cache.
@@ -103,18 +114,18 @@ func (c *directoryCache) addDirectory(batch event.Batch) *batchDirectory {
 	if position, exists := c.searchLocked(added.firstOffset); !exists {
 		c.directories, c.byteCount = slices.Insert(c.directories, position, added), c.byteCount+added.countBytes()
 	}
-	return added
+	return added, nil
 }
 
-func newBatchDirectory(batch event.Batch) *batchDirectory {
+func newBatchDirectory(batch event.Batch) (*batchDirectory, error) {
 	d := &batchDirectory{firstOffset: batch.FirstOffset(), endOffset: batch.EndOffset()}
-	for stored := range batch.Directory() {
+	err := VisitPayloads(batch, func(stored event.DirectoryEntry, payload []byte) {
 		d.requestIDs = append(d.requestIDs, stored.RequestID...)
 		d.appends = append(d.appends, cachedAppend{
-			contentHash: stored.ContentHash, relativeOffset: uint32(stored.Offset - d.firstOffset), requestIDEnd: uint32(len(d.requestIDs)),
+			contentDigest: ComputeDigest(payload), relativeOffset: uint32(stored.Offset - d.firstOffset), requestIDEnd: uint32(len(d.requestIDs)),
 		})
-	}
-	return d
+	})
+	return d, err
 }
 
 func (d *batchDirectory) countBytes() int {
@@ -129,17 +140,17 @@ func (d *batchDirectory) getOffset(index int) event.Offset {
 	return d.firstOffset + event.Offset(d.appends[index].relativeOffset)
 }
 
-func (d *batchDirectory) findEntry(offset event.Offset) (event.DirectoryEntry, bool) {
+func (d *batchDirectory) findEntry(offset event.Offset) (cachedEntry, bool) {
 	index := sort.Search(len(d.appends), func(i int) bool { return d.getOffset(i) >= offset })
 	if index == len(d.appends) || d.getOffset(index) != offset {
-		return event.DirectoryEntry{}, false
+		return cachedEntry{}, false
 	}
 	var requestIDStart uint32
 	if index > 0 {
 		requestIDStart = d.appends[index-1].requestIDEnd
 	}
-	return event.DirectoryEntry{
-		RequestID: d.requestIDs[requestIDStart:d.appends[index].requestIDEnd], Offset: offset,
-		EventCount: int(d.getOffset(index+1) - offset), ContentHash: d.appends[index].contentHash,
+	return cachedEntry{
+		requestID: d.requestIDs[requestIDStart:d.appends[index].requestIDEnd],
+		original:  Original{Offset: offset, EventCount: int(d.getOffset(index+1) - offset), ContentDigest: d.appends[index].contentDigest},
 	}, true
 }

@@ -66,7 +66,7 @@ func (l *testLog) appendBatch(requestIDs []string) {
 	for i, requestID := range requestIDs {
 		number := len(l.originals)
 		appends[i] = event.Append{RequestID: requestID, EventCount: 1 + number%l.maxEventCount, Payload: fmt.Append(nil, number)}
-		l.originals[requestID] = Original{Offset: offset, EventCount: appends[i].EventCount, ContentHash: appends[i].HashContent()}
+		l.originals[requestID] = Original{Offset: offset, EventCount: appends[i].EventCount, ContentDigest: ComputeDigest(appends[i].Payload)}
 		offset += event.Offset(appends[i].EventCount)
 	}
 	batch := event.BuildBatch(l.tip, 1, 0, 0, appends)

@@ -12,9 +12,9 @@ import (
 
 // Original describes the append that a request ID names in the log.
 type Original struct {
-	Offset      event.Offset
-	EventCount  int
-	ContentHash event.ContentHash
+	Offset        event.Offset
+	EventCount    int
+	ContentDigest ContentDigest
 }
 
 // Result is the answer of Lookup. The zero value proves nothing.
@@ -116,12 +116,12 @@ func (x *Index) Lookup(requestID string, readBatch BatchReader) (Result, error) 
 			if err != nil {
 				return Result{}, err
 			}
-			if !exists || x.hash(x.key, stored.RequestID) != hash {
+			if !exists || x.hash(x.key, stored.requestID) != hash {
 				x.markDamaged(found.generation, fmt.Errorf("%w: its entry for offset %d differs from the log", ErrDamaged, offset))
 				return Result{}, nil
 			}
-			if string(stored.RequestID) == requestID {
-				return Result{IsFound: true, Original: NewOriginal(stored)}, nil
+			if string(stored.requestID) == requestID {
+				return Result{IsFound: true, Original: stored.original}, nil
 			}
 		}
 		if len(unreadRuns) == 0 {
@@ -147,9 +147,4 @@ func (x *Index) hasRun(candidate *run) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return slices.Contains(x.runs, candidate)
-}
-
-// NewOriginal returns the Original that a batch's directory entry describes.
-func NewOriginal(stored event.DirectoryEntry) Original {
-	return Original{Offset: stored.Offset, EventCount: stored.EventCount, ContentHash: stored.ContentHash}
 }

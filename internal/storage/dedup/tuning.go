@@ -17,6 +17,8 @@ const (
 	minHugePageBytes = 2 * maxTableBytes
 	// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
 	directoryCacheShare = 8
+	// maxDecodedBatches bounds the batches that lookups decompress at once. Each takes up to event.MaxBatchBytes.
+	maxDecodedBatches = 4
 	// admissionInterval is explained at OfferBatch.
 	admissionInterval = 8
 )

@@ -190,7 +190,7 @@ func (v *voter) serveRequest(request forward.Request, reply func(forward.Outcome
 		v.serveStateWrite(request, reply)
 	default:
 		in.queued.Requests = append(in.queued.Requests, &sequencer.Request{
-			Append: request.Append, ContentHash: request.Append.HashContent(),
+			Append: request.Append, ContentDigest: dedup.ComputeDigest(request.Append.Payload),
 			Deadline: v.getTime().Add(request.Timeout), AbsentBefore: in.index.Probe(request.Append.RequestID),
 			Callback: func(receipt event.Receipt, err error) {
 				reply(forward.Outcome{Receipt: receipt, Problem: convertError(err)})

@@ -57,7 +57,7 @@ func (s *Sequencer) orderAttempt(current *attempt) {
 	current.isOriginal, current.Append.Payload, current.Append.Writer = true, nil, ""
 	state := current.state
 	state.status = statusOrdered
-	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentHash: current.ContentHash}
+	state.original = dedup.Original{Offset: s.endOffset, EventCount: current.Append.EventCount, ContentDigest: current.ContentDigest}
 	s.endOffset += event.Offset(current.Append.EventCount)
 	state.referenceCount++
 	// The waiters of an absent ID are its successors, which have already passed through ready.

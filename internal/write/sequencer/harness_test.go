@@ -65,10 +65,16 @@ func (h *harness) startTerm(limits Limits) {
 // searchLog looks for requestID before endOffset.
 func (h *harness) searchLog(requestID string, endOffset event.Offset) dedup.Result {
 	for _, batch := range h.batches {
-		for stored := range batch.Directory() {
-			if string(stored.RequestID) == requestID && stored.Offset < endOffset {
-				return dedup.Result{IsFound: true, Original: dedup.NewOriginal(stored)}
+		var result dedup.Result
+		if err := dedup.VisitPayloads(batch, func(stored event.DirectoryEntry, payload []byte) {
+			if !result.IsFound && string(stored.RequestID) == requestID && stored.Offset < endOffset {
+				result = dedup.Result{IsFound: true, Original: dedup.NewOriginal(stored, payload)}
 			}
+		}); err != nil {
+			panic(err)
+		}
+		if result.IsFound {
+			return result
 		}
 	}
 	return dedup.Result{AbsentBefore: endOffset}
@@ -87,7 +93,7 @@ func (h *harness) prepareCall(request event.Append, timeout time.Duration) *call
 }
 
 func (h *harness) submitCall(prepared *call) *call {
-	prepared.request.ContentHash = prepared.request.Append.HashContent()
+	prepared.request.ContentDigest = dedup.ComputeDigest(prepared.request.Append.Payload)
 	h.Submit(h.now, new(prepared.request))
 	h.drainOutputs()
 	return prepared

@@ -3,13 +3,15 @@ package sequencer
 import (
 	"bytes"
 	"testing"
+
+	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
 func TestHeldAppendDoesNotAliasItsRead(t *testing.T) {
 	h := newHarness(t, getUncachedLimits())
 	prepared := h.prepareCall(newAppend("b", "a", "data"), testTimeout)
 	request, received := &prepared.request, prepared.request.Append.Payload
-	request.ContentHash = request.Append.HashContent()
+	request.ContentDigest = dedup.ComputeDigest(request.Append.Payload)
 	h.Submit(h.now, request)
 	h.drainOutputs()
 	h.finishLookups()

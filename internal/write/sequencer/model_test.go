@@ -129,7 +129,7 @@ func (r *randomSchedule) checkInvariants(t *rapid.T) {
 	for _, current := range r.submitted {
 		request := current.request.Append
 		committed := r.searchLog(request.RequestID, r.committed.EndOffset)
-		hasSameContent := committed.Original.ContentHash == request.HashContent()
+		hasSameContent := committed.Original.ContentDigest == dedup.ComputeDigest(request.Payload)
 		switch {
 		case !current.isAnswered && r.now >= current.request.Deadline:
 			t.Fatalf("%s has no reply at its deadline", request.RequestID)

@@ -56,7 +56,7 @@ func (s *Sequencer) addReceipt(callback service.AppendCallback, original dedup.O
 }
 
 func hasSameContent(request *Request, original dedup.Original) bool {
-	return request.Append.EventCount == original.EventCount && request.ContentHash == original.ContentHash
+	return request.Append.EventCount == original.EventCount && request.ContentDigest == original.ContentDigest
 }
 
 // addDuplicateReply answers a request whose ID another copy has committed.

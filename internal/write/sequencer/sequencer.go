@@ -13,13 +13,14 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/service/chain"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
 // Request is one copy of an append that has reached the leader.
 type Request struct {
 	Append event.Append
-	// ContentHash is Append.HashContent(). The Sequencer itself reads no payload.
-	ContentHash   event.ContentHash
+	// ContentDigest is that of Append.Payload. The Sequencer itself reads no payload.
+	ContentDigest dedup.ContentDigest
 	ChainPosition chain.Position
 	Deadline      clock.Instant
 	// AbsentBefore is the result of dedup.Index.Probe for the request ID, of any age, or 0.

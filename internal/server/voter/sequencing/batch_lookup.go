@@ -174,7 +174,7 @@ func (p *lookupPool) completeJobs(ctx context.Context, batches []event.Batch, jo
 			continue
 		}
 		p.indexer.index.OfferBatch(batch)
-		for _, job := range confirmJobs(batch, jobs[:jobCount]) {
+		for _, job := range confirmJobs(batch, slices.DeleteFunc(jobs[:jobCount], p.completeFromCache)) {
 			job.complete(p.lookUpWithReads(ctx, job.requestID, map[event.Offset]event.Batch{job.offset: batch}))
 		}
 		jobs = jobs[jobCount:]
@@ -184,21 +184,27 @@ func (p *lookupPool) completeJobs(ctx context.Context, batches []event.Batch, jo
 
 func compareOffsets(a, b batchJob) int { return cmp.Compare(a.offset, b.offset) }
 
-// confirmJobs completes the jobs whose request ID is in batch, with one pass over its directory.
+// confirmJobs completes the jobs whose request ID is in batch, with one pass over its payloads.
 // The others have a hash collision or a damaged index entry, which only the index can tell apart.
 func confirmJobs(batch event.Batch, jobs []batchJob) (unconfirmed []batchJob) {
+	if len(jobs) == 0 {
+		return nil
+	}
 	slices.SortFunc(jobs, compareOffsets)
-	for stored := range batch.Directory() {
+	err := dedup.VisitPayloads(batch, func(stored event.DirectoryEntry, payload []byte) {
 		for ; len(jobs) > 0 && jobs[0].offset <= stored.Offset; jobs = jobs[1:] {
 			if string(stored.RequestID) == jobs[0].requestID {
-				jobs[0].complete(dedup.Result{IsFound: true, Original: dedup.NewOriginal(stored)}, nil)
+				jobs[0].complete(dedup.Result{IsFound: true, Original: dedup.NewOriginal(stored, payload)}, nil)
 			} else {
 				unconfirmed = append(unconfirmed, jobs[0])
 			}
 		}
-		if len(jobs) == 0 {
-			break
+	})
+	if err != nil {
+		for _, job := range jobs {
+			job.complete(dedup.Result{}, err)
 		}
+		return unconfirmed
 	}
 	return append(unconfirmed, jobs...)
 }

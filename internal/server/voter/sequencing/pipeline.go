@@ -163,7 +163,7 @@ func (p *Pipeline) AppendInChain(request event.Append, position chain.Position, 
 	p.inbox.applyBackpressure()
 	err = p.inbox.addRequest(&sequencer.Request{
 		Append:        request,
-		ContentHash:   request.HashContent(),
+		ContentDigest: dedup.ComputeDigest(request.Payload),
 		ChainPosition: position,
 		Deadline:      clock.FromTime(deadline),
 		AbsentBefore:  p.index.Probe(request.RequestID),
