@@ -24,7 +24,7 @@ func newTailCommand() *cobra.Command {
 	command.RunE = func(*cobra.Command, []string) error {
 		return options.run(command, func(ctx context.Context, cluster *client.Client, start client.ReadRequest, printer *recordPrinter) (err error) {
 			if command.Flags().Changed("cursor") {
-				if err := checkCursorOutput(printer.output, *savesOnRead); err != nil {
+				if err := checkCursorOutput(printer.output, *savesOnRead, printer.remainingCount); err != nil {
 					return err
 				}
 				return printFromCursor(ctx, cluster, *cursorName, start, printer)

@@ -36,7 +36,7 @@ func printFromCursor(ctx context.Context, cluster *client.Client, name string, s
 }
 
 // checkCursorOutput refuses an output for which the cursor could pass events that no consumer gets.
-func checkCursorOutput(output io.Writer, savesOnRead bool) error {
+func checkCursorOutput(output io.Writer, savesOnRead bool, limit uint64) error {
 	const remedy = "append to a file with >>, or save the cursor from the consumer through the HTTP API or the Go client"
 	if file, mode := inspectFile(output); mode.IsRegular() {
 		return checkLastLine(file)
@@ -48,6 +48,8 @@ func checkCursorOutput(output io.Writer, savesOnRead bool) error {
 	case !savesOnRead:
 		return errors.New("--cursor could skip events, because a pipe or socket does not show what its consumer has processed; " + remedy +
 			". If the consumer finishes each event before it reads again, unlike `quorlog append` or Node's readline, pass --save-on-read")
+	case limit == 1:
+		return errors.New("--limit 1 would never advance the cursor, because an event in a pipe or socket counts only once the next one is read; " + remedy)
 	}
 	return nil
 }
@@ -79,9 +81,6 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 			isFinal = true
 		case <-ctx.Done():
 			tailErr, isFinal = waitForStoppedTail(output, tailResult), true
-		}
-		if ctx.Err() != nil && output.queue != nil {
-			output.queue.waitForClose(consumerExitDelay)
 		}
 		nextOffset, isConsumerClosed := output.getDeliveredOffset()
 		if isConsumerClosed {

@@ -41,17 +41,19 @@ func TestCursorRefusesAnOutputThatCouldSkipEvents(t *testing.T) {
 	for index, test := range []struct {
 		output        *os.File
 		savesOnRead   bool
+		limit         uint64
 		expectedError string
 	}{
-		{pipe, false, "pass --save-on-read"},
-		{pipe, true, ""},
-		{requireValue(conn.(*net.TCPConn).File()), true, "network socket"},
-		{openFile(""), false, ""},
-		{openFile("whole\n"), false, ""},
-		{openFile("whole\npart"), false, "partial line"},
+		{pipe, false, 1, "pass --save-on-read"},
+		{pipe, true, 2, ""},
+		{pipe, true, 1, "never advance"},
+		{requireValue(conn.(*net.TCPConn).File()), true, 2, "network socket"},
+		{openFile(""), false, 1, ""},
+		{openFile("whole\n"), false, 1, ""},
+		{openFile("whole\npart"), false, 1, "partial line"},
 	} {
 		defer test.output.Close()
-		if err := checkCursorOutput(test.output, test.savesOnRead); (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
+		if err := checkCursorOutput(test.output, test.savesOnRead, test.limit); (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("output %d gave error %v, expected %q", index, err, test.expectedError)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 // A consumer may read a whole pipe into its buffer and exit after the first event, so having read
 // a write proves nothing. Reading the next write proves that it has processed the previous one.
 // Each write therefore waits until the one before it is read, and the last of a page is one event.
+// Nothing proves that this newest event is processed, so the next run prints it again.
 type trackedOutput struct {
 	printer recordPrinter
 	// queue is nil for a file or a terminal, where an event is delivered once it is written.
@@ -21,15 +22,12 @@ type trackedOutput struct {
 	// isWriting is true during a write, and stays true if that fails, so that its error is awaited.
 	isWriting atomic.Bool
 
-	mutex sync.Mutex
-	// Invariant: processedOffset <= readOffset.
-	processedOffset, readOffset client.Offset
-	// isIdle is true while no write is pending, and at most one event lies between those offsets.
-	isIdle bool
+	mutex           sync.Mutex
+	processedOffset client.Offset
 }
 
 func newTrackedOutput(printer recordPrinter, from client.Offset) *trackedOutput {
-	return &trackedOutput{printer: printer, queue: findOutputQueue(printer.output), processedOffset: from, readOffset: from}
+	return &trackedOutput{printer: printer, queue: findOutputQueue(printer.output), processedOffset: from}
 }
 
 // printPage is recordPrinter.printPage that stops after a write of one event when ctx ends.
@@ -44,14 +42,8 @@ func (o *trackedOutput) printPage(ctx context.Context, page client.Page) (isDone
 			break
 		}
 	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	isDone, o.isIdle = len(records) > 0 || o.printer.remainingCount == 0, true
-	if !isDone {
-		o.readOffset = page.NextOffset
-	}
-	if o.queue == nil || o.printer.remainingCount == 0 {
-		o.processedOffset = o.readOffset
+	if isDone = len(records) > 0 || o.printer.remainingCount == 0; !isDone && (o.queue == nil || o.writtenCount == 0) {
+		o.setProcessedOffset(page.NextOffset)
 	}
 	return isDone, nil
 }
@@ -72,9 +64,6 @@ func (o *trackedOutput) selectWriteCount(records []client.Record, isStopping boo
 
 // writeRecords returns once the consumer has read records.
 func (o *trackedOutput) writeRecords(records []client.Record) error {
-	o.mutex.Lock()
-	o.isIdle = false
-	o.mutex.Unlock()
 	o.isWriting.Store(true)
 	err := o.printer.printRecords(records)
 	if o.isWriting.Store(err != nil); err == nil && o.queue != nil {
@@ -83,20 +72,23 @@ func (o *trackedOutput) writeRecords(records []client.Record) error {
 	if err != nil {
 		return err
 	}
-	o.writtenCount += len(records)
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.processedOffset, o.readOffset = o.readOffset, o.printer.nextOffset
+	if o.writtenCount += len(records); o.queue == nil {
+		o.setProcessedOffset(o.printer.nextOffset)
+	} else {
+		o.setProcessedOffset(records[0].Offset)
+	}
 	return nil
 }
 
-// getDeliveredOffset returns the offset to save. Nothing proves that the newest event is processed,
-// so it counts once a consumer that is still running has read it.
+func (o *trackedOutput) setProcessedOffset(offset client.Offset) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.processedOffset = offset
+}
+
+// getDeliveredOffset returns the offset to save.
 func (o *trackedOutput) getDeliveredOffset() (nextOffset client.Offset, isConsumerClosed bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if isConsumerClosed = o.queue != nil && o.queue.waitForClose(0); o.isIdle && !isConsumerClosed {
-		o.processedOffset = o.readOffset
-	}
-	return o.processedOffset, isConsumerClosed
+	return o.processedOffset, o.queue != nil && o.queue.waitForClose(0)
 }

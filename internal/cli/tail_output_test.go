@@ -66,17 +66,29 @@ func TestCursorCoversOnlyWhatABufferingConsumerProcessed(t *testing.T) {
 	}
 }
 
-func TestCursorCoversTheLastEventOnceItIsRead(t *testing.T) {
+func TestCursorStaysAtTheLastEventAfterItIsRead(t *testing.T) {
 	for _, limit := range []uint64{500, math.MaxUint64} {
 		output, reader, result := startPrinting(t, false, 1000, limit)
-		expected := client.Offset(min(limit, 1000))
-		consumeLines(t, reader, int(expected))
+		expected := client.Offset(min(limit, 1000) - 1)
+		consumeLines(t, reader, int(expected)+1)
 		if limit < 1000 {
 			reader.Close()
 		}
 		err := <-result
 		if nextOffset, _ := output.getDeliveredOffset(); err != nil || nextOffset != expected {
 			t.Errorf("the offset is %d with error %v, expected %d", nextOffset, err, expected)
+		}
+	}
+}
+
+func TestFilteredPageAdvancesTheCursorOnlyBeforeTheFirstEvent(t *testing.T) {
+	for eventCount, expected := range map[int]client.Offset{0: 50, 3: 2} {
+		output, reader, result := startPrinting(t, false, eventCount, math.MaxUint64)
+		consumeLines(t, reader, eventCount)
+		firstErr := <-result
+		_, err := output.printPage(t.Context(), client.Page{NextOffset: 50})
+		if nextOffset, _ := output.getDeliveredOffset(); firstErr != nil || err != nil || nextOffset != expected {
+			t.Errorf("after %d events the offset is %d with errors %v and %v, expected %d", eventCount, nextOffset, firstErr, err, expected)
 		}
 	}
 }

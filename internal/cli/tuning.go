@@ -48,8 +48,6 @@ const (
 	atomicWriteBytes = 4096
 	// lineCompletionTimeout is how much longer any other write may take, because abandoning it cuts a line.
 	lineCompletionTimeout = 5 * time.Second
-	// consumerExitDelay is how long the consumer may take to exit for the same signal.
-	consumerExitDelay = 100 * time.Millisecond
 	// maxQueuedBytes keeps a write within the capacity of an empty pipe, so that a signal leaves no
 	// partial event in it.
 	maxQueuedBytes = 32 << 10

@@ -83,7 +83,8 @@ func TestTailSavesOnlyWhatItsOutputReceived(t *testing.T) {
 		if name == "interrupt-while-reading" {
 			remainingBytes, err := io.Copy(io.Discard, reader)
 			requireNoError(t, err)
-			expected = client.Offset((3*lineBytes + lineBytes/2 + remainingBytes) / lineBytes)
+			// Nothing proves that the last line is processed.
+			expected = client.Offset((3*lineBytes+lineBytes/2+remainingBytes)/lineBytes) - 1
 		}
 		requireNoError(t, tail.Wait())
 		if cursor, err := connected.GetCursor(t.Context(), name); err != nil || cursor.NextOffset != expected {
