@@ -25,6 +25,10 @@ const (
 	maxReadingAge = 2 * maxStep
 	// maxLogLead is how far the log's time may be ahead of a clock that is correct.
 	maxLogLead = time.Minute
+	// A single voter follows a forward step above maxTrustedStep only after stepConfirmationTime. Smaller steps
+	// are usual when a machine resumes, and misdate events for no longer than their size.
+	maxTrustedStep       = 30 * 24 * time.Hour
+	stepConfirmationTime = 10 * time.Minute
 	// maxStackVoters is the voter count up to which selection does not allocate.
 	maxStackVoters = 5
 )
@@ -49,6 +53,8 @@ type reading struct {
 	// arrivalTime is a value of Clock.elapsed.
 	arrivalTime time.Duration
 	exists      bool
+	// isInferred marks a reading from inferMissingReadings.
+	isInferred bool
 }
 
 // New returns the Clock of voter self, which is below voterCount.
@@ -58,14 +64,63 @@ func New(self, voterCount int, now clock.Instant) *Clock {
 
 // ObserveReading replaces the reading of voter.
 func (c *Clock) ObserveReading(now clock.Instant, voter int, wallTime event.Timestamp) {
+	c.advanceElapsed(now)
+	c.readings[voter] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
+}
+
+// observeOwnClock is ObserveReading for this voter, whose log ends with logTime.
+func (c *Clock) observeOwnClock(now clock.Instant, wallTime, logTime event.Timestamp) {
+	if c.advanceElapsed(now); !c.isUnconfirmedStep(wallTime, logTime) {
+		c.readings[c.self] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
+	}
+	c.inferMissingReadings(logTime)
+}
+
+// isUnconfirmedStep reports whether a single voter keeps its previous reading. If the step is a
+// correction, that only prolongs the earlier error. A reading that is behind the log is known to be wrong.
+func (c *Clock) isUnconfirmedStep(wallTime, logTime event.Timestamp) bool {
+	previous := c.readings[c.self]
+	expected := c.estimateWallTime(previous)
+	return len(c.readings) == 1 && previous.exists && c.elapsed-previous.arrivalTime < stepConfirmationTime &&
+		subtract(wallTime, expected) > maxTrustedStep && subtract(logTime, expected) <= maxLogLead
+}
+
+// inferMissingReadings gives each voter without a reading the time on which a majority agrees, as if it had
+// stopped with a correct clock. That later tells one clock that falls behind from two that get ahead.
+func (c *Clock) inferMissingReadings(logTime event.Timestamp) {
+	if !slices.Contains(c.readings, reading{}) {
+		return
+	}
+	majorityTime, agreeingCount := c.estimateMajorityTime(logTime), 0
+	for _, current := range c.readings {
+		if current.exists && !current.isInferred && subtract(c.estimateWallTime(current), majorityTime).Abs() <= Tolerance {
+			agreeingCount++
+		}
+	}
+	if agreeingCount < c.getMajority() || subtract(logTime, majorityTime) > Tolerance {
+		return
+	}
+	for voter, current := range c.readings {
+		if !current.exists {
+			c.readings[voter] = reading{wallTime: majorityTime, arrivalTime: c.elapsed, exists: true, isInferred: true}
+		}
+	}
+}
+
+func (c *Clock) advanceElapsed(now clock.Instant) {
 	step := now.Sub(c.lastCall)
 	c.elapsed += min(max(step, 0), maxStep)
 	if step > maxStep {
 		c.staleUntil = c.elapsed + maxStep
 	}
 	c.lastCall = max(c.lastCall, now)
+	for voter, current := range c.readings {
+		// The inferred time lags by the part of step that is not counted.
+		if current.isInferred && step > maxStep+Tolerance {
+			c.readings[voter] = reading{}
+		}
+	}
 	c.discardWrongReadings()
-	c.readings[voter] = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
 }
 
 // discardWrongReadings forgets the old readings that disagree with the majority, as long as a majority
@@ -88,7 +143,7 @@ func (c *Clock) discardWrongReadings() {
 // SelectTimestamp returns the timestamp of a batch that follows one with logTime. It is wallTime,
 // this voter's own clock, unless that is beyond Tolerance or below logTime.
 func (c *Clock) SelectTimestamp(now clock.Instant, wallTime, logTime event.Timestamp) event.Timestamp {
-	c.ObserveReading(now, c.self, wallTime)
+	c.observeOwnClock(now, wallTime, logTime)
 	if majorityTime := c.estimateMajorityTime(logTime); subtract(wallTime, majorityTime).Abs() > Tolerance {
 		wallTime = majorityTime
 	}

@@ -113,6 +113,47 @@ func TestVotersThatStopWithWrongClocksDoNotBecomeAMajority(t *testing.T) {
 	}
 }
 
+func TestEarlierAgreementOutvotesLaterErrorsOfABareMajority(t *testing.T) {
+	type errors = []time.Duration
+	const slow = -50 * time.Second
+	for _, laterErrors := range []errors{{0, 0, slow}, {slow, 0, 0}, {0, slow, slow}, {year, year, 0}, {0, slow}, {year, 0}} {
+		voterCount := 2*len(laterErrors) - 1
+		c := New(0, voterCount, 0)
+		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += ReadingInterval {
+			clockErrors := laterErrors
+			if elapsed == 0 {
+				clockErrors = make(errors, len(laterErrors))
+			}
+			for voter := 1; voter < len(clockErrors); voter++ {
+				c.ObserveReading(clock.Instant(elapsed), voter, getWallTime(elapsed+clockErrors[voter]))
+			}
+			expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(elapsed+clockErrors[0]), getWallTime(-time.Hour)), elapsed)
+		}
+	}
+}
+
+func TestInferredReadingsDoNotOutliveAPause(t *testing.T) {
+	c := newClock(0, 0, 0, noReading, noReading)
+	c.SelectTimestamp(0, getWallTime(0), getWallTime(0))
+	c.ObserveReading(clock.Instant(time.Hour), 1, getWallTime(time.Hour))
+	c.ObserveReading(clock.Instant(time.Hour), 2, getWallTime(-year))
+	expectTimestampError(t, c.SelectTimestamp(clock.Instant(time.Hour), getWallTime(time.Hour), getWallTime(0)), time.Hour)
+}
+
+func TestSingleVoterDelaysOnlyALargeForwardStep(t *testing.T) {
+	c, elapsed := newClock(0), time.Duration(0)
+	for ; elapsed < stepConfirmationTime; elapsed += ReadingInterval {
+		expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)), elapsed)
+		if skew := c.MeasureSkew(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)); skew.Voters[0] != year {
+			t.Fatalf("after %s the skew is %+v, expected a year", elapsed, skew)
+		}
+	}
+	expectTimestampError(t, c.SelectTimestamp(clock.Instant(elapsed), getWallTime(year+elapsed), getWallTime(0)), year+elapsed)
+	expectTimestampError(t, newClock(0).SelectTimestamp(0, getWallTime(maxTrustedStep), getWallTime(0)), maxTrustedStep)
+	// The log proves that the clock was behind before this step.
+	expectTimestampError(t, newClock(-year).SelectTimestamp(0, getWallTime(0), getWallTime(-time.Hour)), 0)
+}
+
 func TestJumpOfBothOwnClocksDoesNotAdvanceTheLog(t *testing.T) {
 	expectTimestampError(t, newClock(0, 0, 0).SelectTimestamp(clock.Instant(year), getWallTime(year), 0), maxStep)
 }

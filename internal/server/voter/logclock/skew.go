@@ -18,14 +18,17 @@ type Skew struct {
 
 // MeasureSkew takes the arguments of SelectTimestamp. It reports no skew for maxStep after a pause of this voter.
 func (c *Clock) MeasureSkew(now clock.Instant, wallTime, logTime event.Timestamp) Skew {
-	c.ObserveReading(now, c.self, wallTime)
+	c.observeOwnClock(now, wallTime, logTime)
 	majorityTime := c.estimateMajorityTime(logTime)
 	skew := Skew{Voters: make([]time.Duration, len(c.readings))}
 	if c.elapsed < c.staleUntil {
 		return skew
 	}
 	for voter, current := range c.readings {
-		isRecent := current.exists && c.elapsed-current.arrivalTime < maxStep
+		if voter == c.self {
+			current = reading{wallTime: wallTime, arrivalTime: c.elapsed, exists: true}
+		}
+		isRecent := current.exists && !current.isInferred && c.elapsed-current.arrivalTime < maxStep
 		if difference := subtract(c.estimateWallTime(current), majorityTime); isRecent && difference.Abs() > Tolerance {
 			skew.Voters[voter] = difference
 		}
