@@ -28,6 +28,9 @@ type Page struct {
 	// IsUntilReached is true if this is the last page before the request's Until: no event with an
 	// earlier timestamp follows, or can still commit.
 	IsUntilReached bool
+	// LacksAppendPositions is true for a filtered page from a member of v0.1.0 or v0.2.0, in which each
+	// record's AppendPosition is zero.
+	LacksAppendPositions bool
 }
 
 // Read returns up to request.Limit events. A page is also bounded in bytes, so only an empty
@@ -180,5 +183,8 @@ func decodePage(received service.Page) (page Page, err error) {
 		}
 		records = append(records, record)
 	}
-	return Page{Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached}, nil
+	return Page{
+		Records: records, NextOffset: received.NextOffset, EndOffset: received.EndOffset, IsLeaderRead: received.IsLeaderRead, IsUntilReached: received.IsUntilReached,
+		LacksAppendPositions: received.Selection != nil && received.Selection.LacksPositions,
+	}, nil
 }

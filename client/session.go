@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -200,6 +201,9 @@ func (s *session) receiveReplies() error {
 		reply, err := clientproto.DecodeReply(frame)
 		if err != nil {
 			return err
+		}
+		if selection := reply.Page.Selection; selection != nil {
+			selection.LacksPositions = s.conn.Version() < wire.Version3
 		}
 		handler, err := s.takeHandler(&reply)
 		if err != nil {

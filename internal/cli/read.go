@@ -112,6 +112,9 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 	completesPeriod := request.Consistency == client.ConsistencyLeader && !request.Until.IsZero() && !request.Until.After(time.Now())
 	request.Limit = int(min(printer.remainingCount, service.MaxPageEvents))
 	first, err := cluster.Read(ctx, request)
+	if err == nil {
+		err = printer.addAppendPositions(ctx, cluster, first)
+	}
 	if err != nil {
 		return err
 	}
@@ -139,5 +142,5 @@ func printLog(ctx context.Context, cluster *client.Client, request client.ReadRe
 		remainder.From, remainder.Since, printer.nextOffset = 0, request.Since, 0
 	}
 	// A tail streams the remainder without a round trip for each page. Unlike a tail, a read that a signal ends has failed.
-	return cmp.Or(followTail(ctx, cluster, remainder, printPage), context.Cause(ctx))
+	return cmp.Or(followTail(ctx, cluster, remainder, printer, printPage), context.Cause(ctx))
 }

@@ -18,6 +18,8 @@ type Selection struct {
 	// The extension is present if the event has a topic or a writer. It needs wire version 2.
 	// The position is present if the event's append has several events. It needs wire version 3.
 	Encoded []byte
+	// LacksPositions is set by a client that received Encoded from a member below wire version 3.
+	LacksPositions bool
 }
 
 // The markers are invalid as the flags that start an event.
