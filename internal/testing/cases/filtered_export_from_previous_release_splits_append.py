@@ -3,28 +3,7 @@
 that into a new cluster. The whole topic is then copied.
 Expected: the destination gets all 4 events. Any step may refuse the part.
 Control: the source runs this release."""
-import json
-import os
+from harness import IS_CONTROL, QUORLOG
+from lib_partial_export import OLD_EXECUTABLE, run_export_case
 
-from harness import IS_CONTROL, QUORLOG, Cluster, expect, require, run_case, run_command
-from lib_known import set_voter_count
-
-OLD_RELEASE = "698a258"
-
-
-def check_append_stays_atomic():
-    source, destination = (set_voter_count(Cluster(name), 1) for name in ("source", "destination"))
-    if not IS_CONTROL:
-        source.voters[0].executable = os.path.abspath(f"bin/quorlog-{OLD_RELEASE}")
-    source.start_until_ready(), destination.start_until_ready()
-    line = {"request_id": "transfer", "events": [{"topic": "payments", "data_text": str(index)} for index in range(4)]}
-    require(source.voters[0].send_request("/v1/appends", json.dumps(line).encode())[0] == 200, "the append failed")
-    for flags in (["--limit", 2], []):
-        export = run_command(QUORLOG, "read", "--servers", source.servers, "--format", "jsonl", "--topic", "payments", *flags)
-        result = run_command(QUORLOG, "append", "--servers", destination.servers, "--input-format", "jsonl", input=export.stdout)
-    stored_count = len(destination.voters[0].read_request_ids())
-    expect(stored_count == 4, f"the destination has {stored_count} of 4 events; the whole export gave {result.stderr!r}")
-    return "the destination has the whole append"
-
-
-run_case(check_append_stays_atomic, revisions=[OLD_RELEASE])
+run_export_case(member_executable=None if IS_CONTROL else OLD_EXECUTABLE, read_executable=QUORLOG)
