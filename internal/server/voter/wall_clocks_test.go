@@ -144,11 +144,12 @@ func TestSingleVoterFollowsItsClockAndReportsALogInTheFuture(t *testing.T) {
 	voter := newClockTestVoters(t, "127.0.75.2", 1)[0]
 	startVoters(t, voter)
 	voter.expectCorrectTimestamp(t, "before")
-	voter.clockError.Store(int64(year))
+	const step = 7 * 24 * time.Hour
+	voter.clockError.Store(int64(step))
 	future := voter.appendEvent(t, "during")
 	voter.clockError.Store(0)
-	if timestamp := voter.appendEvent(t, "after"); time.Until(future) < year/2 || timestamp.Before(future) {
-		t.Fatalf("the timestamps are %s and then %s, expected both a year ahead", future, timestamp)
+	if timestamp := voter.appendEvent(t, "after"); time.Until(future) < step/2 || timestamp.Before(future) {
+		t.Fatalf("the timestamps are %s and then %s, expected both %s ahead", future, timestamp, step)
 	}
 	voter.waitForWarning(t, "is ahead of the voters' clocks")
 }
