@@ -20,7 +20,8 @@ func (c *Client) Append(ctx context.Context, requestID string, events ...Event) 
 }
 
 // AppendAfter is [Client.Append] on the condition that the request ID after, unless it is empty,
-// precedes this append in the log. Otherwise it fails with [ErrPredecessorMissing].
+// precedes this append in the log. Otherwise it fails with [ErrPredecessorMissing]. Any events under
+// that ID suffice, so check the result of your own append first, or use a [Producer].
 func (c *Client) AppendAfter(ctx context.Context, requestID, after string, events ...Event) (Receipt, error) {
 	request, err := event.NewAppend(requestID, after, events...)
 	if err != nil {
