@@ -14,13 +14,14 @@ import (
 
 func TestPipelinedAppendsKeepTheirOrder(t *testing.T) {
 	t.Parallel()
-	client := newTestCluster(t).startClient(t.Context(), "gateway")
+	// Appends without After keep their order only on one route, and the first route may lead through another voter.
+	client := newTestCluster(t).startGateway(t.Context())
 	var results []<-chan appendResult
 	for i := range 2000 {
-		results = append(results, startSizedAppend(client, strconv.Itoa(i), i*10))
+		results = append(results, startSizedAppend(client, strconv.Itoa(i+1), i*10))
 	}
 	for i, result := range results {
-		requireOffset(t, result, event.Offset(i))
+		requireOffset(t, result, event.Offset(i+1))
 	}
 	if receipt, err := client.FindRequest(t.Context(), "17"); err != nil || receipt.Offset != 17 {
 		t.Errorf("FindRequest(17) = %+v, %v; expected offset 17", receipt, err)
