@@ -37,6 +37,8 @@ type state struct {
 	GossipSecrets [][]byte      `json:"gossip_secrets"`
 	TokenSeeds    [][]byte      `json:"token_seeds"`
 	Members       []Member      `json:"members"`
+	// RetiredCAs are those that StepFinish has removed, without their keys.
+	RetiredCAs []CA `json:"retired_cas,omitempty"`
 }
 
 // Authority is an open directory. Every change rewrites the directories that it affects.

@@ -47,6 +47,9 @@ func (a *Authority) RunRotationStep(step Step, rotation Rotation) (err error) {
 			err = a.writeCertificates(s.Members)
 		}
 	case StepFinish:
+		if a.IsReplacingCA() {
+			s.RetiredCAs = append(s.RetiredCAs, CA{Certificates: s.CAs[1].Certificates})
+		}
 		s.CAs, s.GossipSecrets, s.TokenSeeds = s.CAs[:1], s.GossipSecrets[:1], s.TokenSeeds[:1]
 	}
 	if err != nil {
@@ -70,7 +73,7 @@ func (ca CA) checkSuccessor(successor *CA) error {
 		if slices.ContainsFunc(previous, func(certificate *x509.Certificate) bool {
 			return bytes.Equal(certificate.RawSubjectPublicKeyInfo, anchor.RawSubjectPublicKeyInfo) || certificate.CheckSignatureFrom(anchor) == nil
 		}) {
-			return fmt.Errorf("--ca-cert has the certificate %q, which is the current CA or its issuer, so the old certificates would stay valid after finish; "+
+			return fmt.Errorf("--ca-cert has the certificate %q, which is the current or a former CA, or its issuer, so the old certificates would be valid after finish; "+
 				"pass only a new intermediate without its issuers, or keep the CA with --only gossip,token", anchor.Subject.CommonName)
 		}
 	}
@@ -85,8 +88,10 @@ func (a *Authority) addGenerations(rotation Rotation) error {
 		a.state.TokenSeeds = append(a.state.TokenSeeds, generateSecret())
 	}
 	if rotation.ReplacesCA {
-		if err := a.state.CAs[0].checkSuccessor(rotation.CA); err != nil {
-			return err
+		for _, ca := range slices.Concat(a.state.CAs, a.state.RetiredCAs) {
+			if err := ca.checkSuccessor(rotation.CA); err != nil {
+				return err
+			}
 		}
 		return a.addCA(rotation.CA)
 	}

@@ -56,3 +56,26 @@ func TestRotationRefusesACAThatKeepsTheOldCertificatesValid(t *testing.T) {
 		}
 	}
 }
+
+func TestRotationRefusesAFormerCA(t *testing.T) {
+	root, directory := createTestCA(t, "root", nil), t.TempDir()
+	first := createTestCA(t, "first", root)
+	issuer, err := Create(directory, first, time.Hour)
+	for _, step := range []Step{StepPrepare, StepActivate, StepFinish} {
+		if err == nil {
+			err = issuer.RunRotationStep(step, Rotation{ReplacesCA: true})
+		}
+	}
+	for _, next := range []*CA{first, root, createTestCA(t, "second", root)} {
+		if err == nil {
+			issuer, err = Open(directory)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		isFormer := next == first || next == root
+		if err := issuer.RunRotationStep(StepPrepare, Rotation{ReplacesCA: true, CA: next}); (err != nil) != isFormer {
+			t.Errorf("prepare returned %v, expected a refusal to be %t", err, isFormer)
+		}
+	}
+}
