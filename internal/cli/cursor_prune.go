@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -61,30 +60,41 @@ func newCursorPruneCommand() *cobra.Command {
 	return command
 }
 
-// omitCaughtUpGroups removes the cursors of each Kafka group with a topic that has no record between the group's
-// highest cursor in it and position. A running consumer has such cursors, also if it never joins its group.
+// omitCaughtUpGroups removes the cursors of each Kafka group with a topic in which the group's partitions have no record between
+// its highest cursor there and position. A running consumer has such cursors, also if it never joins its group.
 func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []client.CursorStatus, position client.Offset) ([]client.CursorStatus, error) {
-	offsetsByTopic := map[string]map[string]client.Offset{}
+	type groupTopic struct{ group, topic string }
+	highestOffsets, partitions := map[groupTopic]client.Offset{}, map[groupTopic][]event.Partition{}
 	for _, cursor := range cursors {
-		if key := kafkastate.ParseCursorName(cursor.Name); key.Topic != event.WholeLogTopic {
-			if offsetsByTopic[key.Topic] == nil {
-				offsetsByTopic[key.Topic] = map[string]client.Offset{}
-			}
-			offsetsByTopic[key.Topic][key.Group] = max(offsetsByTopic[key.Topic][key.Group], cursor.NextOffset)
+		if parsed := kafkastate.ParseCursorName(cursor.Name); parsed.Topic != event.WholeLogTopic {
+			key := groupTopic{parsed.Group, parsed.Topic}
+			highestOffsets[key], partitions[key] = max(highestOffsets[key], cursor.NextOffset), append(partitions[key], event.Partition(parsed.Partition))
 		}
 	}
+	// Groups that read the same partitions share a search.
+	searches := map[string][]groupTopic{}
+	for key, indexes := range partitions {
+		slices.Sort(indexes)
+		searchKey := fmt.Sprint(key.topic, indexes)
+		searches[searchKey] = append(searches[searchKey], key)
+	}
 	isCaughtUp := map[string]bool{}
-	for topic, offsetsByGroup := range offsetsByTopic {
+	for _, keys := range searches {
+		filter, err := buildPartitionFilter(ctx, cluster, keys[0].topic, partitions[keys[0]])
+		if err != nil {
+			return nil, fmt.Errorf("get topic %q: %w", keys[0].topic, err)
+		}
 		// In descending order no range is scanned twice, and the first record found is unread by all remaining groups.
+		slices.SortFunc(keys, func(a, b groupTopic) int { return cmp.Compare(highestOffsets[b], highestOffsets[a]) })
 		scanEnd := position
-		for _, group := range slices.SortedFunc(maps.Keys(offsetsByGroup), func(a, b string) int { return cmp.Compare(offsetsByGroup[b], offsetsByGroup[a]) }) {
-			hasRecord, err := hasTopicRecord(ctx, cluster, topic, offsetsByGroup[group], scanEnd)
+		for _, key := range keys {
+			hasRecord, err := hasTopicRecord(ctx, cluster, filter, highestOffsets[key], scanEnd)
 			if err != nil {
-				return nil, fmt.Errorf("search topic %q for a record that group %q has not read: %w", topic, group, err)
+				return nil, fmt.Errorf("search topic %q for a record that group %q has not read: %w", key.topic, key.group, err)
 			} else if hasRecord {
 				break
 			}
-			isCaughtUp[group], scanEnd = true, offsetsByGroup[group]
+			isCaughtUp[key.group], scanEnd = true, highestOffsets[key]
 		}
 	}
 	return slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
@@ -92,10 +102,24 @@ func omitCaughtUpGroups(ctx context.Context, cluster *client.Client, cursors []c
 	}), nil
 }
 
-// hasTopicRecord reports whether the client's token can read a record of topic in [from, end).
-func hasTopicRecord(ctx context.Context, cluster *client.Client, topic string, from, end client.Offset) (bool, error) {
+// buildPartitionFilter selects the whole topic if none of indexes exists, or the client's token cannot see it.
+func buildPartitionFilter(ctx context.Context, cluster *client.Client, topicName string, indexes []event.Partition) (client.Filter, error) {
+	filter := client.Filter{Topic: topicName}
+	topic, err := cluster.GetTopic(ctx, topicName)
+	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrForbidden) {
+		return filter, err
+	}
+	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index event.Partition) bool { return int(index) >= topic.PartitionCount })
+	if len(indexes) > 0 {
+		filter.Partitions = client.PartitionSet{Count: topic.PartitionCount, Indexes: indexes}
+	}
+	return filter, nil
+}
+
+// hasTopicRecord reports whether the client's token can read a record that matches filter in [from, end).
+func hasTopicRecord(ctx context.Context, cluster *client.Client, filter client.Filter, from, end client.Offset) (bool, error) {
 	for from < end {
-		page, err := cluster.Read(ctx, client.ReadRequest{From: from, Limit: 1, Filter: client.Filter{Topic: topic}, Consistency: client.ConsistencyLeader})
+		page, err := cluster.Read(ctx, client.ReadRequest{From: from, Limit: 1, Filter: filter, Consistency: client.ConsistencyLeader})
 		switch {
 		case errors.Is(err, client.ErrForbidden):
 			return false, nil
