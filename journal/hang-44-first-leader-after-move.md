@@ -6,8 +6,10 @@
 
 **Cause.** Only a `--join` address could confirm a move to `checkFirstLeader`.
 
-**Attempt, undone.** Two voters at their stated addresses confirmed the move too. A copy at two voters' addresses then captured the gateway ([loss-38](loss-38-two-voters-of-a-copy.md)), which is worse. The bug is open, and v0.2.0 does not have it.
+**Attempt, undone.** Two voters at their stated addresses confirmed the move too. A copy at two voters' addresses then captured the gateway ([loss-38](loss-38-two-voters-of-a-copy.md)), which is worse. hang-45 is the same with only one voter that stayed.
 
-**What remains.** hang-45, which v0.2.0 does not have: only one voter stayed, and it is not in `--join`. Its announcement equals that of a copy's voter at its namesake's address, so accepting it would bring back loss-24.
+**Fix.** One voter confirms the move if it has the incarnation with which it announced the earlier addresses. A copy's voter never has; see [loss-37](loss-37-running-gateway-follows-copy.md).
 
-**Tests.** The case `gateway_started_without_leader_rejects_moved_voters`. `gateway_started_without_leader_rejects_only_unmoved_voter` shows hang-45.
+**Cost.** 8 bytes in an announcement. If every voter that stayed has rebooted, the member still needs `--join`, because it sees exactly what a copy shows.
+
+**Tests.** `TestVoterWithKnownIncarnationConfirmsFirstLeader`, and the cases `gateway_started_without_leader_rejects_moved_voters` and `gateway_started_without_leader_rejects_only_unmoved_voter`.

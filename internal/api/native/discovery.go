@@ -31,7 +31,7 @@ func (c *discoveryCache) getSample(inspector service.Inspector) clientproto.Disc
 			}
 		}
 		status := inspector.GetStatus()
-		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Voters: status.StatedVoters}
+		c.sample = clientproto.Discovery{Role: status.Role, Addresses: addresses, Origin: status.Origin, Voters: status.StatedVoters, FormerVoterAddresses: status.FormerVoterAddresses}
 		if c.expiry = now.Add(discoveryCacheLifetime); status.Origin == nil {
 			c.expiry = now.Add(leaderlessCacheLifetime)
 		}

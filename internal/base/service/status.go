@@ -68,6 +68,8 @@ type Status struct {
 	Origin *Origin `json:"-"`
 	// StatedVoters is sent there too. It is empty until a seed or a leader has stated the addresses, which those of v0.1.0 never do.
 	StatedVoters VoterSet `json:"-"`
+	// FormerVoterAddresses is sent there too. A voter lists the addresses at which the original runs if its cluster is a copy.
+	FormerVoterAddresses []string `json:"-"`
 	// Voters has the voters at the addresses that this member uses. Up to v0.2.0, only voters set it.
 	Voters []Endpoint `json:"voters,omitempty"`
 	// Warnings each name a condition that needs an operator, and its remedy.

@@ -69,5 +69,13 @@ func (r *Replica) GetClusterID() event.ClusterID {
 	return r.state.ClusterID
 }
 
+// GetVerifiedNonce returns the nonce of this voter's incarnation, or 0 unless it is verified. A copy of its directory is verified only with another.
+func (r *Replica) GetVerifiedNonce() Nonce {
+	if r.phase != PhaseVerified {
+		return 0
+	}
+	return r.state.Vector[r.config.Self].Nonce
+}
+
 // GetAddress returns the address of a voter's highest known incarnation, or "" if none is known.
 func (r *Replica) GetAddress(id VoterID) string { return r.state.Vector[id].Address }

@@ -76,4 +76,6 @@ type Discovery struct {
 	Origin *service.Origin `json:"origin,omitempty"`
 	// Voters is service.Status.StatedVoters.
 	Voters service.VoterSet `json:"voters,omitempty"`
+	// FormerVoterAddresses is service.Status.FormerVoterAddresses.
+	FormerVoterAddresses []string `json:"former_voter_addresses,omitempty"`
 }

@@ -21,6 +21,8 @@ type Conn struct {
 	cancel context.CancelFunc
 
 	version wire.Version
+	// acceptsAnyCluster is Dialer.AcceptsAnyCluster.
+	acceptsAnyCluster bool
 
 	// tls is nil without TLS. peerCertificates holds the verified certificates of a member.
 	tls              *tlsStream

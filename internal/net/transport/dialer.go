@@ -18,6 +18,8 @@ type Dialer struct {
 	SourceIP net.IP
 	// ConnectTimeout, unless 0, bounds the TCP connect, which needs only the peer's kernel.
 	ConnectTimeout time.Duration
+	// AcceptsAnyCluster neither states nor checks Identity's cluster ID, as before one is adopted. The caller compares Conn.Peer's.
+	AcceptsAnyCluster bool
 }
 
 // GetResolver returns d.Resolver, or a new one if that is nil.
@@ -56,6 +58,7 @@ func (d Dialer) runHandshake(conn *Conn, channel Channel) error {
 	if err != nil {
 		return err
 	}
+	conn.acceptsAnyCluster = d.AcceptsAnyCluster
 	if err := conn.sendHello(identity, channel, token); err != nil {
 		return err
 	}

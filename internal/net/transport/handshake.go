@@ -121,8 +121,12 @@ func decodeHello(frame Frame) (hello helloMessage, err error) {
 }
 
 func (c *Conn) sendHello(identity *Identity, channel Channel, token string) error {
+	hello := Hello{Channel: channel, Name: identity.Name}
+	if !c.acceptsAnyCluster {
+		hello.ClusterID = identity.ClusterID()
+	}
 	return c.Send(helloKind, helloMessage{
-		Hello:    Hello{Channel: channel, ClusterID: identity.ClusterID(), Name: identity.Name},
+		Hello:    hello,
 		versions: identity.getVersions(channel), isTLSClient: identity.Member == nil && identity.Client != nil, token: token,
 	}.encode())
 }
@@ -152,7 +156,10 @@ func (c *Conn) receiveHello(identity *Identity) (token string, err error) {
 	if c.tls != nil {
 		err = c.identifyPeer()
 	}
-	if err = cmp.Or(err, identity.CheckClusterID(c.peer.ClusterID)); err != nil {
+	if !c.acceptsAnyCluster {
+		err = cmp.Or(err, identity.CheckClusterID(c.peer.ClusterID))
+	}
+	if err != nil {
 		return "", err
 	}
 	return hello.token, identity.negotiateVersion(c, hello.versions)

@@ -49,7 +49,11 @@ type peerHandshake struct {
 
 // fetchDocument also returns the handshake of the member at address.
 func (h *Host) fetchDocument(ctx context.Context, address string, kind transport.Kind, document any) (peerHandshake, error) {
-	conn, err := h.Dialer.Dial(ctx, address, transport.ChannelClient)
+	return dialAndFetchDocument(ctx, h.Dialer, address, kind, document)
+}
+
+func dialAndFetchDocument(ctx context.Context, dialer transport.Dialer, address string, kind transport.Kind, document any) (peerHandshake, error) {
+	conn, err := dialer.Dial(ctx, address, transport.ChannelClient)
 	if err != nil {
 		return peerHandshake{}, err
 	}

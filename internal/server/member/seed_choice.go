@@ -9,11 +9,13 @@ import (
 
 // seedReport is the answer of one address in --join.
 type seedReport struct {
-	address string
+	address, name string
 	// clusterID is zero, origin is nil and voters is empty while the seed does not know them.
 	clusterID event.ClusterID
 	origin    *service.Origin
 	voters    service.VoterSet
+	// formerAddresses is service.Status.FormerVoterAddresses.
+	formerAddresses []string
 	// isVersion1 is true for a seed of v0.1.0, which never reports an origin or voters.
 	isVersion1 bool
 }
@@ -44,6 +46,12 @@ func (r seedReport) contradicts(other seedReport) bool {
 		return r.origin.Leader != other.origin.Leader
 	}
 	return r.voters.Contradicts(other.voters)
+}
+
+// mayBeNamesake reports whether r is from a voter that has its address in stated, and other addresses for most voters.
+// It may be a copy's, and only the uplink can compare its incarnation.
+func (r seedReport) mayBeNamesake(stated service.VoterSet) bool {
+	return r.voters.Contradicts(stated) && slices.ContainsFunc(r.voters, func(voter service.Endpoint) bool { return voter.Name == r.name && slices.Contains(stated, voter) })
 }
 
 // supports reports whether r leads to the same voters as candidate. Without a leader, the cluster ID of r does

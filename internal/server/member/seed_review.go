@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,21 +20,21 @@ var ErrWrongCluster = errors.New("most addresses in --join are in another cluste
 type selectionReview struct {
 	// dissenting lists the seeds of other clusters, unless more seeds agree with the member.
 	dissenting []string
-	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if the seeds of one copy with a leader and those with other cluster IDs are one.
+	// isConfirmed is true if a majority of all seeds agrees with the member, and isOverruled if the seeds that follow one copy's leader, or a leader with another cluster ID, are one.
 	isConfirmed, isOverruled bool
 }
 
 // compareSelection takes own without an origin, because the seeds may report the leaders before and after a failover.
-// mismatched has the addresses of the seeds with another cluster ID, which give no report.
-func compareSelection(own seedReport, reports []seedReport, mismatched []string, seedCount int) (review selectionReview) {
-	review.dissenting = slices.Clone(mismatched)
-	agreeingCount := 0
+func compareSelection(own seedReport, reports []seedReport, seedCount int) (review selectionReview) {
+	agreeingCount, otherIDCount := 0, 0
 	var dissentingReports []seedReport
 	for _, report := range reports {
 		if report.contradicts(own) {
 			review.dissenting = append(review.dissenting, report.address)
-			// A seed without a leader may only have missed a move of this member's voters.
-			if report.origin != nil {
+			// A seed without a leader may only have missed a move of this member's voters, or a restore. One of v0.1.0 names none.
+			if report.clusterID != own.clusterID && (report.origin != nil || report.isVersion1) {
+				otherIDCount++
+			} else if report.origin != nil {
 				dissentingReports = append(dissentingReports, report)
 			}
 		} else if report.namesVoter() {
@@ -46,7 +45,7 @@ func compareSelection(own seedReport, reports []seedReport, mismatched []string,
 		review.dissenting = nil
 	}
 	review.isConfirmed = 2*agreeingCount > seedCount
-	review.isOverruled = 2*(chooseCluster(dissentingReports, seedCount).supportCount+len(mismatched)) > seedCount
+	review.isOverruled = 2*(chooseCluster(dissentingReports, seedCount).supportCount+otherIDCount) > seedCount
 	return review
 }
 
@@ -66,8 +65,7 @@ func (h *Host) reviewSelection(ctx context.Context) error {
 		if h.Uplink.GetOrigin() == nil {
 			continue
 		}
-		reports, mismatched := h.surveySeeds(ctx, addresses)
-		review := compareSelection(seedReport{clusterID: h.Identity.ClusterID(), voters: h.Uplink.GetStatedVoters()}, reports, mismatched, len(addresses))
+		review := compareSelection(seedReport{clusterID: h.Identity.ClusterID(), voters: h.Uplink.GetStatedVoters()}, h.surveySeeds(ctx, addresses), len(addresses))
 		dissenting := strings.Join(review.dissenting, ", ")
 		switch {
 		case review.isOverruled && h.Uplink.GetOrigin() != nil && time.Since(startTime) < provisionalPeriod:

@@ -17,7 +17,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
-	"github.com/quorlog/quorlog/internal/net/transport"
 )
 
 // selectCluster decides which cluster a follower or gateway joins, before it gossips. Gossip with
@@ -33,7 +32,7 @@ func (h *Host) selectCluster(ctx context.Context, readCachePosition func() Cache
 	})
 	var firstAnswerTime time.Time
 	for delay := surveyBackoff.Min; len(addresses) > 0; delay = surveyBackoff.GetDelay(delay) {
-		reports, _ := h.surveySeeds(ctx, addresses)
+		reports := h.surveySeeds(ctx, addresses)
 		choice := chooseCluster(reports, len(addresses))
 		if firstAnswerTime.IsZero() && len(reports) > 0 {
 			firstAnswerTime = time.Now()
@@ -56,6 +55,11 @@ func (h *Host) selectCluster(ctx context.Context, readCachePosition func() Cache
 			h.seedWarning.Store(new(fmt.Sprintf("the members at %s and at %s follow different leaders or voters, so this member joins neither; if that lasts, remove the other cluster's addresses from --join",
 				choice.chosen.address, strings.Join(choice.foreign, ", "))))
 		case choice.chosen.namesVoter() && (!isMinority || time.Since(firstAnswerTime) > seedElectionTimeout):
+			if err := h.checkMinorityChoice(ctx, choice.chosen, reports, addresses); err != nil {
+				h.seedWarning.Store(new(err.Error()))
+				delay = backoff.AddJitter(searchBackoff.Min, rand.Float64())
+				break
+			}
 			h.adoptChoice(choice, reports, cached.Tip)
 			h.isSelectionProvisional = 2*choice.supportCount <= len(addresses)
 			return true
@@ -88,9 +92,10 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 			continue
 		}
 		delay = searchBackoff.GetDelay(delay)
-		reports, _ := h.surveySeeds(ctx, addresses)
+		reports := slices.DeleteFunc(h.surveySeeds(ctx, addresses), func(report seedReport) bool { return h.Identity.CheckClusterID(report.clusterID) != nil })
 		choice := chooseCluster(reports, len(addresses))
-		if _, isAccepted := h.acceptedSeeds.Load(choice.chosen.address); choice.confirmsLeader(isAccepted) {
+		_, isAccepted := h.acceptedSeeds.Load(choice.chosen.address)
+		if choice.confirmsLeader(isAccepted && !choice.chosen.mayBeNamesake(h.Uplink.GetStatedVoters())) {
 			if choice.isFinal {
 				h.setOrigin(choice.chosen, choice.chosen.origin.Commit) // This replaces a choice that has never led to a leader.
 			}
@@ -135,7 +140,7 @@ func (h *Host) checkSeed(ctx context.Context, address string) error {
 		return nil
 	}
 	report, err := h.querySeed(ctx, address)
-	if err != nil {
+	if err = cmp.Or(err, h.Identity.CheckClusterID(report.clusterID)); err != nil {
 		return err
 	}
 	own := seedReport{clusterID: h.Identity.ClusterID(), origin: cmp.Or(h.Uplink.GetOrigin(), h.initialOrigin), voters: h.Uplink.GetStatedVoters()}
@@ -148,15 +153,25 @@ func (h *Host) checkSeed(ctx context.Context, address string) error {
 
 func (h *Host) querySeed(ctx context.Context, address string) (seedReport, error) {
 	var discovery clientproto.Discovery
-	peer, err := h.fetchDocument(ctx, address, clientproto.KindDiscover, &discovery)
+	dialer := h.Dialer
+	dialer.AcceptsAnyCluster = true
+	peer, err := dialAndFetchDocument(ctx, dialer, address, clientproto.KindDiscover, &discovery)
 	if peer.ClusterID.IsZero() {
 		discovery.Origin = nil // The seed may have found its cluster after the handshake.
 	}
-	return seedReport{address: address, clusterID: peer.ClusterID, origin: discovery.Origin, voters: discovery.Voters, isVersion1: peer.version == wire.Version1}, err
+	return seedReport{
+		address: address, name: peer.Name, clusterID: peer.ClusterID, origin: discovery.Origin, voters: discovery.Voters,
+		formerAddresses: discovery.FormerVoterAddresses, isVersion1: peer.version == wire.Version1,
+	}, err
 }
 
-// surveySeeds returns the reports of the seeds that answer in time, and the addresses whose handshake failed on the cluster ID.
-func (h *Host) surveySeeds(ctx context.Context, addresses []string) (reports []seedReport, mismatched []string) {
+// surveySeeds returns the reports of the seeds that answer in time, whatever their cluster ID.
+func (h *Host) surveySeeds(ctx context.Context, addresses []string) []seedReport {
+	return h.surveyAddresses(ctx, addresses, func(reports []seedReport) bool { return chooseCluster(reports, len(addresses)).isFinal })
+}
+
+// surveyAddresses returns early once isSufficient holds.
+func (h *Host) surveyAddresses(ctx context.Context, addresses []string, isSufficient func([]seedReport) bool) (reports []seedReport) {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
 	type queryResult struct {
@@ -167,7 +182,7 @@ func (h *Host) surveySeeds(ctx context.Context, addresses []string) (reports []s
 	for _, address := range addresses {
 		go func() {
 			report, err := h.querySeed(ctx, address)
-			if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+			if err != nil && !errors.Is(ctx.Err(), context.Canceled) && slices.Contains(h.Config.JoinAddresses, address) {
 				h.surveyWarning.Do(func() {
 					h.Config.Logger.Warn("an address in --join does not answer and will be retried", "address", address, "error", err)
 				})
@@ -177,18 +192,15 @@ func (h *Host) surveySeeds(ctx context.Context, addresses []string) (reports []s
 	}
 	for range addresses {
 		result := <-results
-		if errors.Is(result.err, transport.ErrClusterMismatch) {
-			mismatched = append(mismatched, result.report.address)
-		}
 		if result.err != nil {
 			continue
 		}
-		if reports = append(reports, result.report); chooseCluster(reports, len(addresses)).isFinal {
+		if reports = append(reports, result.report); isSufficient(reports) {
 			break
 		}
 		if len(reports) == 1 {
 			defer time.AfterFunc(seedGracePeriod, cancel).Stop()
 		}
 	}
-	return reports, mismatched
+	return reports
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -37,21 +38,22 @@ func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
 	if conn.Version() < wire.Version2 {
 		return address, nil
 	}
-	return address, m.compareHistories(conn)
+	return address, m.compareHistories(conn, address)
 }
 
 // recordAdmission precedes the first Raft message on conn, whose peer advertises address.
 func (m *mesh) recordAdmission(id raft.VoterID, conn *transport.Conn, address string) {
 	m.updatePeerLane(id, laneControl, func(route *peerLane) {
 		route.statedAddress = address
+		m.detectRelocationLocked()
 		m.consensus.features.observeVoter(id, conn.Version())
 		m.consensus.node.Paths.SetChecked(id, conn.Version() >= wire.Version3)
 	})
 	m.consensus.wallClocks.sendReading(conn)
 }
 
-// compareHistories returns errDiverged if either side finds that the other's commit position is not in its log.
-func (m *mesh) compareHistories(conn *transport.Conn) error {
+// compareHistories returns errDiverged if either side finds that the other's commit position is not in its log, or if isOriginalVoter holds.
+func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
 	own.Encode(&encoder)
@@ -70,7 +72,7 @@ func (m *mesh) compareHistories(conn *transport.Conn) error {
 		tip, isFound := m.consensus.findCommittedTip(index)
 		isArchiveUnreadable = !isFound && m.consensus.tieredLog.IsArchived(feedplan.AtIndex(index))
 		return tip, isFound
-	}) {
+	}) || m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address}) {
 		verdict = []byte{1}
 	}
 	// The archive lacks the objects of a copy. A verified voter's log is the cluster's, and a peer that

@@ -50,7 +50,9 @@ type mesh struct {
 	// inherited has the incarnations of a data directory that was last used at another address. It may
 	// be a copy, whose voters must not contact the original's.
 	inherited raft.Vector
-	peers     [raft.MaxVoters][laneCount]peerLane
+	// relocation detects that the other voters have new addresses too.
+	relocation relocation
+	peers      [raft.MaxVoters][laneCount]peerLane
 	// inboundPeers has the open connections that other voters have dialed.
 	inboundPeers map[*transport.Conn]*inboundPeer
 	// matchedIndexes has the index through which the latest comparison found each voter's log equal to this voter's, or 0.
@@ -76,9 +78,10 @@ type peerLane struct {
 	mismatch error
 }
 
-func newMesh(host *member.Host, c *consensus, stored raft.Vector) *mesh {
+func newMesh(host *member.Host, c *consensus, image raft.DiskImage) *mesh {
 	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ","), inboundPeers: map[*transport.Conn]*inboundPeer{}}
-	if stored[c.self].Address != host.Config.AdvertiseAddress {
+	m.loadRelocation(image)
+	if stored := image.State.Vector; stored[c.self].Address != host.Config.AdvertiseAddress {
 		m.inherited = stored
 	}
 	for id := range m.peers {

@@ -55,7 +55,7 @@ func (l leaderService) ListVoters() []service.Endpoint {
 	defer c.mutex.Unlock()
 	voters := make([]service.Endpoint, len(c.names))
 	for id, name := range c.names {
-		voters[id] = service.Endpoint{Name: name, Address: c.mesh.getConfirmedAddressLocked(raft.VoterID(id))}
+		voters[id] = service.Endpoint{Name: name, Address: c.mesh.getAnnouncedAddressLocked(raft.VoterID(id))}
 	}
 	return voters
 }

@@ -30,6 +30,7 @@ func (r *statusReporter) getStatus() service.Status {
 	status, leadership := r.host.GetBaseStatus(), c.getLeadership()
 	status.SetLeadership(leadership)
 	status.EndOffset, status.WaitingFor, status.CatchUp = leadership.Commit.EndOffset, []string{}, c.log.GetCatchUpProgress()
+	status.FormerVoterAddresses = c.mesh.listFormerAddresses()
 	r.addReplicaStatus(&status)
 	c.tieredLog.addArchiveStatus(&status)
 	status.CommitLatency = metrics.SummarizeDurations(c.listCommitDurations())

@@ -142,13 +142,13 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)
-	c.mesh = newMesh(host, c, image.State.Vector)
+	c.mesh = newMesh(host, c, image)
 	c.watcher = leaderprobe.New(leaderprobe.Config{Dialer: host.Dialer, Monitor: c.node.Monitor, ApplyInput: c.applyInput, TickMonitor: c.tickMonitorLocked})
 	c.elections = electionlog.NewRecorder(config.Name, c.getEvidenceLocked)
 	c.uplinkServer = uplink.NewServer(uplink.ServerConfig{
 		Identity: host.Identity, Leader: leaderService{Appender: c.pipeline, consensus: c}, GetLeadership: c.getLeadership,
 		GetLeaderSilence: c.getLeaderSilence, Client: host.Uplink, Logger: config.Logger,
-		HasFewThreads: hasFewThreads,
+		HasFewThreads: hasFewThreads, GetIncarnationNonce: c.getIncarnationNonce,
 	})
 	host.Membership.Subscribe(c.observeMember)
 	return c, err

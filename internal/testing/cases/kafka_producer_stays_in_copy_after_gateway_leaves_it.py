@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: those of gateway_joins_copy_while_production_is_unreachable, and the copy has a gateway of its own. Kafka producers whose only
+"""Steps: those of gateway_appends_to_copy_of_moved_production, and the copy has a gateway of its own. Kafka producers whose only
 bootstrap server is the production gateway start during the outage. The links return, and that gateway is restarted into production.
 Expected: the records that are acknowledged over 5 s after that change are in production.
 Control: the copy has no gateway."""
@@ -10,7 +10,7 @@ from pathlib import Path
 from harness import IS_CONTROL, Cluster, drop_packets, expect, require, run_case, start_process, stop_dropping_packets, wait_until
 from lib_kafka import create_topic, read_lines, read_topic
 from lib_known import create_cold_copy
-from lib_minority_seed import is_disputed, restart_if_disputed
+from lib_minority_seed import is_disputed, move_voters, restart_if_disputed
 
 PRODUCERS = """
 import sys, time
@@ -37,6 +37,7 @@ def check_producers_move_to_production():
     if not IS_CONTROL:
         copy.add_member("gateway", "test-gateway")
     copy.start_until_ready()
+    move_voters(cluster)
     cluster.start_until_ready()
     gateway = cluster.add_member("gateway")
     gateway.flags = ["--join", copy.voters[0].address]

@@ -37,6 +37,7 @@ def check_gateway_follows_moved_voters(moved_count):
     time.sleep(3)
     if not IS_CONTROL:
         start_with_voters(gateway, originals)
+    wait_until(lambda: gateway.get_status().get("voters"), "the gateway to have the voters' addresses")
     time.sleep(5)
     stop_members(originals[:1], signal.SIGTERM)
     cluster.voters[:moved_count] = [cluster.create_replacement(voter) for voter in originals]

@@ -3,27 +3,7 @@
 The copy takes further events. The four other production voters then start, with their own directories and unchanged flags.
 Expected: one foreign directory does no harm. Production resumes, and shows no event of the copy.
 Control: the copy's voter-1 has another address."""
-from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_warnings, poll_until, run_case, start_members
-from lib_known import create_cold_copy
+from harness import run_case
+from lib_namesake import check_production_resumes
 
-
-def check_production_resumes():
-    cluster = Cluster().start_until_ready()
-    acknowledged = cluster.voters[0].append_events("common", 5)
-    copy = create_cold_copy(cluster)
-    if not IS_CONTROL:
-        copy.voters[0].ip = cluster.voters[0].ip
-    copy.start_until_ready().voters[1].append_events("load-test", 20)
-    voters = cluster.voters[1:]
-    start_members(voters)
-    is_ready = poll_until(lambda: are_ready(voters), 25)
-    context = f"production's voters are {list_states(voters)}, and the copy's {list_states(copy.voters)}; warnings: {list_warnings(voters)}"
-    expect(is_ready, f"after 25 s, {context}")
-    receipt = voters[0].try_append(10, "payment")
-    expect(receipt, f"production acknowledges no append; {context}")
-    for voter in voters:
-        expect(voter.read_request_ids() == acknowledged | receipt, f"{voter.name} has {voter.read_request_ids()}; {context}")
-    return "production resumed"
-
-
-run_case(check_production_resumes)
+run_case(lambda: check_production_resumes(0))

@@ -18,7 +18,13 @@ import (
 // Gossip's addresses apply only among voters of v0.1.0, which state none. Once a voter's own replica has
 // had a leader, that replica states the addresses, and no announcement does.
 
-var errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
+// unconfirmedMoveAdvice follows the warning about a voter that checkAnnouncedVoters has rejected.
+const unconfirmedMoveAdvice = "if most voters have moved, restart this member with their new addresses in --join"
+
+var (
+	errLeadershipDisputed = errors.New("other voters report that this name leads, and the connected process does not")
+	errUnconfirmedMove    = fmt.Errorf("%w (%s)", errForeignHistory, unconfirmedMoveAdvice)
+)
 
 // statedAddresses is the voters' own account of where they listen. Client.mutex guards it.
 type statedAddresses struct {
@@ -65,23 +71,30 @@ func (s *statedAddresses) replaceAddresses(encoded string) {
 	s.lineage = s.lineage.AddStatement(current)
 }
 
-// checkFirstLeader rejects a first leader whose voters contradict those that the seeds stated or have suggested since.
-// One of the stated addresses may belong to a copy of the cluster, and no anchor excludes the copy of an idle cluster.
-func (c *Client) checkFirstLeader(received announcement) error {
+// checkAnnouncedVoters rejects a leader if most of its voters have other addresses than the stated ones. The sender may be
+// a copy's voter at its namesake's address, and no anchor excludes the copy of an idle cluster. Either of these proves a move instead:
+//
+//   - The sender has the incarnation with which it announced the stated addresses, so it has stayed verified since.
+//   - The seeds, or a voter's own replica, have suggested the new addresses.
+func (c *Client) checkAnnouncedVoters(voter string, received announcement) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.config.IsVoter || c.stated.term > 0 || received.Leader == "" {
+	peer := c.peers[voter]
+	if received.voterAddresses == c.stated.encoded || !c.stated.lineage.Contradicts(decodeVoterAddresses(received.voterAddresses)) {
+		peer.incarnationNonce = cmp.Or(received.incarnationNonce, peer.incarnationNonce)
+		return nil
+	}
+	if received.Leader == "" || received.incarnationNonce != 0 && received.incarnationNonce == peer.incarnationNonce {
 		return nil
 	}
 	var suggested service.VoterSet
 	for name, address := range c.stated.suggested {
 		suggested = append(suggested, service.Endpoint{Name: name, Address: address})
 	}
-	announced := decodeVoterAddresses(received.voterAddresses)
-	if !c.stated.lineage.Contradicts(announced) || len(suggested) > 0 && !suggested.Contradicts(announced) {
+	if len(suggested) > 0 && !suggested.Contradicts(decodeVoterAddresses(received.voterAddresses)) {
 		return nil
 	}
-	return fmt.Errorf("%w: it states the voters %.400q, and the addresses in --join state %.400q", errForeignHistory, received.voterAddresses, c.stated.encoded)
+	return fmt.Errorf("%w: it states the voters %.400q, expected most of %.400q", errUnconfirmedMove, received.voterAddresses, c.stated.encoded)
 }
 
 // GetStatedVoters omits the addresses that only gossip or a seed has suggested.
@@ -155,13 +168,13 @@ func (c *Client) describeIgnoredAddressLocked(peer *voterPeer) string {
 		peer.name, peer.gossipAddress)
 }
 
-// ListVoters returns the voters at the addresses that this member dials, sorted by name.
+// ListVoters returns the voters at the addresses that this member dials, sorted by name. It omits those that checkAnnouncedVoters has rejected there.
 func (c *Client) ListVoters() []service.Endpoint {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	voters := make([]service.Endpoint, 0, len(c.peers))
 	for _, peer := range c.peers {
-		if peer.address != "" {
+		if peer.address != "" && (!peer.isMoveUnconfirmed || peer.address != peer.foreignAddress) {
 			voters = append(voters, service.Endpoint{Name: peer.name, Address: peer.address})
 		}
 	}

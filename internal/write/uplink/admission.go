@@ -119,6 +119,9 @@ func (c *Client) ListWarnings() (warnings []string) {
 	for _, peer := range c.peers {
 		if peer.foreignAddress != "" {
 			warnings = append(warnings, service.DescribeForeignMember(service.Endpoint{Name: peer.name, Address: peer.foreignAddress}))
+			if peer.isMoveUnconfirmed {
+				warnings = append(warnings, peer.name+" states other addresses for most voters than this member knows; "+unconfirmedMoveAdvice)
+			}
 		} else if warning := c.describeIgnoredAddressLocked(peer); warning != "" {
 			warnings = append(warnings, warning)
 		}

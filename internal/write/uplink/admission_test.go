@@ -152,6 +152,7 @@ func TestRemainingVoterAnnouncesLeaderAtNewAddress(t *testing.T) {
 	gateway.config.ListVoters = func() []service.Endpoint { return voters[:1] }
 	cluster.goroutines.Go(func() { gateway.Run(t.Context()) })
 	requireOffset(t, startAppend(gateway, "first"), 0)
+	waitUntilNonceIsKnown(t, gateway, "c")
 	for _, name := range []string{"a", "b"} {
 		cluster.voters[name].stop()
 		cluster.startVoter(name, testClusterID)

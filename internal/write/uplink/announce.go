@@ -151,6 +151,10 @@ func (s *Server) refreshLatest() {
 	// The leadership is read first, because a voter adopts the cluster ID before it reports a leader.
 	s.latest.Leadership = s.config.GetLeadership()
 	s.latest.clusterID, s.latest.featureLevel = s.config.Identity.ClusterID(), s.config.Identity.FeatureLevel()
+	// The nonce is read before the addresses, so that it never accompanies those from before the voter was verified.
+	if s.config.GetIncarnationNonce != nil {
+		s.latest.incarnationNonce = s.config.GetIncarnationNonce()
+	}
 	voters := s.config.Leader.ListVoters()
 	if s.latest.voterAddresses = encodeVoterAddresses(voters); s.latest.voterAddresses != previous.voterAddresses {
 		s.config.Client.SuggestVoters(voters)
@@ -170,6 +174,9 @@ func (s *Server) sendLatest(conn *transport.Conn) {
 	latest.IsBusy = latest.IsBusy && s.isMetered(conn)
 	if conn.Version() < wire.Version2 {
 		latest.featureLevel = 0
+	}
+	if conn.Version() < wire.Version3 {
+		latest.incarnationNonce = 0
 	}
 	queueMessage(conn, kindAnnouncement, encodeAnnouncement, latest)
 	conn.FlushAsync()

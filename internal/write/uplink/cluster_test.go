@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -67,6 +68,8 @@ type testVoter struct {
 	isOutdated atomic.Bool
 	// fork, unless nil, is the voter's own leadership. Its checksum is that of every batch.
 	fork atomic.Pointer[service.Leadership]
+	// incarnationNonce is initially odd.
+	incarnationNonce atomic.Uint64
 }
 
 // newTestCluster returns a cluster in which voter a leads.
@@ -94,13 +97,14 @@ func (c *testCluster) startVoter(name string, clusterID event.ClusterID) {
 	c.mutex.Unlock()
 	ctx, cancel := context.WithCancel(c.t.Context())
 	voter := &testVoter{cluster: c, identity: &transport.Identity{Name: name}, stop: cancel, stopped: make(chan struct{})}
+	voter.incarnationNonce.Store(rand.Uint64() | 1)
 	client := c.newClient(name)
 	_ = voter.identity.AdoptClusterID(clusterID)
 	client.SetLog(voter)
 	c.goroutines.Go(func() { client.Run(ctx) })
 	voter.server = NewServer(ServerConfig{
 		Identity: voter.identity, Leader: voter, GetLeadership: voter.getLeadership, Client: client, Logger: discardLogger,
-		GetLeaderSilence: func() time.Duration { return 0 },
+		GetLeaderSilence: func() time.Duration { return 0 }, GetIncarnationNonce: voter.incarnationNonce.Load,
 	})
 	c.voters[name] = voter
 	c.goroutines.Go(func() { voter.server.Run(ctx) })

@@ -27,7 +27,8 @@ import (
 //	                request       attempt u64 | copy u32 | timeout ns uvarint | indirect bool | operation u8 | argument
 //	from the voter  announcement  cluster ID 16 bytes | term uvarint | leader bytes | has quorum bool | commit tip |
 //	                              busy bool | leader silent bool | commit stalled bool |
-//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool
+//	                              from wire version 2: feature level u8 | voter addresses bytes, NAME=ADDRESS,... | link congested bool |
+//	                              from wire version 3, and only from a verified voter: incarnation nonce u64
 //	                probe         time u64 | round trip ns uvarint | peers' round trip ns uvarint | slow bool
 //	                tip reply     the voter's tip at the requested index
 //	                tip unreadable the requested tip, whose batch the voter cannot read (from wire version 3)
@@ -75,6 +76,8 @@ type announcement struct {
 	featureLevel wire.FeatureLevel
 	// voterAddresses is from encodeVoterAddresses. It and IsLinkCongested are encoded only with featureLevel.
 	voterAddresses string
+	// incarnationNonce is from ServerConfig.GetIncarnationNonce. It is encoded only with featureLevel, and not if it is 0.
+	incarnationNonce uint64
 	forward.Announcement
 }
 
@@ -91,6 +94,9 @@ func encodeAnnouncement(encoder *wire.Encoder, a announcement) {
 		encoder.PutUint8(uint8(a.featureLevel))
 		encoder.PutString(a.voterAddresses)
 		encoder.PutBool(a.IsLinkCongested)
+		if a.incarnationNonce != 0 {
+			encoder.PutUint64(a.incarnationNonce)
+		}
 	}
 }
 
@@ -109,6 +115,11 @@ func decodeAnnouncement(payload []byte) (announcement, error) {
 			decoder.Failf("the cluster has feature level %d, expected 1 to %d", decoded.featureLevel, wire.MaxFeatureLevel)
 		}
 		decoded.voterAddresses, decoded.IsLinkCongested = decoder.ReadString(), decoder.ReadBool()
+		if decoder.Len() > 0 {
+			if decoded.incarnationNonce = decoder.ReadUint64(); decoded.incarnationNonce == 0 {
+				decoder.Failf("the incarnation nonce is 0, expected it to be omitted")
+			}
+		}
 	}
 	return decoded, decoder.Finish()
 }

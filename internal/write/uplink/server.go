@@ -36,7 +36,7 @@ type Leader interface {
 	ListVoters() []service.Endpoint
 }
 
-// ServerConfig holds a Server's dependencies. All are required.
+// ServerConfig holds a Server's dependencies. All except GetIncarnationNonce are required.
 type ServerConfig struct {
 	Identity *transport.Identity
 	Leader   Leader
@@ -45,6 +45,8 @@ type ServerConfig struct {
 	GetLeadership func() service.Leadership
 	// GetLeaderSilence returns the time since the last heartbeat of the leader that this voter follows.
 	GetLeaderSilence func() time.Duration
+	// GetIncarnationNonce, unless nil, is raft.Replica.GetVerifiedNonce.
+	GetIncarnationNonce func() uint64
 	// Client is this voter's own uplink. It carries the requests of members that cannot reach the
 	// leader, and its CommittedLog answers tip requests.
 	Client *Client

@@ -34,6 +34,10 @@ type voterPeer struct {
 	usesSuggestion         bool
 	// foreignAddress is where a process with this name last showed another history, until one is admitted.
 	foreignAddress string
+	// isMoveUnconfirmed is true if the reason for foreignAddress was errUnconfirmedMove.
+	isMoveUnconfirmed bool
+	// incarnationNonce is the last with which this voter announced addresses that agree with the stated ones, or 0.
+	incarnationNonce uint64
 	// The connected process has denied since disputedAt that it leads disputedTerm.
 	disputedTerm event.Term
 	disputedAt   clock.Instant
@@ -148,7 +152,7 @@ func (c *Client) runConnection(ctx context.Context, peer *voterPeer, connectTime
 		if isOtherHistory(err) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			peer.foreignAddress = voter.Address
+			peer.foreignAddress, peer.isMoveUnconfirmed = voter.Address, errors.Is(err, errUnconfirmedMove)
 		}
 	}()
 

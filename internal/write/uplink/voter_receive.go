@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
@@ -33,7 +34,7 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 				c.applyInput(deliverReplies)
 			}
 		case kindAnnouncement:
-			received, err := c.verifyAnnouncement(frame.Payload)
+			received, err := c.verifyAnnouncement(voter, frame.Payload)
 			if err != nil {
 				return err
 			}
@@ -85,10 +86,14 @@ func (c *Client) receiveFrames(conn *transport.Conn, voter string) error {
 // verifyAnnouncement returns an empty view unless the voter is known to be in this member's
 // cluster. Only an announcement with a leader supplies the cluster ID, so that one voter that
 // was started on another cluster's disk cannot bind new members to that cluster.
-func (c *Client) verifyAnnouncement(payload []byte) (announcement, error) {
+func (c *Client) verifyAnnouncement(voter string, payload []byte) (announcement, error) {
 	received, err := decodeAnnouncement(payload)
 	if err == nil {
-		err = c.checkFirstLeader(received)
+		err = c.checkAnnouncedVoters(voter, received)
+	}
+	// A voter's replica may be about to learn those addresses, and its mesh warns of a copy.
+	if c.config.IsVoter && errors.Is(err, errUnconfirmedMove) {
+		return announcement{}, c.config.Dialer.Identity.CheckClusterID(received.clusterID)
 	}
 	if err != nil {
 		return announcement{}, err

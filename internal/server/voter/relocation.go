@@ -1,0 +1,120 @@
+package voter
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+const (
+	// formerVotersFileName is a vfs.WriteChecksummedFile of comma-separated addresses, oldest first.
+	formerVotersFileName = "former-voters"
+	// maxFormerAddressCount holds four relocations.
+	maxFormerAddressCount = 4 * raft.MaxVoters
+)
+
+// A relocation is a start without a marker, at which most voters have other addresses than the data directory states. Every voter of a copy
+// of the cluster has one, and the original may still run at the former addresses. The consensus mutex guards the fields.
+type relocation struct {
+	// stored has the addresses in the data directory. It is nil if a marker covered that, or if the voter was verified without a relocation.
+	stored service.VoterSet
+	// isDetected is true if this process has found a relocation.
+	isDetected bool
+	// formerAddresses also has those of earlier processes. It is immutable.
+	formerAddresses []string
+}
+
+func (m *mesh) loadRelocation(image raft.DiskImage) {
+	for id, name := range m.consensus.names {
+		if address := image.State.Vector[id].Address; address != "" && image.Freshness != raft.FreshnessProven {
+			m.relocation.stored = append(m.relocation.stored, service.Endpoint{Name: name, Address: address})
+		}
+	}
+	if payload, err := vfs.ReadChecksummedFile(m.host.NewFileSystem(), m.getFormerVotersPath()); err == nil {
+		m.relocation.formerAddresses = strings.Split(string(payload), ",")
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		m.host.Config.Logger.Warn("the voters' former addresses are unreadable, so a new member cannot tell whether this cluster may be a copy", "error", err)
+	}
+}
+
+func (m *mesh) getFormerVotersPath() string {
+	return filepath.Join(m.host.Config.DataDirectory, formerVotersFileName)
+}
+
+// detectRelocationLocked follows each admission of a peer, so it precedes a recovery that counts that peer.
+func (m *mesh) detectRelocationLocked() {
+	c, r := m.consensus, &m.relocation
+	if r.isDetected {
+		return
+	}
+	if c.replica.GetVerifiedNonce() != 0 {
+		r.stored = nil
+	}
+	var current service.VoterSet
+	for _, voter := range r.stored {
+		address := m.peers[slices.Index(c.names, voter.Name)][laneControl].statedAddress
+		if voter.Name == m.host.Config.Name {
+			address = m.host.Config.AdvertiseAddress
+		}
+		current = append(current, service.Endpoint{Name: voter.Name, Address: cmp.Or(address, voter.Address)})
+	}
+	if r.isDetected = r.stored.Contradicts(current); !r.isDetected {
+		return
+	}
+	addresses := slices.Clone(r.formerAddresses)
+	for _, voter := range r.stored {
+		addresses = append(slices.DeleteFunc(addresses, func(address string) bool { return address == voter.Address }), voter.Address)
+	}
+	r.formerAddresses = addresses[max(0, len(addresses)-maxFormerAddressCount):]
+	go m.storeFormerAddresses(r.formerAddresses)
+}
+
+func (m *mesh) storeFormerAddresses(addresses []string) {
+	if err := vfs.WriteChecksummedFile(m.host.NewFileSystem(), m.getFormerVotersPath(), []byte(strings.Join(addresses, ","))); err != nil {
+		m.host.Config.Logger.Warn("the voters' former addresses were not stored, so after a restart a new member cannot tell whether this cluster may be a copy", "error", err)
+	}
+}
+
+func (m *mesh) listFormerAddresses() []string {
+	m.consensus.mutex.Lock()
+	defer m.consensus.mutex.Unlock()
+	return m.relocation.formerAddresses
+}
+
+// getAnnouncedAddressLocked is getConfirmedAddressLocked, but does not wait for the fence of a relocated peer.
+// The original's members would otherwise see the voters move one at a time, and follow them.
+func (m *mesh) getAnnouncedAddressLocked(id raft.VoterID) string {
+	address := m.getConfirmedAddressLocked(id)
+	if m.relocation.isDetected && slices.Contains(m.relocation.stored, service.Endpoint{Name: m.consensus.names[id], Address: address}) {
+		return cmp.Or(m.peers[id][laneControl].statedAddress, address)
+	}
+	return address
+}
+
+// isOriginalVoter reports whether peer is at a former address while its name runs at another, and this voter has a former address too.
+// This voter is then probably a copy's, at the address that the original's voters dial, and its vector would retire them all.
+// The admission of such a peer would only make it wait for the name.
+func (m *mesh) isOriginalVoter(peer service.Endpoint) bool {
+	c := m.consensus
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	id, former := raft.VoterID(slices.Index(c.names, peer.Name)), m.relocation.formerAddresses
+	if id == raft.NoVoter || !slices.Contains(former, peer.Address) || !slices.Contains(former, m.host.Config.AdvertiseAddress) {
+		return false
+	}
+	owner := service.Endpoint{Name: peer.Name, Address: c.replica.GetAddress(id)}
+	return owner != peer && c.replica.IsInContact(id) && slices.Contains(m.listConnectedVotersLocked(false), owner)
+}
+
+func (c *consensus) getIncarnationNonce() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return uint64(c.replica.GetVerifiedNonce())
+}
