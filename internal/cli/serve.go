@@ -31,7 +31,7 @@ import (
 )
 
 var runFunctionsByRole = map[service.Role]func(context.Context, member.Config) error{
-	service.RoleVoter:    voter.Run,
+	service.RoleVoter:    voter.RunWithDirectoryCheck,
 	service.RoleFollower: follower.Run,
 	service.RoleGateway:  gateway.Run,
 }
