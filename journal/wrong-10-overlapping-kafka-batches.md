@@ -17,7 +17,7 @@ Request IDs with the first sequence would need no lookups, but could not name a 
 **Cost.** Such a client's first batch for a partition on a connection, and each retry, take one more commit and at least 63 lookups. The overlapping `send` fails with
 `OUT_OF_ORDER_SEQUENCE_NUMBER`. If kafkajs never retries the stored batch, [the partition keeps failing](limit-6-kafkajs-repartitioned-retry.md), now for batches of any length.
 
-**Not covered** (wrong-61 and wrong-62, which are open). The request may exceed [its budget of lookups](wrong-60-overlap-lookups-miss-deadline.md). The earlier batch may still be on its way to the leader, the producer's entry may be evicted, or the overlapping batch may continue an older connection's run.
-Only a table of producers in the sequencer would exclude those. Records with `quorlog-request-id` are not affected.
+**Not covered** (wrong-61 and wrong-62). The request may exceed [its budget of lookups](wrong-60-overlap-lookups-miss-deadline.md). The earlier batch may still be on its way to the leader, the producer's entry may be evicted, or the overlapping batch may continue an older connection's run.
+[A table of producers in the sequencer](wrong-61-wrong-62-leader-refuses-overlaps.md) now excludes those. Records with `quorlog-request-id` are not affected.
 
 **Tests.** `TestBatchThatOverlapsAStoredOneIsRefusedOnEveryGateway`, `TestBatchThatOverlapsAnUncommittedOneIsRefused`, and the case `kafkajs_overlapping_sends_are_stored_twice`.

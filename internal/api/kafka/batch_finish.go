@@ -111,7 +111,10 @@ func (s *server) resolveRefusal(ctx context.Context, pending *pendingBatch, refu
 	case errors.Is(refusal, problem.RequestIDConflict):
 		// kafkajs stamps records each time that it encodes a request.
 		retried := &resend{request: first}
-		if err := s.compareResends(ctx, []*resend{retried}); err != nil || retried.isEqual {
+		if err := s.compareResends(ctx, []*resend{retried}); errors.Is(err, problem.NotFound) {
+			// The leader has found an overlap with a batch that ends at another sequence.
+			return errSequenceReused
+		} else if err != nil || retried.isEqual {
 			pending.receipts[0] = retried.stored
 			return err
 		}

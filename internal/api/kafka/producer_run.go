@@ -20,9 +20,8 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service/chain"
 )
 
-// requestIDPrefix ends with the version of the request IDs' format. A running producer's next batch
-// names an ID that an earlier release may have stored, so a new version must still find those.
-const requestIDPrefix = event.KafkaIDPrefix + "v1/"
+// requestIDPrefix starts the request IDs of producerRun, which the leader parses with event.ParseKafkaSequences.
+const requestIDPrefix = event.KafkaBatchIDPrefix
 
 var (
 	errPredecessorFailed   = fmt.Errorf("an earlier batch was not acknowledged; send that one again first: %w", kerr.NotEnoughReplicas)

@@ -35,6 +35,7 @@ func (b *lookupBudget) takeLookups(requestedCount int) int {
 
 // checkOverlap refuses a run's first batch if a stored batch starts at its sequence and ends at another.
 // A request ID has only the last sequence, so this looks up each one that such a batch can have, within the request's budget.
+// The leader refuses any overlap with a batch that it has seen since its start, so this covers the older ones.
 func (c *connection) checkOverlap(ctx context.Context, received *request, pending *pendingBatch) error {
 	run := pending.run
 	checked := sequenceRange{run.nextSequence, run.nextSequence + kafkastate.Sequence(pending.recordCount)}

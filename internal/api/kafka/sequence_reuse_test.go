@@ -78,6 +78,14 @@ func TestBatchThatOverlapsAnUncommittedOneIsRefused(t *testing.T) {
 	conn.sendBatch(testBatch{}, "b", "c").expectProduceError(kerr.OutOfOrderSequenceNumber)
 }
 
+func TestOverlapThatOnlyTheLeaderFindsGetsASequenceError(t *testing.T) {
+	config := newConfig(servicetest.NewLog())
+	config.Backend.Appender = servicetest.AppenderFunc(func(_ event.Append, _ time.Time, callback service.AppendCallback) {
+		callback(event.Receipt{}, problem.RequestIDConflict)
+	})
+	dialNewServer(t, config).sendBatch(testBatch{}, "a").expectProduceError(kerr.OutOfOrderSequenceNumber)
+}
+
 func TestClientWithASoftwareNameCausesNoOverlapLookups(t *testing.T) {
 	config := newConfig(servicetest.NewLog())
 	config.Backend.RequestFinder = requestFinderFunc(func(_ context.Context, requestID string) (event.Receipt, error) {

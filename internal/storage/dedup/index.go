@@ -94,6 +94,7 @@ type Index struct {
 	lookupFiles      filePool
 	maintenance      maintenanceState
 	reads            readMeter
+	sequenceEnds     sequenceEnds
 }
 
 // Open reads the manifest and checks the sizes of the runs that it names. It reads no run, so its duration
@@ -201,6 +202,7 @@ func (x *Index) discardContents(damage error) {
 	tables, runs := x.tables, x.runs
 	x.tables, x.runs, x.damage = nil, nil, damage
 	x.generation++
+	x.sequenceEnds.clearEntries()
 	x.tip.Store(&event.Tip{})
 	x.isVerified.Store(true)
 	x.mutex.Unlock()

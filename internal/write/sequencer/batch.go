@@ -43,6 +43,10 @@ func (s *Sequencer) orderReadyAttempts() (states []*idState, batchBytes int) {
 		case current.predecessor != nil && !current.predecessor.satisfiesAfter():
 			s.holdAttempt(current)
 		default:
+			if err := s.claimKafkaSequences(&current.Append); err != nil {
+				s.refuseAttempt(current, err)
+				break
+			}
 			s.orderAttempt(current)
 			states = append(states, current.state)
 			batchBytes += size

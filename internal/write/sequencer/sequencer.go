@@ -31,6 +31,9 @@ type Request struct {
 
 // Sequencer orders the appends of one term. It is not safe for concurrent use.
 type Sequencer struct {
+	// GetIndexedSequenceEnd, unless nil, is dedup.Index.GetKafkaSequenceEnd.
+	GetIndexedSequenceEnd func(producerKey uint64) int64
+
 	limits         Limits
 	admission      Admission
 	hasSteppedDown bool
@@ -47,6 +50,8 @@ type Sequencer struct {
 	chains  chain.Table[*chainState]
 	lookups lookupQueue
 	window  window
+	// kafkaSequences is keyed by event.KafkaSequences.ProducerKey.
+	kafkaSequences chain.Table[orderedSequences]
 
 	// pending holds every unanswered attempt. Each is also in one list or one chain's heap.
 	pending attemptSet

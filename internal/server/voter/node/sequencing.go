@@ -62,6 +62,9 @@ func (i *Inputs) Reset() {
 
 // Sequencing runs one sequencer for each term in which the voter serves as the leader.
 type Sequencing struct {
+	// GetIndexedSequenceEnd is passed to each sequencer.
+	GetIndexedSequenceEnd func(producerKey uint64) int64
+
 	driver SequencingDriver
 	limits sequencer.Limits
 	// current is nil unless the voter leads.
@@ -116,6 +119,7 @@ func (s *Sequencing) applyControl(control Control) {
 	case ControlLead:
 		s.endTerm()
 		s.current, s.logTime = sequencer.New(s.limits, control.Tip), control.Tip.Timestamp
+		s.current.GetIndexedSequenceEnd = s.GetIndexedSequenceEnd
 		s.driver.StartTerm(control.Tip)
 	case ControlCommit:
 		if s.current != nil {

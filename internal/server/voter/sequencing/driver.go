@@ -32,6 +32,7 @@ type driver struct {
 
 func (d *driver) run() {
 	d.sequencing = node.NewSequencing(d, d.config.getLimits())
+	d.sequencing.GetIndexedSequenceEnd = d.index.GetKafkaSequenceEnd
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()

@@ -1,0 +1,38 @@
+package sequencer
+
+import (
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+// A Kafka batch's request ID has only its last sequence, so a batch that reuses the sequences of
+// a stored one with another length is no duplicate. Only the leader sees both in the log's order.
+
+var (
+	errOverlapsCommitted   = problem.Errorf(problem.RequestIDConflict, "a stored batch of this Kafka producer has some of this batch's sequences")
+	errOverlapsUncommitted = problem.Errorf(problem.PredecessorMissing, "an uncommitted batch of this Kafka producer has some of this batch's sequences; retry later")
+)
+
+// orderedSequences describes the last batch of a Kafka producer that this term has ordered.
+type orderedSequences struct {
+	end   int64
+	index event.Index
+}
+
+// claimKafkaSequences returns the refusal of an append that is about to be ordered, or else records its sequences.
+// The index has all batches of earlier terms by then; see IsWaitingForIndex.
+func (s *Sequencer) claimKafkaSequences(request *event.Append) error {
+	sequences, isBatch := event.ParseKafkaSequences(request.RequestID, request.EventCount)
+	// A later batch without `after` follows one whose records have their own request IDs, and their sequences may be reused.
+	if !isBatch || request.After == "" && sequences.First > 0 {
+		return nil
+	}
+	switch ordered := s.kafkaSequences.Get(sequences.ProducerKey); {
+	case sequences.First < ordered.end && ordered.index > s.commitIndex:
+		return errOverlapsUncommitted
+	case sequences.First < ordered.end, s.GetIndexedSequenceEnd != nil && sequences.First < s.GetIndexedSequenceEnd(sequences.ProducerKey):
+		return errOverlapsCommitted
+	}
+	s.kafkaSequences.Set(sequences.ProducerKey, orderedSequences{end: sequences.End, index: s.lastIndex + 1})
+	return nil
+}

@@ -1,0 +1,57 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
+)
+
+// submitKafkaBatch submits the sequences from first up to, and excluding, end. producer is the middle of the request ID.
+func (h *harness) submitKafkaBatch(producer string, first, end int) *call {
+	formatID := func(end int) string { return fmt.Sprint(event.KafkaBatchIDPrefix, producer, "/", end-1) }
+	after := ""
+	if first > 0 {
+		after = formatID(first)
+	}
+	request, err := event.NewReservedAppend(formatID(end), after, make([]event.Event, end-first)...)
+	if err != nil {
+		h.t.Fatalf("%v", err)
+	}
+	submitted := h.submitCall(h.prepareCall(request, testTimeout))
+	h.finishLookups()
+	return submitted
+}
+
+func TestKafkaBatchThatOverlapsAnotherOfTheTermIsRefused(t *testing.T) {
+	for _, producer := range []string{"7/0", "7/0/5ca1-3"} {
+		h := newHarness(t, GetDefaultLimits())
+		h.submitKafkaBatch(producer, 0, 1)
+		h.commitAll()
+		stored := h.submitKafkaBatch(producer, 1, 2001)
+		h.requireError(problem.PredecessorMissing, h.submitKafkaBatch(producer, 1, 2))
+		h.commitAll()
+		h.requireError(problem.RequestIDConflict, h.submitKafkaBatch(producer, 1, 2), h.submitKafkaBatch(producer, 1, 3000), h.submitKafkaBatch(producer, 0, 5))
+		if retry := h.submitKafkaBatch(producer, 1, 2001); stored.receipt.Count != 2000 || retry.receipt != (event.Receipt{Offset: 2, Count: 2000, Duplicate: true}) {
+			t.Fatalf("the batch got %+v and its retry %+v, expected 2000 events at offset 2", stored.receipt, retry.receipt)
+		}
+		successor, nextEpoch := h.submitKafkaBatch(producer, 2001, 2002), h.submitKafkaBatch("7/1", 0, 1)
+		h.commitAll()
+		h.requireReceipt(successor, 2002, false)
+		h.requireReceipt(nextEpoch, 2003, false)
+	}
+}
+
+func TestKafkaBatchThatOverlapsAnIndexedOneIsRefused(t *testing.T) {
+	h := newHarness(t, GetDefaultLimits())
+	h.submitKafkaBatch("7/0", 0, 10)
+	h.commitAll()
+	h.startTerm(GetDefaultLimits())
+	h.GetIndexedSequenceEnd = func(uint64) int64 { return 10 }
+	h.indexCommitted()
+	h.requireError(problem.RequestIDConflict, h.submitKafkaBatch("7/0", 0, 1))
+	successor := h.submitKafkaBatch("7/0", 10, 11)
+	h.commitAll()
+	h.requireReceipt(successor, 11, false)
+}
