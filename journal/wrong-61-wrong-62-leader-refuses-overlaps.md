@@ -10,4 +10,4 @@
 - **Cost:** Each idempotent Kafka batch takes a few map operations on each voter. The two tables take a few MiB at most. The rule applies to all clients, and only under a leader of this release.
 - **Not covered:** The tables are in memory, for at least 32,768 partitions of producers. After a restart a voter has only the batches since the last flush of its index. For an older or evicted batch, only the gateway's lookups remain, with their budget.
 - **Tests:** `TestKafkaBatchThatOverlapsAnotherOfTheTermIsRefused`, `TestKafkaBatchThatOverlapsAnIndexedOneIsRefused`, `TestIndexHasTheHighestSequenceOfAKafkaProducer`, `TestOverlapThatOnlyTheLeaderFindsGetsASequenceError`,
-  and the bugs' cases, two of which add a failover and a restart of all voters.
+  and the bugs' cases, two of which add a failover and a restart of all voters. The case of wrong-61 now breaks the first connection itself, because after a timeout kafkajs asked a random broker for metadata, and often did not finish.

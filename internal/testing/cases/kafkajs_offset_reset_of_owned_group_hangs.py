@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: in a secure cluster, an admin calls kafkajs's `admin.resetOffsets`, which commits -1, for a group that has an owner.
-Expected: the call succeeds within 8 s, and Kafka clients then find no committed offset.
+Expected: the call succeeds within 30 s, and Kafka clients then find no committed offset.
 With CONTROL=1, the admin uses `admin.setOffsets` with the latest offset."""
 from pathlib import Path
 

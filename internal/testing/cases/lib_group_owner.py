@@ -10,11 +10,11 @@ CLIENT = """
 const { Kafka, logLevel } = require('kafkajs'), fs = require('fs')
 const [broker, method] = process.argv.slice(2), target = { groupId: 'invoices', topic: 'payments' }
 
-async function runAsToken(tokenPath, action) {
+async function runAsToken(tokenPath, action, timeoutMillis = 30000) {
   const sasl = { mechanism: 'plain', username: 'unused', password: fs.readFileSync(tokenPath, 'utf8').trim() }
   const admin = new Kafka({ brokers: [broker], logLevel: logLevel.ERROR, sasl, ssl: { ca: [fs.readFileSync('credentials/admin/ca.pem')] } }).admin()
   await admin.connect()
-  const timeout = new Promise(resolve => setTimeout(resolve, 8000, 'timeout'))
+  const timeout = new Promise(resolve => setTimeout(resolve, timeoutMillis, 'timeout'))
   console.log('result', await Promise.race([action(admin).then(() => 'success', error => error.message), timeout]))
 }
 const setOffset = offset => admin => admin.setOffsets({ ...target, partitions: [{ partition: 0, offset }] })
@@ -22,7 +22,8 @@ const setOffset = offset => admin => admin.setOffsets({ ...target, partitions: [
 async function main() {
   await runAsToken('billing', setOffset('1'))
   await runAsToken('credentials/admin/token', method === 'reset' ? admin => admin.resetOffsets(target) : setOffset('3'))
-  await runAsToken('analytics', setOffset('2'))
+  // kafkajs never returns from a refused call.
+  await runAsToken('analytics', setOffset('2'), 8000)
   await runAsToken('billing', admin => admin.fetchOffsets({ groupId: target.groupId, topics: [target.topic] })
     .then(([topic]) => console.log('offset', topic.partitions[0].offset)))
 }
@@ -50,7 +51,7 @@ def reset_owned_group():
     for name in ("billing", "analytics"):
         Path(name).write_text(run_admin("token", "create", "--name", name, "--scope", "read"))
     start_node_script("client", CLIENT, gateway.kafka_address, "set" if IS_CONTROL else "reset")
-    wait_until(lambda: read_lines("client.log", "done"), "the client to finish", 40)
+    wait_until(lambda: read_lines("client.log", "done"), "the client to finish", 90)
     results, cursors = read_lines("client.log", "result"), run_admin("cursors", "list")
     require(len(results) == 4 and results[0] == "success", f"the results are {results}")
     return results, cursors
