@@ -21,7 +21,12 @@ var (
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
 	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable, this voter is verified, or isMatchedByOtherVoters holds.
 	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
+	// errPeerHistoryUnknown means that the peer has errHistoryUnknown. It affects only the status.
+	errPeerHistoryUnknown = errors.New("that voter cannot read the archived batch at this voter's commit position")
 )
+
+// verdictHistoryUnknown is the payload of a frameVerdict that reports errHistoryUnknown, from wire.Version3 on.
+const verdictHistoryUnknown = "?"
 
 // admitVoter is the exchange that precedes the Raft messages of a connection. It returns the peer's advertised address.
 func (m *mesh) admitVoter(conn *transport.Conn) (address string, err error) {
@@ -85,9 +90,15 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 		}
 	}()
 	if isArchiveUnreadable && !m.consensus.isVerified() && !m.isMatchedByOtherVoters(id, peer.Index) {
+		if conn.Version() >= wire.Version3 {
+			_, _ = exchangeFrames(conn, frameVerdict, []byte(verdictHistoryUnknown)) // The connection ends in any case.
+		}
 		return errHistoryUnknown
 	}
 	payload, err = exchangeFrames(conn, frameVerdict, verdict)
+	if len(verdict) == 0 && string(payload) == verdictHistoryUnknown {
+		return errPeerHistoryUnknown
+	}
 	if len(verdict)+len(payload) > 0 {
 		return errDiverged
 	}
@@ -155,4 +166,24 @@ func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 	case <-ctx.Done():
 	}
 	return event.Tip{}, false
+}
+
+// describeMismatch returns the warning about the voter name, whose peerLane has mismatch.
+func describeMismatch(name string, mismatch error) string {
+	const advice = "They connect once that batch is readable, so make the archive available or put its lost objects back. " +
+		"Until then nothing shows whether one voter is only lagging, or the other's data directory comes from a copy of the cluster. Empty a directory only if you know that it is a copy's"
+	switch {
+	case errors.Is(mismatch, errHistoryUnknown):
+		return fmt.Sprintf("this voter cannot read the archived batch at the commit position of %s, and so cannot compare their logs. %s", name, advice)
+	case errors.Is(mismatch, errPeerHistoryUnknown):
+		return fmt.Sprintf("%s cannot read the archived batch at this voter's commit position, and so cannot compare their logs. %s", name, advice)
+	}
+	return fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch)
+}
+
+// isWaitingForArchiveLocked reports whether voter id was running when it was last compared with this one, and an unreadable archive keeps them from recovering.
+func (m *mesh) isWaitingForArchiveLocked(id raft.VoterID) bool {
+	mismatch := m.peers[id][laneControl].mismatch
+	return errors.Is(mismatch, errHistoryUnknown) || errors.Is(mismatch, errPeerHistoryUnknown) || m.matchedIndexes[id].Load() > 0 &&
+		slices.ContainsFunc(m.peers[:], func(lanes [laneCount]peerLane) bool { return errors.Is(lanes[laneControl].mismatch, errHistoryUnknown) })
 }

@@ -102,6 +102,16 @@ func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lan
 			conn, err := m.dialVoter(ctx, id, address)
 			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch) {
 				m.updatePeerLane(id, lane, func(route *peerLane) { route.mismatch = err })
+			} else if ctx.Err() == nil {
+				// errPeerHistoryUnknown replaces no other mismatch, and lasts only while that voter answers.
+				m.updatePeerLane(id, lane, func(route *peerLane) {
+					if errors.Is(route.mismatch, errPeerHistoryUnknown) {
+						route.mismatch = nil
+					}
+					if route.mismatch == nil && errors.Is(err, errPeerHistoryUnknown) {
+						route.mismatch = err
+					}
+				})
 			}
 			if err == nil {
 				select {

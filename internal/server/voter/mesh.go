@@ -26,7 +26,7 @@ const (
 	frameMessage
 	// frameCommit follows frameVoterSet from wire.Version2 on, and is the sender's commit position.
 	frameCommit
-	// frameVerdict follows frameCommit. It is empty unless the sender's log contradicts the receiver's position.
+	// frameVerdict follows frameCommit. It is empty unless the sender's log contradicts the receiver's position, or it is verdictHistoryUnknown.
 	frameVerdict
 )
 

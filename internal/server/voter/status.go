@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,14 +88,17 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	waitReason, missing := c.replica.FindWaitReason()
 	var absentNames []string
 	for _, id := range missing {
-		if status.WaitingFor = append(status.WaitingFor, c.names[id]); c.mesh.peers[id][laneControl].mismatch == nil {
+		status.WaitingFor = append(status.WaitingFor, c.names[id])
+		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
 			absentNames = append(absentNames, c.names[id])
 		}
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
 	if remedy, exists := remedies[waitReason]; exists && (len(absentNames) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
-		status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
+		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
+			status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
+		}
 	}
 	c.addCommitBlockersLocked(status)
 	c.addSlowVotersLocked(status)
@@ -105,7 +109,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		}
 		status.Voters = append(status.Voters, service.Endpoint{Name: name, Address: address})
 		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch != nil {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("%s is not part of this cluster (%v); check its flags and data directory", name, mismatch))
+			status.Warnings = append(status.Warnings, describeMismatch(name, mismatch))
 		}
 	}
 }
