@@ -37,7 +37,7 @@ func (m *mesh) useOutbound(ctx context.Context, id raft.VoterID, lane lane, dial
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer dialed.conn.Abort()
-	m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound = dialed.conn })
+	m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound, route.mismatch = dialed.conn, nil })
 	defer m.updatePeerLane(id, lane, func(route *peerLane) { route.outbound = nil })
 	go func() {
 		defer dialed.conn.Abort()
@@ -101,14 +101,19 @@ func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lan
 		go func(address string) {
 			conn, err := m.dialVoter(ctx, id, address)
 			if err == nil || errors.Is(err, errVoterSetMismatch) || errors.Is(err, errDiverged) || errors.Is(err, transport.ErrClusterMismatch) {
-				m.updatePeerLane(id, lane, func(route *peerLane) { route.mismatch = err })
+				m.updatePeerLane(id, lane, func(route *peerLane) {
+					// ctx has ended if another attempt has connected, and no later attempt would clear err.
+					if ctx.Err() == nil {
+						route.mismatch = err
+					}
+				})
 			} else if ctx.Err() == nil {
 				// errPeerHistoryUnknown replaces no other mismatch, and lasts only while that voter answers.
 				m.updatePeerLane(id, lane, func(route *peerLane) {
 					if errors.Is(route.mismatch, errPeerHistoryUnknown) {
 						route.mismatch = nil
 					}
-					if route.mismatch == nil && errors.Is(err, errPeerHistoryUnknown) {
+					if route.mismatch == nil && ctx.Err() == nil && errors.Is(err, errPeerHistoryUnknown) {
 						route.mismatch = err
 					}
 				})
