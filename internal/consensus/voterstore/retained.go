@@ -87,6 +87,17 @@ func (r RetainedSegments) RemoveSegments(confirm func(after, through event.Index
 	}
 }
 
+// verifySegments checks the segments that RemoveSegments has left.
+func (r RetainedSegments) verifySegments() ([]segment.Damage, error) {
+	logDirectory := filepath.Join(r.Directory, LogDirectoryName)
+	files, err := segment.ListLogFiles(vfs.OS, logDirectory)
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	report, err := segment.Verify(vfs.OS, logDirectory, files[0].Previous, r.Through+1)
+	return report.Damage, err
+}
+
 // ReadBatches returns a non-empty prefix of the batches after index after, through index through.
 func (r RetainedSegments) ReadBatches(_ context.Context, after, through event.Index) (batches []event.Batch, _ error) {
 	log, err := segment.NewSalvager(vfs.OS, filepath.Join(r.Directory, LogDirectoryName), event.Tip{Index: after}, min(through, r.Through)+1)

@@ -114,8 +114,15 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if expectedIndex > segments.Tip.Index {
 		segments.Damage = append(segments.Damage, segment.Damage{
 			File: logDirectory, Range: segment.Range{First: segments.Tip.Index + 1, Last: expectedIndex},
-			Detail: "the log ends before batches that other files of this directory record",
+			Detail: "the log ends before batches that other files of this directory record; it is an incomplete copy, or its voter stopped before it had stored them",
 		})
+	}
+	for _, retained := range ListRetainedSegments(dataDirectory) {
+		damage, err := retained.verifySegments()
+		if err != nil {
+			return Report{}, err
+		}
+		segments.Damage = append(segments.Damage, damage...)
 	}
 	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
 		return Report{}, err
