@@ -31,6 +31,9 @@ func (r *Replica) mergeVector(message *Message) {
 			}
 		}
 		if (isClaim || isCredible) && r.state.Vector[id].isBefore(stated) {
+			if r.state.Vector[id].mayHaveReplaced(stated) {
+				r.earlierReplacement.overtaken[id] = r.state.Vector[id]
+			}
 			r.state.Vector[id], hasChanged = stated, true
 			r.cancelReports(id)
 			r.election.ballots[id] = ballot{}
@@ -38,6 +41,9 @@ func (r *Replica) mergeVector(message *Message) {
 				r.resetProgress(id)
 			}
 		}
+	}
+	if message.Flags.Has(FlagOwner) && message.Flags.Has(FlagTrusted) && message.Vector[message.From] == r.state.Vector[message.From] {
+		r.earlierReplacement.overtaken[message.From] = Incarnation{}
 	}
 	if hasChanged {
 		r.persistState()

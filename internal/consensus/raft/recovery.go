@@ -61,7 +61,7 @@ func (r *Replica) newReport(message *Message) report {
 func (r *Replica) AttestIntact() { r.recovery.isIntact = true }
 
 func (r *Replica) isTrusted() bool {
-	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact()
+	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact() && !r.mayBeReplaced()
 }
 
 // mayBeIntact is false if this disk has lost data, or lacks an incarnation of this voter that a peer has reported.
@@ -159,13 +159,16 @@ func (r *Replica) mayReport() bool {
 
 func (r *Replica) handleAsk(message *Message, flags Flags) {
 	if r.mayReport() {
-		r.replyToProcess(message, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
+		reply := r.setSenderFields(message.From, Message{Kind: KindAskReply, Round: message.Round, RequesterNonce: message.Nonce, Flags: flags})
+		reply.Vector[message.From] = r.selectAskedIncarnation(message)
+		r.effects.Replies = append(r.effects.Replies, reply)
 	}
 }
 
 func (r *Replica) handleAskReply(message *Message) {
 	if r.phase == PhaseAsking && message.RequesterNonce == r.nonce && message.Round == r.recovery.attempt {
 		r.recovery.asked[message.From] = r.newReport(message)
+		r.observeAskedIncarnation(message.Vector[r.config.Self])
 		r.finishAsking()
 	}
 }

@@ -43,6 +43,8 @@ type Health struct {
 	IsStorageFull bool
 	// HasDivergedPeer means that a running voter has committed other batches; see HasDiverged.
 	HasDivergedPeer bool
+	// FeatureLevel is at most that of this voter's own committed log.
+	FeatureLevel wire.FeatureLevel
 }
 
 // Replica is one voter's protocol state. It is not safe for concurrent use.
@@ -76,6 +78,9 @@ type Replica struct {
 	provenance provenance
 	following  following
 	election   election
+
+	earlierReplacement earlierReplacement
+
 	// leading is nil unless this voter leads state.Term.
 	leading *leading
 	// resignedTerm is the last term in which this process resigned leadership.
@@ -113,6 +118,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		}
 	}
 	r.state.HasLostData = r.state.HasLostData || image.Freshness == FreshnessLost
+	r.earlierReplacement.isOwnFenceComplete = image.Freshness == FreshnessProven
 	switch {
 	case !r.state.IsEstablished:
 		r.startBootstrap()

@@ -34,6 +34,8 @@ const (
 	WaitReasonUnprovenOrigin
 	// WaitReasonCopiedDirectory means that the peers show this directory to come from a copy of the cluster. No attestation removes it.
 	WaitReasonCopiedDirectory
+	// WaitReasonPossibleReplacement means that an earlier release may have replaced this directory. Only the missing voters remove it.
+	WaitReasonPossibleReplacement
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -66,6 +68,8 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
 		if waitReason = WaitReasonUnprovenDisk; !r.mayBeIntact() {
 			waitReason = WaitReasonLostDisk
+		} else if r.mayBeReplaced() {
+			waitReason = WaitReasonPossibleReplacement
 		}
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
 		waitReason, isMissing = WaitReasonNoMajority, func(id VoterID) bool { return !isVoting(id) }

@@ -29,8 +29,16 @@ type featureLevel struct {
 func newFeatureLevel(c *consensus, startIndex event.Index) *featureLevel {
 	f := &featureLevel{consensus: c, startIndex: startIndex}
 	f.observeVoter(c.self, wire.CurrentVersion)
-	c.replica.SetHealth(raft.Health{IsUnfitToLead: !f.refreshFromState()})
+	c.replica.SetHealth(f.getHealth())
 	return f
+}
+
+// getHealth returns the fields that depend on the feature level.
+func (f *featureLevel) getHealth() raft.Health {
+	isKnown := f.refreshFromState()
+	// The identity also has the levels that peers stated.
+	level, _ := f.consensus.state.GetFeatureLevel()
+	return raft.Health{IsUnfitToLead: !isKnown, FeatureLevel: level}
 }
 
 // refreshFromState reports whether this voter knows the level of its whole committed log. Until

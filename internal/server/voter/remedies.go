@@ -26,6 +26,8 @@ var remedies = map[raft.WaitReason]remedy{
 		attestation: service.AttestNotRestored,
 	},
 	raft.WaitReasonLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
+	raft.WaitReasonPossibleReplacement: {text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
+		"may have acknowledged events that this disk lacks; start MISSING"},
 	raft.WaitReasonTakeover: {
 		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
 			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",

@@ -91,7 +91,9 @@ func (s *storage) reportHealth(ctx context.Context) error {
 			return err
 		}
 		s.isFull.Store(!hasFreeSpace)
-		health := raft.Health{IsStorageFull: !hasFreeSpace, IsUnfitToLead: !c.features.refreshFromState() || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()}
+		health := c.features.getHealth()
+		health.IsStorageFull = !hasFreeSpace
+		health.IsUnfitToLead = health.IsUnfitToLead || len(s.store.ListDamage()) > 0 || !c.pipeline.IsIndexCurrent()
 		isImpaired := s.isImpaired()
 		c.applyInput(func(clock.Instant) {
 			// An impaired leader transfers, and no impaired voter succeeds it. Without a leader such a voter

@@ -60,7 +60,7 @@ func (v *voter) runBackgroundWork() {
 	}
 	hasFreeSpace, err := d.store.HasFreeSpace()
 	c.checker.requireSuccess(err)
-	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer})
+	v.replica.SetHealth(raft.Health{IsUnfitToLead: len(damage) > 0, IsStorageFull: !hasFreeSpace, HasDivergedPeer: hasDivergedPeer, FeatureLevel: c.featureLevel})
 }
 
 // fetchBatches asks a random other voter for committed batches.

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -68,6 +69,8 @@ type cluster struct {
 
 	// hasHadLostDisk is true once a disk was wiped, rolled back, corrupted or misplaced, or a name had a second machine.
 	hasHadLostDisk bool
+	// featureLevel is what the voters report to their replicas.
+	featureLevel wire.FeatureLevel
 	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.
 	copyNumberIncrement uint64
 	// wrongClockNames lists the voters whose wall clocks were stepped.
@@ -75,7 +78,7 @@ type cluster struct {
 }
 
 func newCluster(random *rand.Rand, chosen settings, trace io.Writer) *cluster {
-	c := &cluster{settings: chosen, random: random, trace: trace, hostsByAddress: map[string]*host{}}
+	c := &cluster{settings: chosen, random: random, trace: trace, featureLevel: wire.MaxFeatureLevel, hostsByAddress: map[string]*host{}}
 	c.network = network{cluster: c, networkConditions: healthyNetwork}
 	c.checker = newChecker(c)
 	for id := range raft.VoterID(chosen.voterCount) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
@@ -33,6 +34,9 @@ type Result struct {
 func RunSeed(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := newCluster(random, drawSettings(random), trace)
+	if seed%4 == 0 {
+		c.featureLevel = wire.FeatureLevel2
+	}
 	err := c.runChecked(func() {
 		c.network.networkConditions = c.drawNetworkConditions()
 		c.startAll()

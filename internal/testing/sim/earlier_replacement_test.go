@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
+)
+
+// translateNumbers makes original see the step of 2^32 that its replacement took after baseNumber as a step of 1, as v0.2.0 takes it.
+func (s *script) translateNumbers(original *voter, baseNumber uint64) {
+	const difference = 1<<32 - 1
+	s.holdMatching(func(sent envelope) bool {
+		if number := &sent.Vector[original.id].Number; sent.receiver == original && *number > difference {
+			*number -= difference
+		} else if sent.sender == original && *number > baseNumber {
+			*number += difference
+		}
+		return false
+	})
+}
+
+func TestAttestedVoterDoesNotOutrankAReplacementOfAnEarlierRelease(t *testing.T) {
+	for name, startVoters := range map[string]func(*script){
+		"verified peers": func(s *script) { s.e.start() },
+		"rebooted peers": func(s *script) { applyToEach((*voter).rebootHost, s.c, s.d, s.e) },
+		"attested before the peers start": func(s *script) {
+			applyToEach((*voter).cutPower, s.c, s.d)
+			s.e.start()
+			s.runFor(observationPeriod)
+			s.attestAsRequested(s.e)
+			applyToEach((*voter).start, s.c, s.d)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.featureLevel = wire.FeatureLevel2
+				baseNumber := s.e.disk.state.Vector[s.e.id].Number
+				fences := s.interruptRecoveries(s.e, 2)
+				s.e.cutPower()
+				fences.stopCollecting()
+				commitOnReplacementOfE(s, s.e.replaceMachine())
+				s.translateNumbers(s.e, baseNumber)
+				startVoters(s)
+				s.runFor(observationPeriod)
+				s.attestAsRequested(s.c, s.d)
+				expectAttestedEToWait(s)
+				s.expectWaitReason(s.e, raft.WaitReasonPossibleReplacement, s.a, s.b)
+				applyToEach((*voter).start, s.a, s.b)
+				s.waitForVerification(s.e)
+				// The peers have the translated incarnation, so E takes a higher one.
+				s.filters = nil
+			})
+		})
+	}
+}
+
+func TestAttestationResumesBesidePeersThatMissedAMove(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).kill, s.c, s.d, s.e)
+		s.e.address = "moved"
+		s.e.start()
+		s.waitForVerification(s.e)
+		s.commitAppend("after-the-move")
+		applyToEach((*voter).cutPower, s.voters...)
+		applyToEach((*voter).start, s.c, s.d, s.e)
+		s.expectNoElection()
+		s.attestAsRequested(s.c, s.d, s.e)
+		s.commitAppend("next")
+	})
+}
