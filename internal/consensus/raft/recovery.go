@@ -32,6 +32,10 @@ type recovery struct {
 	asked, fenced      [MaxVoters]report
 	incarnationWritten barrier
 	fenceDeadline      clock.Instant
+	// hasMissedFence is true for a peer that answered the ask of an attempt that timed out, until it reports.
+	hasMissedFence [MaxVoters]bool
+	// askDeadline ends the wait, after such an attempt, for the replies of all peers in contact.
+	askDeadline clock.Instant
 	// fenceRequests holds, for each peer, the write that must be durable before its fence is answered.
 	fenceRequests [MaxVoters]barrier
 
@@ -58,7 +62,13 @@ func (r *Replica) newReport(message *Message) report {
 
 // AttestIntact records an operator's statement that this disk was not restored from an image.
 // A majority of intact voters then suffices.
-func (r *Replica) AttestIntact() { r.recovery.isIntact = true }
+func (r *Replica) AttestIntact() {
+	wasTrusted := r.isTrusted()
+	// The incarnation of an untrusted process wins ties, so it must not complete a fence that counts this disk.
+	if r.recovery.isIntact = true; r.phase == PhaseFencing && !wasTrusted {
+		r.startAsking()
+	}
+}
 
 func (r *Replica) isTrusted() bool {
 	return r.phase == PhaseVerified || r.recovery.isIntact && r.mayBeIntact() && !r.mayBeReplaced()
@@ -83,6 +93,10 @@ func (r *Replica) startAsking() {
 func (r *Replica) tickRecovery() {
 	switch {
 	case r.phase == PhaseFencing && r.now >= r.recovery.fenceDeadline:
+		for _, id := range r.peerIDs {
+			r.recovery.hasMissedFence[id] = r.recovery.asked[id].nonce != 0 && r.recovery.fenced[id].nonce == 0
+		}
+		r.recovery.askDeadline = r.now.Add(fenceTimeout)
 		r.startAsking()
 	case r.now >= r.recovery.resendAt:
 		r.sendRecoveryRequests()
@@ -179,12 +193,17 @@ func (r *Replica) finishAsking() {
 		r.takeover.copyIndex = 0
 		return
 	}
-	if r.deferClaim() || r.isAheadOfTrustedPeers(&replies) {
+	if r.deferClaim() || r.isAheadOfTrustedPeers(&replies) || r.awaitsAskReply() {
 		return
 	}
 	r.phase = PhaseFencing
 	r.state.Vector[r.config.Self] = r.chooseIncarnation()
 	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
+}
+
+// awaitsAskReply keeps a peer with a full or stalled disk, which answers every ask first and no fence, from excluding a slower peer from each attempt.
+func (r *Replica) awaitsAskReply() bool {
+	return r.now < r.recovery.askDeadline && r.countPeers(func(id VoterID) bool { return r.isInContact(id) && r.recovery.asked[id].nonce == 0 }) > 0
 }
 
 // untrustedNonceBit makes an incarnation win a tie against that of a process which counts its own disk.
@@ -259,7 +278,7 @@ func (r *Replica) releaseFenceReplies() {
 func (r *Replica) handleFenceReply(message *Message) {
 	self := r.config.Self
 	if r.phase == PhaseFencing && message.Vector[self] == r.state.Vector[self] && message.Nonce == r.recovery.asked[message.From].nonce {
-		r.recovery.fenced[message.From] = r.newReport(message)
+		r.recovery.fenced[message.From], r.recovery.hasMissedFence[message.From] = r.newReport(message), false
 		r.finishFencing()
 	}
 }
@@ -289,6 +308,6 @@ func (r *Replica) finishFencing() {
 	}
 	r.enterTerm(term)
 	r.state.HasVoted, r.state.VotedFor = true, NoVoter
-	r.phase = PhaseRestoring
+	r.phase, r.recovery.hasMissedFence = PhaseRestoring, [MaxVoters]bool{}
 	r.recovery.restore = restore{target: target, termWritten: r.persistState(), cursor: own, sourceSeenAt: r.now}
 }

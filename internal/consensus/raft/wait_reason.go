@@ -36,6 +36,10 @@ const (
 	WaitReasonCopiedDirectory
 	// WaitReasonPossibleReplacement means that an earlier release may have replaced this directory. Only the missing voters remove it.
 	WaitReasonPossibleReplacement
+	// WaitReasonUnansweredFence is WaitReasonUnprovenDisk while a running peer does not store this voter's fence.
+	WaitReasonUnansweredFence
+	// WaitReasonUnansweredFenceAfterLoss is the same for a voter that AttestIntact does not help.
+	WaitReasonUnansweredFenceAfterLoss
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -64,6 +68,11 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	case r.phase == PhaseAsking && r.hasLostMajority(&r.recovery.asked):
 		if waitReason = WaitReasonLostMajority; r.countsAsLost() && !r.state.HasLostData {
 			waitReason = WaitReasonTakeover
+		}
+	case r.countPeers(func(id VoterID) bool { return r.recovery.hasMissedFence[id] && r.isInContact(id) }) > 0:
+		isMissing = func(id VoterID) bool { return !r.isInContact(id) || r.recovery.hasMissedFence[id] }
+		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.mayBeReplaced() {
+			waitReason = WaitReasonUnansweredFenceAfterLoss
 		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
 		if waitReason = WaitReasonUnprovenDisk; !r.mayBeIntact() {

@@ -14,6 +14,9 @@ type remedy struct {
 	attestation service.Attestation
 }
 
+const unansweredFenceText = "these voters are down, or run but do not store this voter's recovery: MISSING; " +
+	"start them, free space on a full disk and repair a stalled one"
+
 var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
 	raft.WaitReasonFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
@@ -28,6 +31,11 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
 	raft.WaitReasonPossibleReplacement: {text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
 		"may have acknowledged events that this disk lacks; start MISSING"},
+	raft.WaitReasonUnansweredFence: {
+		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
+		attestation: service.AttestNotRestored,
+	},
+	raft.WaitReasonUnansweredFenceAfterLoss: {text: unansweredFenceText},
 	raft.WaitReasonTakeover: {
 		text: "another data directory has run under this voter's name, and may hold the last copy of acknowledged events; start that machine " +
 			"or the missing voters, remove any directory that comes from a copy of the cluster, or attest with `quorlog recover` that the other is permanently lost",

@@ -2,7 +2,7 @@
 """Steps: the disk of voter-1 fills up, so it can store no more batches. The other four voters go on. A power cut then reboots
 voter-2, voter-3 and voter-4. All five voters run and reach each other, and four have intact disks with free space.
 Expected: the cluster resumes once all five run. At the least, `quorlog status` names voter-1 as the voter that the others wait
-for, or `quorlog recover --attest-not-restored` is accepted and resumes the cluster.
+for, and `quorlog recover --attest-not-restored` is accepted and resumes the cluster.
 With CONTROL=1 the disk of voter-1 is not filled."""
 import time
 
@@ -27,17 +27,16 @@ def check_cluster_resumes():
         voter.replace_runtime_directory()
     start_members(rebooted)
     start_time = time.monotonic()
-    if leader.try_append(45):
+    if leader.try_append(10):
         return f"appends resumed after {measure_seconds(start_time)} s"
     waiting_for = {voter.name: voter.get_status().get("waiting_for") for voter in cluster.voters}
     remedy = [line for line in run_command(QUORLOG, "recover", "--servers", cluster.servers).stdout.splitlines() if "remedy" in line]
     attestation = run_command(QUORLOG, "recover", "--servers", cluster.servers, "--attest-not-restored")
-    if leader.try_append(15):
-        return "appends resumed after --attest-not-restored"
-    expect(any(full.name in names for names in waiting_for.values()),
-           f"no append for {measure_seconds(start_time)} s with the states {list_states(cluster.voters)}; waiting_for is {waiting_for}; "
+    receipt = leader.try_append(15)
+    expect(receipt and all(full.name in waiting_for[voter.name] for voter in rebooted),
+           f"{'an' if receipt else 'no'} append after {measure_seconds(start_time)} s with the states {list_states(cluster.voters)}; waiting_for is {waiting_for}; "
            f"`quorlog recover` says {remedy}; --attest-not-restored says {attestation.stderr!r}")
-    return f"the cluster waits, and its status names {full.name}"
+    return f"the status named {full.name}, and appends resumed after --attest-not-restored"
 
 
 run_case(check_cluster_resumes)

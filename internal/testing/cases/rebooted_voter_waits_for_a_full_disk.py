@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: the disk of voter-1 fills up, so it can store no more batches. The other four voters go on. voter-4 is in another zone,
-5 ms away. voter-2 then reboots, while voter-3, voter-4 and voter-5 are verified, healthy and reachable.
+100 ms away. voter-2 then reboots, while voter-3, voter-4 and voter-5 are verified, healthy and reachable.
 Expected: voter-2 recovers by itself from those three voters, and the cluster then survives the loss of voter-3.
 With CONTROL=1 the disk of voter-1 is not filled."""
 import time
@@ -21,7 +21,7 @@ def check_rebooted_voter_recovers():
         fill_disk(full)
         wait_for_disk_warning(full)
     append_one_segment(leader, "scan")
-    delay_packets_to([distant], delay_ms=5)
+    delay_packets_to([distant], delay_ms=100)
     require(distant.try_append(10), f"{distant.name} is unreachable with the delay")
 
     stop_members([rebooted])

@@ -16,7 +16,7 @@ import (
 func (s *script) attestAsRequested(voters ...*voter) {
 	for _, v := range voters {
 		switch v.getWaitReason() {
-		case raft.WaitReasonUnprovenDisk:
+		case raft.WaitReasonUnprovenDisk, raft.WaitReasonUnansweredFence:
 			v.replica.AttestIntact()
 		case raft.WaitReasonTakeover, raft.WaitReasonUnprovenOrigin:
 			v.replica.AttestTakeover()

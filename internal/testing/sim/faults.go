@@ -159,7 +159,7 @@ func (c *cluster) mayLoseDisk(target *voter) bool {
 // machine has had its name, is for the voter to find.
 func (f *faultInjector) attestIntactDisks() {
 	for _, target := range f.voters {
-		if target.getWaitReason() == raft.WaitReasonUnprovenDisk && target.isAttestable() {
+		if waitReason := target.getWaitReason(); (waitReason == raft.WaitReasonUnprovenDisk || waitReason == raft.WaitReasonUnansweredFence) && target.isAttestable() {
 			f.tracef("%s is attested to be intact", target.name)
 			target.replica.AttestIntact()
 		}
