@@ -36,6 +36,17 @@ func (r *Replica) canLead() bool {
 	return r.phase == PhaseVerified && !r.health.IsUnfitToLead && r.getDiskDelay() < maxCandidateDiskDelay
 }
 
+// canCampaign also admits an unfit voter that keeps refusing pre-votes for its longer log. In a bare majority no other voter can win.
+// As the leader it replicates that log, and then transfers.
+func (r *Replica) canCampaign() bool {
+	isBlocked := func(id VoterID) bool {
+		ballot := &r.election.ballots[id]
+		return ballot.answer == NoticeDeclinedLogBehind && r.now.Sub(ballot.answeredAt) <= preVoteLifetime
+	}
+	return r.canLead() || r.phase == PhaseVerified && !r.health.IsFeatureLevelUnknown && r.getDiskDelay() < maxCandidateDiskDelay &&
+		r.now.Sub(r.following.contactAt) >= unfitCandidacyDelay && r.countPeers(isBlocked) > 0
+}
+
 // awaitLeader abstains from pre-votes for delay, and then asks for pre-votes in rank order.
 func (r *Replica) awaitLeader(delay time.Duration) {
 	r.election.abstainUntil = r.now.Add(delay)
@@ -49,7 +60,7 @@ func (r *Replica) postponeCandidacy(delay time.Duration) {
 
 func (r *Replica) tickElection() {
 	e := &r.election
-	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canLead() {
+	if r.following.leader != NoVoter || e.voteWritten != 0 || !r.canCampaign() {
 		return
 	}
 	if !e.isPreVoting && r.now >= e.candidacyAt && (!r.IsBlockedFromMajority() || r.now.Sub(e.candidacyAt) >= blockedCandidacyDelay) {
@@ -110,7 +121,7 @@ func (r *Replica) handlePreVoteReply(message *Message) {
 }
 
 func (r *Replica) countPreVotes() {
-	if r.canLead() && r.isMajorityWithSelf(func(id VoterID) bool { return r.now < r.election.ballots[id].preVoteExpiresAt }) {
+	if r.canCampaign() && r.isMajorityWithSelf(func(id VoterID) bool { return r.now < r.election.ballots[id].preVoteExpiresAt }) {
 		r.startCampaign()
 	}
 }

@@ -38,9 +38,11 @@ func (p Phase) String() string {
 // Health is what the driver knows about local resources.
 type Health struct {
 	// IsUnfitToLead means unrepaired damage or an incomplete request ID index. It prevents
-	// campaigns, and a leader transfers if it lasts.
+	// campaigns unless this voter's log blocks an election, and a leader transfers if it lasts.
 	IsUnfitToLead bool
-	IsStorageFull bool
+	// IsFeatureLevelUnknown accompanies IsUnfitToLead, and prevents every campaign.
+	IsFeatureLevelUnknown bool
+	IsStorageFull         bool
 	// HasDivergedPeer means that a running voter has committed other batches; see HasDiverged.
 	HasDivergedPeer bool
 	// FeatureLevel is at most that of this voter's own committed log.

@@ -45,6 +45,8 @@ const (
 	maxCandidateDiskDelay = 250 * time.Millisecond
 	// blockedCandidacyDelay gives the other voters several campaigns before one whose paths are blocked starts its own.
 	blockedCandidacyDelay = 2 * time.Second
+	// unfitCandidacyDelay, from the last contact with a leader, gives them several campaigns before an unfit voter starts its own.
+	unfitCandidacyDelay = PauseTimeout + 2*time.Second
 )
 
 // electionBackoff gives more time to a campaign after consecutive failures.

@@ -38,7 +38,7 @@ func (f *featureLevel) getHealth() raft.Health {
 	isKnown := f.refreshFromState()
 	// The identity also has the levels that peers stated.
 	level, _ := f.consensus.state.GetFeatureLevel()
-	return raft.Health{IsUnfitToLead: !isKnown, FeatureLevel: level}
+	return raft.Health{IsUnfitToLead: !isKnown, IsFeatureLevelUnknown: !isKnown, FeatureLevel: level}
 }
 
 // refreshFromState reports whether this voter knows the level of its whole committed log. Until
