@@ -67,8 +67,9 @@ type cluster struct {
 	// interceptRequest does the same for an uplink's request, which transmit sends.
 	interceptRequest func(transmit func()) bool
 
-	// hasHadLostDisk is true once a disk was wiped, rolled back, corrupted or misplaced, or a name had a second machine.
-	hasHadLostDisk bool
+	// hasHadLostDisk is true for a name once its disk was wiped, rolled back or corrupted, or it had a second machine.
+	// A misplaced directory has incarnations of every name.
+	hasHadLostDisk [raft.MaxVoters]bool
 	// featureLevel is what the voters report to their replicas.
 	featureLevel wire.FeatureLevel
 	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.

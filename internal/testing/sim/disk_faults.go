@@ -74,7 +74,7 @@ func (v *voter) cutPower() {
 func (v *voter) replaceDisk(replacement *vfs.Memory) {
 	v.kill()
 	v.disk.data, v.disk.isLost, v.disk.hasMarker, v.disk.setAside = replacement, true, false, nil
-	v.disk.isOnlyReplaced, v.cluster.hasHadLostDisk = false, true
+	v.disk.isOnlyReplaced, v.cluster.hasHadLostDisk[v.id] = false, true
 }
 
 func (v *voter) wipeDisk() {
@@ -119,7 +119,7 @@ func (v *voter) corruptDisk() {
 func (v *voter) flipBit(filePath string, bitIndex int64) {
 	v.cluster.tracef("%s has bit %d of %s flipped", v.name, bitIndex, filePath)
 	v.cluster.checker.requireSuccess(v.disk.data.FlipBit(filePath, bitIndex))
-	v.disk.pendingScrubCount, v.disk.hasDamagedTail, v.cluster.hasHadLostDisk = 2, false, true
+	v.disk.pendingScrubCount, v.disk.hasDamagedTail, v.cluster.hasHadLostDisk[v.id] = 2, false, true
 }
 
 // hasLostDisk reports whether the voter counts towards the minority of disks that may be lost.

@@ -73,6 +73,9 @@ func (v *voter) misplaceDirectory(other *vfs.Memory) {
 	original := v.disk.data
 	v.replaceDisk(other)
 	v.disk.setAside = original
+	for id := range v.cluster.voters {
+		v.cluster.hasHadLostDisk[id] = true
+	}
 }
 
 // restoreOwnDirectory undoes misplaceDirectory, unless the voter has recovered on the other directory.

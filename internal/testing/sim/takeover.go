@@ -14,7 +14,7 @@ func (v *voter) replaceMachine() *voter {
 	// Uplinks tell connections to one name apart by process ID.
 	replacement.rival, replacement.processID, replacement.disk.isLost = v, v.processID, true
 	c.voters[v.id], v.disk.hasHadRival, replacement.disk.hasHadRival = replacement, true, true
-	c.hasHadLostDisk = true
+	c.hasHadLostDisk[v.id] = true
 	c.tracef("%s at %s gets a replacement at %s", v.name, v.address, replacement.address)
 	return replacement
 }
@@ -54,14 +54,14 @@ func (v *voter) selectRoute(id raft.VoterID) *voter {
 }
 
 // completeTakeovers is an operator who leaves one machine for each name, restarts it if it has
-// retired, and attests that the other is gone. Without a lost disk no other directory can have had a name,
+// retired, and attests that the other is gone. No other directory can have had a name that never lost a disk,
 // so a voter that waits for such a takeover gets none, and fails the progress check.
 func (c *cluster) completeTakeovers() {
 	for _, v := range c.voters {
 		if v.isContested() {
 			v.removeRival()
 		}
-		if waitReason := v.getWaitReason(); waitReason == raft.WaitReasonTakeover && c.hasHadLostDisk || waitReason == raft.WaitReasonUnprovenOrigin {
+		if waitReason := v.getWaitReason(); waitReason == raft.WaitReasonTakeover && c.hasHadLostDisk[v.id] || waitReason == raft.WaitReasonUnprovenOrigin {
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestTakeover() })
 		} else if waitReason == raft.WaitReasonRetired {
 			v.kill()
