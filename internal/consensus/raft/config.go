@@ -27,6 +27,8 @@ type Config struct {
 	Limits  Limits
 	// Random supplies nonces and jitter. It must be seeded differently in every process.
 	Random *rand.Rand
+	// Attestations is from the Replica that this one succeeds in the same process, on the same directory.
+	Attestations Attestations
 	// IsPathBlocked, unless nil, reports whether the path to a voter cannot carry appends. It affects only who leads.
 	IsPathBlocked func(VoterID) bool
 	// IsOutboundBlocked is IsPathBlocked for only the direction from this voter. IsPathBlocked requires it.

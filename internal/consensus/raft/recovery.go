@@ -26,6 +26,8 @@ type recovery struct {
 	resendAt clock.Instant
 	// isIntact is true when a marker or an operator attests that the disk lost nothing.
 	isIntact bool
+	// isAttested is true from an operator's attestation until this voter is verified.
+	isAttested bool
 	// vouched holds the highest incarnations that trusted peers, or their owners, have stated to this process.
 	vouched Vector
 
@@ -65,7 +67,7 @@ func (r *Replica) newReport(message *Message) report {
 func (r *Replica) AttestIntact() {
 	wasTrusted := r.isTrusted()
 	// The incarnation of an untrusted process wins ties, so it must not complete a fence that counts this disk.
-	if r.recovery.isIntact = true; r.phase == PhaseFencing && !wasTrusted {
+	if r.recovery.isIntact, r.recovery.isAttested = true, true; r.phase == PhaseFencing && !wasTrusted {
 		r.startAsking()
 	}
 }

@@ -128,7 +128,9 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		r.phase, r.provenance.isSettled = PhaseVerified, true
 		r.awaitLeader(startupDelay)
 	default:
-		r.recovery.isIntact = image.Freshness == FreshnessProven
+		attested := config.Attestations
+		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
+		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
 		r.startAsking()
 	}
 	return r

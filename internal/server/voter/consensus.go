@@ -69,7 +69,7 @@ type waiter struct {
 	result      chan raft.Summary
 }
 
-func newConsensus(host *member.Host, names []string, image raft.DiskImage) *consensus {
+func newConsensus(host *member.Host, names []string, image raft.DiskImage, attestations raft.Attestations) *consensus {
 	c := &consensus{
 		names: names, self: raft.VoterID(slices.Index(names, host.Config.Name)),
 		memoryLimitBytes: host.Config.Memory.LimitBytes, scheduler: host.Scheduler,
@@ -79,7 +79,7 @@ func newConsensus(host *member.Host, names []string, image raft.DiskImage) *cons
 	limits.BacklogBytes = cmp.Or(host.Config.Memory.BacklogBytes, limits.BacklogBytes)
 	c.node = node.NewConsensus(raft.Config{
 		Self: c.self, VoterCount: len(names), Address: host.Config.AdvertiseAddress, Limits: limits,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Attestations: attestations,
 	}, names, clock.Now(), image)
 	c.replica, c.node.ReplacesPausedLeader = c.node.Replica, host.Config.ReplacesPausedLeader
 	c.adoptClusterID()
@@ -193,6 +193,12 @@ func (c *consensus) getSummary() raft.Summary {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.node.Summary
+}
+
+func (c *consensus) getAttestations() raft.Attestations {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replica.GetAttestations()
 }
 
 func (c *consensus) getName(id raft.VoterID) string {

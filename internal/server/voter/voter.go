@@ -28,8 +28,9 @@ import (
 
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
+	var attestations raft.Attestations
 	for {
-		if err := runUntilCheckpoint(ctx, config); !errors.Is(err, errCheckpointStaged) {
+		if err := runUntilCheckpoint(ctx, config, &attestations); !errors.Is(err, errCheckpointStaged) {
 			return err
 		}
 		if !waitUntilUnlocked(ctx, config.DataDirectory) {
@@ -38,7 +39,8 @@ func Run(ctx context.Context, config member.Config) error {
 	}
 }
 
-func runUntilCheckpoint(ctx context.Context, config member.Config) error {
+// runUntilCheckpoint starts with attestations, and replaces them with those that still hold when it returns.
+func runUntilCheckpoint(ctx context.Context, config member.Config, attestations *raft.Attestations) error {
 	host, err := member.Open(config)
 	if err != nil {
 		return err
@@ -53,10 +55,11 @@ func runUntilCheckpoint(ctx context.Context, config member.Config) error {
 	if err != nil {
 		return err
 	}
-	c, err := assembleConsensus(host, names, store, image)
+	c, err := assembleConsensus(host, names, store, image, *attestations)
 	if err != nil {
 		return errors.Join(err, store.Close())
 	}
+	defer func() { *attestations = c.getAttestations() }()
 
 	serving, stopServing := context.WithCancelCause(context.Background())
 	defer stopServing(nil)
@@ -124,9 +127,9 @@ func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, nam
 	}
 }
 
-func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage) (c *consensus, err error) {
+func assembleConsensus(host *member.Host, names []string, store *voterstore.Store, image raft.DiskImage, attestations raft.Attestations) (c *consensus, err error) {
 	config := host.Config
-	c = newConsensus(host, names, image)
+	c = newConsensus(host, names, image, attestations)
 	if c.tieredLog, err = newTieredLog(host, store, c, image); err != nil {
 		return nil, err
 	}

@@ -112,7 +112,13 @@ func (v *voter) installCheckpoint(copied copiedCheckpoint, copyOperationCount, o
 	d.interruptAfter(openOperationCount, func() { _, _, _ = voterstore.Open(v.getStoreConfig()) }) // The process dies before it uses the result.
 	d.data.Kill()
 	d.runtime.Kill()
-	c.schedule(time.Millisecond, v.start)
+	attestations, processID := v.replica.GetAttestations(), v.processID
+	c.schedule(time.Millisecond, func() {
+		if v.processID == processID && !v.isRemoved && v.isAttestable() {
+			v.attestations = attestations
+		}
+		v.start()
+	})
 }
 
 // runArchiveWork does one step of retention, or of the search for a checkpoint.

@@ -78,3 +78,18 @@ func TestCheckpointKeepsAcknowledgedBatchesAfterItsBase(t *testing.T) {
 		s.waitForVerification(s.c)
 	})
 }
+
+func TestAttestationOutlastsTheInstallationOfACheckpoint(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.e.kill()
+		s.removeCommittedPrefix(s.a, s.b)
+		s.archive.isDown = true
+		applyToEach((*voter).cutPower, s.voters...)
+		applyToEach((*voter).start, s.a, s.b, s.e)
+		s.expectNoElection()
+		s.attestAsRequested(s.a, s.b, s.e)
+		s.waitForVerification(s.e)
+		s.expectTrue(s.archive.checkpointCount > 0, "E copied a checkpoint")
+		s.commitAppend("next")
+	})
+}

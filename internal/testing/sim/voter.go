@@ -24,6 +24,8 @@ type voter struct {
 	disk    disk
 	// rival is the other machine with this one's name, or nil. Only the configured machine has one.
 	rival *voter
+	// attestations pass to the next start, which continues the same process after a checkpoint.
+	attestations raft.Attestations
 
 	// The fields below belong to the running process.
 	node *node.Consensus
@@ -60,8 +62,9 @@ func (v *voter) startVoter() {
 	image := v.openStore()
 	v.node = node.NewConsensus(raft.Config{
 		Self: v.id, VoterCount: c.voterCount, Address: v.address, Limits: c.raftLimits,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Attestations: v.attestations,
 	}, c.listVoterNames(), v.getTime(), image)
+	v.attestations = raft.Attestations{}
 	v.replica, v.summary, v.reads = v.node.Replica, v.node.Summary, nil
 	v.leaderProbe, v.monitorTimer = nil, v.newTimer(v.tickMonitor)
 	v.view = feedplan.NewView(image.Committed, c.tailBytes)
