@@ -61,6 +61,10 @@ func (p *pendingAppend) waitForResult() appendResult {
 }
 
 func (h *handler) serveEventAppend(response http.ResponseWriter, request *http.Request, query url.Values) error {
+	// net/http reads no body then, and removes Transfer-Encoding, so the event would be stored without its data.
+	if !request.ProtoAtLeast(1, 1) && request.Header.Get("Content-Length") == "" {
+		return problem.Errorf(problem.InvalidRequest, "the request has HTTP/1.0 and no Content-Length; set that header, or use HTTP/1.1")
+	}
 	requestID, err := parseIdempotencyKey(request.Header[idempotencyKeyHeader])
 	if err != nil {
 		return err

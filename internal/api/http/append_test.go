@@ -105,6 +105,16 @@ func TestTruncatedBodyIsNotStored(t *testing.T) {
 	expectRequestIDs(t, log)
 }
 
+func TestHTTP10BodyNeedsALength(t *testing.T) {
+	log := servicetest.NewLog()
+	server, header := startServer(t, log.NewBackend()), strings.Replace(eventHeader, "HTTP/1.1", "HTTP/1.0", 1)
+	for _, rest := range []string{"Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n", "\r\nabc"} {
+		server.sendRaw(header+rest).readResponse().expectProblem(400, problem.InvalidRequest, "Content-Length")
+	}
+	expectRequestIDs(t, log)
+	server.sendRaw(header+"Content-Length: 0\r\n\r\n").readResponse().expectBody(201, `{"offset":0,"duplicate":false}`)
+}
+
 func TestBackendErrorsKeepTheirOutcome(t *testing.T) {
 	for _, test := range []struct {
 		err                 error
