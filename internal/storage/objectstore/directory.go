@@ -107,6 +107,14 @@ func (d directoryStore) ListKeys(ctx context.Context, directory string, visit fu
 		if entry.Name() == "lost+found" {
 			return fs.SkipDir // The root of a file system has it, and only root may read it.
 		}
+		// WalkDir would omit a subdirectory that was moved to another disk, and one whose disk is not mounted.
+		if entry.Type() == fs.ModeSymlink {
+			if target, err := os.Stat(filepath.Join(d.root, key)); err != nil {
+				return fmt.Errorf("follow a symbolic link in the archive: %v; mount its target, or remove the link", err) //nolint:errorlint // It must not match fs.ErrNotExist.
+			} else if target.IsDir() {
+				return d.ListKeys(ctx, key, visit)
+			}
+		}
 		if !entry.IsDir() && !strings.HasSuffix(key, vfs.TemporarySuffix) {
 			visit(key)
 		}

@@ -66,3 +66,19 @@ func TestDirectoryShowsOnlyCompleteObjects(t *testing.T) {
 		t.Errorf("read %q with error %v, and listed %q", contents, err, keys)
 	}
 }
+
+func TestDirectoryListingFollowsSymbolicLinks(t *testing.T) {
+	root, moved := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	store, err := Open(Config{Location: root})
+	RequireNoError(t, err)
+	RequireNoError(t, errors.Join(store.PutObject(t.Context(), "a/b/1", NewTextContents("x")), store.PutObject(t.Context(), "c/2", NewTextContents("x"))))
+	RequireNoError(t, errors.Join(os.Rename(filepath.Join(root, "a"), moved), os.Symlink(moved, filepath.Join(root, "a"))))
+	var keys []string
+	if err := store.ListKeys(t.Context(), "", func(key string) { keys = append(keys, key) }); err != nil || !slices.Equal(keys, []string{"a/b/1", "c/2"}) {
+		t.Errorf("listed %q with error %v, expected both objects", keys, err)
+	}
+	RequireNoError(t, os.RemoveAll(moved))
+	if store.ListKeys(t.Context(), "", func(string) {}) == nil {
+		t.Error("a listing succeeded although the target of a link is missing")
+	}
+}
