@@ -22,6 +22,9 @@ func newCursorPruneCommand() *cobra.Command {
 	var isConfirmed bool
 	command := newCursorCommand("prune OFFSET|TIME|end", "List or delete the cursors that are not beyond a position", cobra.ExactArgs(1),
 		func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+			if command.Flags().Changed("pattern") && pattern == "" {
+				return errors.New("--pattern is empty; omit it to select cursors of every name")
+			}
 			position, err := resolvePosition(command, cluster, arguments[0])
 			if err != nil {
 				return err
