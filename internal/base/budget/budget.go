@@ -91,6 +91,9 @@ type entry struct {
 	isEvicted bool
 }
 
+// GetReadLimit returns what one class of reads may use. A larger reservation is never granted.
+func (b *Budget) GetReadLimit() int { return b.Limit / 2 }
+
 // CountHolders returns the number of reservations that are charged.
 func (b *Budget) CountHolders() int {
 	b.mutex.Lock()
@@ -194,7 +197,7 @@ func (b *Budget) isOverLimit(class, other Class) bool {
 		return true
 	}
 	return class != ClassRequest && other != ClassRequest &&
-		(b.getUsedTotal()-b.used[ClassRequest] > b.Limit/4*3 || other == class && b.used[class] > b.Limit/2)
+		(b.getUsedTotal()-b.used[ClassRequest] > b.Limit/4*3 || other == class && b.used[class] > b.GetReadLimit())
 }
 
 // evictUntilWithinLimits returns false if too few entries, other than excluded, have reached EvictionAge.

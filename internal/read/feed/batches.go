@@ -100,7 +100,8 @@ func (l *Log) readQuery(ctx context.Context, request fetchRequest, retryTimeout 
 		if err = keepArchiveFailure(err, attemptError); time.Since(startTime) >= retryTimeout {
 			return nil, err
 		}
-		if notify.Sleep(ctx, delay); ctx.Err() != nil {
+		request.slot.release()
+		if !notify.Sleep(ctx, delay) || request.slot.acquire(ctx) != nil {
 			return nil, fmt.Errorf("%w; the last attempt failed: %w", ctx.Err(), err)
 		}
 	}

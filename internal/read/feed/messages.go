@@ -97,6 +97,8 @@ func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
 // fetchRequest with MaxBytes 0 asks only for the source's tip.
 type fetchRequest struct {
 	feedplan.Query
+	// slot, unless nil, is released between the attempts of readQuery, so that readers of unreadable batches delay no others.
+	slot     *pageSlot
 	priority feedplan.Priority
 	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
 	readerOffset event.Offset

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/memory/ballast"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -39,13 +41,36 @@ func (l *Log) IsCold(offset event.Offset) bool {
 	return offset < l.view.Base().EndOffset
 }
 
+// pageSlot is one reader's share of Log.pageSlots. The methods of a nil pageSlot do nothing.
+type pageSlot struct {
+	slots  *semaphore.Weighted
+	isHeld bool
+}
+
+func (s *pageSlot) acquire(ctx context.Context) (err error) {
+	if s != nil {
+		err = s.slots.Acquire(ctx, 1)
+		s.isHeld = err == nil
+	}
+	return err
+}
+
+func (s *pageSlot) release() {
+	if s != nil && s.isHeld {
+		s.slots.Release(1)
+		s.isHeld = false
+	}
+}
+
 // readSpan returns the batches that cover a committed span, or its first pageBytes, or its readable prefix.
 func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, error) {
+	var slot *pageSlot
 	if l.IsCold(span.from) {
-		if err := l.pageSlots.Acquire(ctx, 1); err != nil {
+		slot = &pageSlot{slots: l.pageSlots}
+		if err := slot.acquire(ctx); err != nil {
 			return nil, err
 		}
-		defer l.pageSlots.Release(1)
+		defer slot.release()
 	}
 	var batches []event.Batch
 	query := feedplan.NewQuery(feedplan.AtOffset(span.from), 0)
@@ -57,7 +82,7 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 		if batches != nil {
 			retryTimeout = 0 // The reader gets the prefix without a delay.
 		}
-		part, err := l.readForReader(ctx, query, span.from, retryTimeout)
+		part, err := l.readForReader(ctx, fetchRequest{Query: query, readerOffset: span.from, slot: slot}, retryTimeout)
 		if err != nil && batches != nil && !errors.Is(err, feedplan.ErrHistoryMismatch) {
 			break // The next page starts at the unreadable batch, and reports the error.
 		}
@@ -78,8 +103,8 @@ func (l *Log) readSpan(ctx context.Context, span offsetSpan) ([]event.Batch, err
 }
 
 // readForReader is a paced readQuery. With feedplan.IsolationTimeout it fails once the member counts as partitioned.
-func (l *Log) readForReader(ctx context.Context, query feedplan.Query, readerOffset event.Offset, retryTimeout time.Duration) ([]event.Batch, error) {
-	batches, err := l.readQuery(ctx, fetchRequest{Query: query, readerOffset: readerOffset}, retryTimeout)
+func (l *Log) readForReader(ctx context.Context, request fetchRequest, retryTimeout time.Duration) ([]event.Batch, error) {
+	batches, err := l.readQuery(ctx, request, retryTimeout)
 	if l.config.Role == service.RoleFollower {
 		ballast.ObserveBytes(feedplan.CountBytes(batches))
 	}

@@ -128,7 +128,7 @@ func (r *pendingRead) resolveTimestamp(ctx context.Context, tip event.Tip) (even
 	if !r.Start.IsReachedBy(tip) {
 		return tip.EndOffset, tip, nil
 	}
-	batches, err := r.log.readForReader(ctx, feedplan.NewQuery(r.Start, 1), 0, feedplan.IsolationTimeout)
+	batches, err := r.log.readForReader(ctx, fetchRequest{Query: feedplan.NewQuery(r.Start, 1)}, feedplan.IsolationTimeout)
 	if err != nil {
 		return 0, tip, r.log.convertReadError(err)
 	}

@@ -73,7 +73,7 @@ func (r *tailReader) replayColdBatches(ctx context.Context, query feedplan.Query
 	// results cannot be delivered before those of the earlier ones.
 	l, startOffset := r.log, r.next
 	readQuery := func(ctx context.Context, query feedplan.Query) ([]event.Batch, error) {
-		return l.readForReader(ctx, query, startOffset, feedplan.IsolationTimeout)
+		return l.readForReader(ctx, fetchRequest{Query: query, readerOffset: startOffset}, feedplan.IsolationTimeout)
 	}
 	if r.last.Index == 0 {
 		batches, err := readQuery(ctx, query)

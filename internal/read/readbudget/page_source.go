@@ -30,9 +30,8 @@ type pageSource struct {
 
 func (s *pageSource) decodesEvents() bool { return s.isFiltered || s.owner.format.DecodesEvents }
 
-// chargePage covers page, whose batches are a part of heldBatches.
-func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) bool {
-	var required charge
+// measurePage returns the charge for page, whose batches are a part of heldBatches.
+func (s *pageSource) measurePage(page *service.Page, heldBatches []event.Batch) (required charge) {
 	if required.addStoredBatches(heldBatches); s.decodesEvents() {
 		required.addDecodings(page)
 	}
@@ -43,6 +42,20 @@ func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) b
 		required.privateBytes += s.selectionChargeBytes
 	}
 	required.privateBytes += s.owner.format.GetBufferBytes(*page, eventBytes)
+	return required
+}
+
+// chargePage covers page. It first shortens a page that exceeds the limit of its class, down to one batch.
+func (s *pageSource) chargePage(page *service.Page, heldBatches []event.Batch) bool {
+	required := s.measurePage(page, heldBatches)
+	for required.countBytes() > s.owner.client.Budget.GetReadLimit() && len(page.Batches) > 1 {
+		prefix, _ := page.Split(len(page.Batches) / 2)
+		if prefix.NextOffset == prefix.From {
+			break // A page without events would look like the end of the log.
+		}
+		*page = prefix
+		required = s.measurePage(page, heldBatches)
+	}
 	if !s.owner.replaceCharge(required) {
 		s.requiredBytes = required.countBytes()
 		return false
@@ -94,10 +107,11 @@ func (s *pageSource) Tail(ctx context.Context, from event.Offset, deliver func(s
 		defer s.owner.Release()
 		endOffset = page.EndOffset
 		for remainder := page; ; {
-			var part service.Page
-			if part, remainder = s.splitPage(remainder); !s.chargePage(&part, page.Batches) {
+			part, _ := s.splitPage(remainder)
+			if !s.chargePage(&part, page.Batches) {
 				return errPageDiscarded
 			}
+			_, remainder = remainder.Split(len(part.Batches))
 			// A part without events would look like an idle log.
 			if part.From < part.NextOffset || page.From == page.NextOffset {
 				if err := deliver(part); err != nil {

@@ -135,12 +135,17 @@ func (r *Reader) selectClass(byteCount int) budget.Class {
 	return budget.ClassRead
 }
 
+// replaceCharge caps a charge that could never be granted, so that its holder is alone in its class.
 func (r *Reader) replaceCharge(next charge) bool {
+	if limit := r.client.Budget.GetReadLimit(); next.countBytes() > limit {
+		next = charge{privateBytes: limit}
+	}
 	return r.memory.Replace(r.selectClass(next.countBytes()), next.privateBytes, next.blocks)
 }
 
 func (r *Reader) enqueueReservation(byteCount int) (granted <-chan struct{}) {
 	r.support.MemoryWaitCount.Add(1)
+	byteCount = min(byteCount, r.client.Budget.GetReadLimit())
 	return r.memory.Enqueue(r.selectClass(byteCount), byteCount)
 }
 

@@ -244,3 +244,27 @@ func TestConsecutiveReadersOfOneBatchDecompressItOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesAboveTheLimitOfTheirClassAreServed(t *testing.T) {
+	for name, eventsPerBatch := range map[string]int{"several batches": 1, "one batch": 4} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, event.CodecNone, 8, eventsPerBatch)
+				f.memory.Limit = 3 * eventBytes
+				ctx, reader := f.newReader()
+				ctx, cancel := context.WithTimeout(ctx, time.Minute)
+				defer cancel()
+				for _, filter := range []event.Filter{{}, keyFilter} {
+					for next := event.Offset(0); next < f.endOffset; {
+						page, err := reader.Read(ctx, service.ReadRequest{From: next, Limit: 100, Filter: filter})
+						if err != nil || page.From != next || page.NextOffset <= next {
+							t.Fatalf("the read at offset %d returned [%d, %d) and error %v", next, page.From, page.NextOffset, err)
+						}
+						next = page.NextOffset
+					}
+					f.replayLog(ctx, reader, filter)
+				}
+			})
+		})
+	}
+}
