@@ -97,8 +97,6 @@ func decodeFeedFrame(frame transport.Frame) (event.Tip, []event.Batch, error) {
 // fetchRequest with MaxBytes 0 asks only for the source's tip.
 type fetchRequest struct {
 	feedplan.Query
-	// slot, unless nil, is released between the attempts of readQuery, so that readers of unreadable batches delay no others.
-	slot     *pageSlot
 	priority feedplan.Priority
 	// readerOffset is about how far the reader has read. It ranks the requests for a feedplan.ReaderCredit.
 	readerOffset event.Offset
@@ -109,6 +107,8 @@ type fetchRequest struct {
 	isForProof bool
 	// buffer, unless nil, is for the read of this member's own Store.
 	buffer *readBuffer
+	// slot, unless nil, is released between the attempts of readQuery, so that readers of unreadable batches delay no others.
+	slot *pageSlot
 }
 
 func (r fetchRequest) encode() []byte {
