@@ -19,7 +19,7 @@ import (
 var (
 	errVoterSetMismatch = errors.New("--voters differs")
 	errDiverged         = errors.New("it has committed other events under the same cluster ID, so one of the two data directories comes from a copy of the cluster")
-	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable, this voter is verified, or isMatchedByOtherVoters holds.
+	// errHistoryUnknown has the effects of errDiverged, and ends when the archive is readable, this voter is trusted, or isMatchedByOtherVoters or isRecognizedInMajority holds.
 	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
 	// errPeerHistoryUnknown means that the peer has errHistoryUnknown. It affects only the status.
 	errPeerHistoryUnknown = errors.New("that voter cannot read the archived batch at this voter's commit position")
@@ -62,12 +62,21 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
 	own.Encode(&encoder)
+	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
+	ownReport, isTrusted := m.buildRecognitionReport(id)
+	if conn.Version() >= wire.Version3 {
+		ownReport.encode(&encoder)
+	}
 	payload, err := exchangeFrames(conn, frameCommit, encoder.Buffer)
 	if err != nil {
 		return err
 	}
 	decoder := wire.NewDecoder(payload)
 	peer := event.DecodeTip(decoder)
+	var peerReport recognitionReport
+	if conn.Version() >= wire.Version3 {
+		peerReport = decodeRecognitionReport(decoder)
+	}
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
@@ -80,16 +89,18 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	}) || m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address}) {
 		verdict = []byte{1}
 	}
-	// The archive lacks the objects of a copy. A verified voter's log is the cluster's, and a peer that
+	// The archive lacks the objects of a copy. A trusted voter's log is the cluster's, and a peer that
 	// is this far behind must be able to copy its checkpoint during an outage of the archive.
-	id := raft.VoterID(slices.Index(m.consensus.names, conn.Peer().Name))
 	var matchedIndex event.Index
 	defer func() {
 		if id != raft.NoVoter {
 			m.matchedIndexes[id].Store(uint64(matchedIndex))
+			m.recognition.isRecognized[id].Store(ownReport.matchesReport(peerReport))
+			m.recognition.hasNoCommit[id].Store(peer.Index == 0)
 		}
 	}()
-	if isArchiveUnreadable && !m.consensus.isVerified() && !m.isMatchedByOtherVoters(id, peer.Index) {
+	if isArchiveUnreadable && !isTrusted && !m.consensus.isVerified() &&
+		!m.isMatchedByOtherVoters(id, peer.Index) && !m.isRecognizedInMajority(id, peer.Index, ownReport, peerReport) {
 		if conn.Version() >= wire.Version3 {
 			_, _ = exchangeFrames(conn, frameVerdict, []byte(verdictHistoryUnknown)) // The connection ends in any case.
 		}
@@ -171,7 +182,8 @@ func (c *consensus) findCommittedTip(index event.Index) (event.Tip, bool) {
 // describeMismatch returns the warning about the voter name, whose peerLane has mismatch.
 func describeMismatch(name string, mismatch error) string {
 	const advice = "They connect once that batch is readable, so make the archive available or put its lost objects back. " +
-		"Until then nothing shows whether one voter is only lagging, or the other's data directory comes from a copy of the cluster. Empty a directory only if you know that it is a copy's"
+		"Until then nothing shows whether one voter is only lagging, or the other's data directory comes from a copy of the cluster. Empty a directory only if you know that it is a copy's. " +
+		"If you know that none comes from a copy or an image, `quorlog recover --attest-not-restored` also ends the wait"
 	switch {
 	case errors.Is(mismatch, errHistoryUnknown):
 		return fmt.Sprintf("this voter cannot read the archived batch at the commit position of %s, and so cannot compare their logs. %s", name, advice)

@@ -24,7 +24,7 @@ const (
 	frameVoterSet transport.Kind = iota + 1
 	// frameMessage is a raft.Message followed by its batches.
 	frameMessage
-	// frameCommit follows frameVoterSet from wire.Version2 on, and is the sender's commit position.
+	// frameCommit follows frameVoterSet from wire.Version2 on, and is the sender's commit position. From wire.Version3 on, a recognitionReport follows that.
 	frameCommit
 	// frameVerdict follows frameCommit. It is empty unless the sender's log contradicts the receiver's position, or it is verdictHistoryUnknown.
 	frameVerdict
@@ -57,6 +57,7 @@ type mesh struct {
 	inboundPeers map[*transport.Conn]*inboundPeer
 	// matchedIndexes has the index through which the latest comparison found each voter's log equal to this voter's, or 0.
 	matchedIndexes [raft.MaxVoters]atomic.Uint64
+	recognition    recognition
 
 	// requestConn carried the message that the replica processed last.
 	requestConn *transport.Conn
@@ -81,6 +82,7 @@ type peerLane struct {
 func newMesh(host *member.Host, c *consensus, image raft.DiskImage) *mesh {
 	m := &mesh{host: host, consensus: c, voterSet: strings.Join(c.names, ","), inboundPeers: map[*transport.Conn]*inboundPeer{}}
 	m.loadRelocation(image)
+	m.recognition.vector = image.State.Vector
 	if stored := image.State.Vector; stored[c.self].Address != host.Config.AdvertiseAddress {
 		m.inherited = stored
 	}
@@ -118,6 +120,9 @@ func (m *mesh) queueMessages(conns []*transport.Conn, effects *raft.Effects) []*
 	}
 	for i := range effects.Messages {
 		message := &effects.Messages[i]
+		if message.From == m.consensus.self {
+			m.recognition.recordOwnMessageLocked(message)
+		}
 		route := m.getPeerLane(message.To, message.Kind)
 		conn := route.outbound
 		isReplyToLeader := message.Kind == raft.KindAppendReply || message.Kind == raft.KindAppendRejection || message.Kind == raft.KindHeartbeatReply
