@@ -9,6 +9,6 @@ The [refusal of an unreadable history](unreadable-batch-passes-for-equal-history
 
 **Cost.** If all directories but one come from a copy whose batches the archive lacks, the remaining voter is admitted without a comparison, as in v0.2.0.
 
-**Open: hang-51.** With two such voters the wait remains. A majority instead of all other voters would end it, but would let three directories of a copy replace the acknowledged events of two original ones.
+**Left for [hang-51](hang-51-two-lagging-voters.md).** With two such voters the wait remained. A majority instead of all other voters would end it, but would let three directories of a copy replace the acknowledged events of two original ones.
 
 **Tests.** The cases `rebooted_voters_wait_for_archive_beside_lagging_voter` and, for hang-51, `rebooted_voters_wait_for_archive_beside_two_lagging_voters`.
