@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -143,10 +145,44 @@ func (l *Log) trimLastSegment() error {
 		}
 		return l.rewriteSegment(segment, readMode{}, size, nil)
 	}
-	if err := file.Truncate(size); err != nil {
-		return vfs.WrapWriteFailure(err)
+	isZeroed, err := l.zeroLastSegment(file, size)
+	if err == nil && !isZeroed {
+		err = vfs.WrapWriteFailure(file.Truncate(size))
+	}
+	if err != nil {
+		return err
 	}
 	return vfs.WrapWriteFailure(file.Sync())
+}
+
+// zeroLastSegment overwrites the nonzero bytes of file from position on. Unlike a truncation, that keeps the preallocated
+// space, which a full disk would not return. A crash leaves what a torn write of the same records could have left.
+// isZeroed is false if a block is unreadable, or if the file system needs free space to overwrite one.
+func (l *Log) zeroLastSegment(file vfs.File, position int64) (isZeroed bool, err error) {
+	reader, err := l.openReader(l.getLastSegment(), readMode{})
+	if err != nil {
+		return false, err
+	}
+	defer reader.close()
+	buffer := vfs.NewAlignedBuffer(int(vfs.RoundUpToBlock(min(scanChunkBytes, reader.size))) + vfs.BlockBytes)
+	for ; position < reader.size; position += scanChunkBytes {
+		reader.spareBuffer = buffer
+		chunk, err := reader.readRange(position, scanChunkBytes)
+		if err != nil || reader.unreadableEnd > 0 {
+			return false, err
+		}
+		if countNonZeroBytes(chunk) == 0 {
+			continue
+		}
+		chunk = bytes.TrimRight(chunk, "\x00")
+		clear(chunk)
+		if _, err := file.WriteAt(chunk, position); errors.Is(err, syscall.ENOSPC) {
+			return false, nil
+		} else if err != nil {
+			return false, vfs.WrapWriteFailure(err)
+		}
+	}
+	return true, nil
 }
 
 // DiscardLostBatches removes whatever lies beyond the tip, so that the next OpenLog does not

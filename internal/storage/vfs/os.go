@@ -134,7 +134,19 @@ func (f osFile) CountLinks() (int, error) {
 }
 
 func (f osFile) Allocate(size int64) error {
-	return f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	err := f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	// On a full disk, XFS rejects even a range that is allocated already.
+	if errors.Is(err, unix.ENOSPC) && f.isAllocated(size) {
+		return nil
+	}
+	return err
+}
+
+// isAllocated reports whether the file has at least size bytes, and a block for each of its bytes.
+func (f osFile) isAllocated(size int64) bool {
+	var status unix.Stat_t
+	err := f.runSystemCall("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return err == nil && status.Size >= size && status.Blocks*unix.S_BLKSIZE >= status.Size
 }
 
 func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
