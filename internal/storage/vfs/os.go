@@ -96,8 +96,16 @@ func (osFS) GetFreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
+	return countUsableBytes(&status), nil
+}
+
+func countUsableBytes(status *unix.Statfs_t) int64 {
+	// Files is 0 if the file system has no limit on inodes.
+	if status.Files > 0 && status.Ffree < reservedInodeCount {
+		return 0
+	}
 	// Block counts are in units of Frsize. Bsize is the preferred transfer size, which may be larger.
-	return int64(status.Bavail * uint64(status.Frsize)), nil
+	return int64(status.Bavail * uint64(status.Frsize))
 }
 
 type osFile struct{ *os.File }

@@ -9,3 +9,7 @@ const (
 	// maxGradualFileCount bounds the removed files that hold space. Further ones are freed at once.
 	maxGradualFileCount = 16
 )
+
+// reservedInodeCount is the number of free inodes below which a disk counts as full. It leaves
+// files for the batches in flight, and for the checkpoints that precede the removal of a segment.
+const reservedInodeCount = 32

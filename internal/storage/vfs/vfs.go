@@ -30,7 +30,7 @@ type FS interface {
 	// Lock takes an exclusive lock on a directory, or fails at once with ErrLocked.
 	// It writes nothing.
 	Lock(directory string) (io.Closer, error)
-	// GetFreeBytes returns the space available to files in directory.
+	// GetFreeBytes returns the space available to new files in directory, which is 0 if almost no inode is free.
 	GetFreeBytes(directory string) (int64, error)
 }
 
