@@ -26,11 +26,26 @@ func (s *Store) MeasureIndexBytes() (byteCount int64) {
 	return byteCount
 }
 
-// RemovePrefix deletes the sealed segments that end at or before limit, as far as the durable
-// request ID index covers them. The stored batches through limit must be committed and archived.
-// Its errors are those of Repair.
+// FindRemovablePrefix returns the last batch, up to limit, that need not stay for the request ID index.
+// Batches stay until the durable index covers them, so that a restart does not depend on the archive.
+// Low disk space overrides that, because the index can read the archive, and cannot advance without space.
+func (s *Store) FindRemovablePrefix(limit event.Index) event.Index {
+	indexedIndex := s.FindIndexedPrefix()
+	minFreeBytes := s.config.SegmentBytes
+	// An index that needs the archive anyway may do so for hours. The log then gets half of the space that it could use.
+	if indexedIndex < s.log.Base().Index {
+		minFreeBytes = max(int64(len(s.log.ListSegmentBases()))*s.config.SegmentBytes, s.getReservedBytes()+s.config.SegmentBytes)
+	}
+	if freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory); err == nil && freeBytes < minFreeBytes {
+		return limit
+	}
+	return min(limit, indexedIndex)
+}
+
+// RemovePrefix deletes the sealed segments that end at or before FindRemovablePrefix(limit).
+// The stored batches through limit must be committed and archived. Its errors are those of Repair.
 func (s *Store) RemovePrefix(limit event.Index) error {
-	return s.removeSegmentsThrough(min(limit, s.FindIndexedPrefix()))
+	return s.removeSegmentsThrough(s.FindRemovablePrefix(limit))
 }
 
 func (s *Store) removeSegmentsThrough(limit event.Index) error {

@@ -212,7 +212,11 @@ func (s *Store) ScrubNext(maxBytes int) (segment.ScrubProgress, error) {
 // New appends should be refused without it; Apply itself may use the reserve.
 func (s *Store) HasFreeSpace() (bool, error) {
 	freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory)
-	return freeBytes > max(reservedSegmentCount*s.config.SegmentBytes, s.config.MinReservedBytes), err
+	return freeBytes > s.getReservedBytes(), err
+}
+
+func (s *Store) getReservedBytes() int64 {
+	return max(reservedSegmentCount*s.config.SegmentBytes, s.config.MinReservedBytes)
 }
 
 // Close releases the data directory. It writes nothing and leaves the freshness marker.

@@ -9,7 +9,7 @@ import (
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-// freeFullDisk acts while a full disk blocks the log's writes. It removes the indexed segments that
+// freeFullDisk acts while a full disk blocks the log's writes. It removes the segments that
 // a peer has removed, once it has verified them in the archive. Retention would first have to store the archive's
 // record of them, which can be a whole outage later in the log.
 func (s *storage) freeFullDisk(ctx context.Context) error {

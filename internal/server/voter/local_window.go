@@ -68,7 +68,7 @@ func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
 	if missingIndex := window.FindMissingPrefix(); missingIndex > 0 {
 		limit = min(limit, missingIndex)
 	}
-	return window.SelectPrefix(min(limit, indexedIndex, recordedIndex))
+	return window.SelectPrefix(min(t.store.FindRemovablePrefix(limit), recordedIndex))
 }
 
 // readDurableArchiveEnd returns the end of the archive according to the checkpoint of the
