@@ -111,7 +111,7 @@ func (s *Store) addIndexFiles(source *CheckpointSource) error {
 		if err != nil {
 			return err
 		}
-		source.contents = append(source.contents, file)
+		source.contents = append(source.contents, run.VerifyReads(file))
 		source.Files = append(source.Files, CheckpointFile{Path: path, ContentID: run.ContentID, Size: run.Size})
 	}
 	if len(index.Runs) > 0 {
@@ -125,7 +125,7 @@ func (c *CheckpointSource) addContents(path string, contents []byte) {
 	c.contents = append(c.contents, bytes.NewReader(contents))
 }
 
-// ReadChunk returns up to maxBytes from position.
+// ReadChunk returns up to maxBytes from position. Damage to a run of the index gives dedup.ErrDamaged.
 func (c *CheckpointSource) ReadChunk(position CheckpointPosition, maxBytes int64) ([]byte, error) {
 	if position.FileIndex < c.closedCount || position.FileIndex >= len(c.Files) || position.Offset < 0 || position.Offset >= c.Files[position.FileIndex].Size {
 		return nil, fmt.Errorf("the checkpoint has no byte %d in file %d", position.Offset, position.FileIndex)

@@ -212,6 +212,10 @@ func TestCheckpointCopyResumesAndRejectsDamage(t *testing.T) {
 	host, store := startVoter(t, nil)
 	runPath := peer.getPath(source.Files[1].Path)
 	RequireNoError(t, peerHost.disk.FlipBit(runPath, 7))
+	// A source of release v0.2.0 does not verify what it sends.
+	unverified, err := peerHost.disk.Open(runPath)
+	RequireNoError(t, err)
+	source.contents[1] = unverified
 	if _, err := copyCheckpoint(t, source, store); err == nil {
 		t.Fatal("a damaged index was accepted")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
 
 // transport.ChannelCheckpoint carries requests, which are answered in order. A reply has the kind
@@ -84,6 +85,10 @@ func (s *checkpointSession) answerRequest(ctx context.Context, request transport
 			return nil, err
 		}
 		chunk, err := s.source.ReadChunk(position, checkpointChunkBytes)
+		if errors.Is(err, dedup.ErrDamaged) {
+			// This voter offers no checkpoint during the rebuild, so the receiver turns to another source.
+			s.log.consensus.pipeline.ReportDamagedRun(s.source.Files[position.FileIndex].ContentID, err)
+		}
 		reply.PutBool(false)
 		return [][]byte{reply.Buffer, chunk}, errors.Join(decoder.Finish(), err)
 	}

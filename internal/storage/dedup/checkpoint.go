@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -26,6 +27,37 @@ type RunFile struct {
 	// ContentID is equal only for files with equal contents.
 	ContentID uint64
 	Size      int64
+
+	descriptor runDescriptor
+}
+
+// VerifyReads wraps file, which is the open run. A read of a damaged page fails with ErrDamaged.
+func (f RunFile) VerifyReads(file vfs.File) vfs.File {
+	return verifiedFile{File: file, run: &run{runDescriptor: f.descriptor}}
+}
+
+type verifiedFile struct {
+	vfs.File
+	run *run
+}
+
+// ReadAt takes a range that lies within the file.
+func (f verifiedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	start := vfs.RoundDownToBlock(offset)
+	pages := make(pageBuffer, vfs.RoundUpToBlock(offset+int64(len(buffer)))-start)
+	if err := f.run.readPages(f.File, pages, int(start/pageBytes)); err != nil {
+		return 0, err
+	}
+	return copy(buffer, pages[offset-start:]), nil
+}
+
+// ReportDamagedRun makes Maintain empty the index, if the RunFile with contentID is still part of it. cause wraps ErrDamaged.
+func (x *Index) ReportDamagedRun(contentID uint64, cause error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if slices.ContainsFunc(x.runs, func(current *run) bool { return current.salt == contentID }) {
+		x.damage = cmp.Or(x.damage, cause)
+	}
 }
 
 // ReadCheckpoint reads the manifest in path, whose index may be open. It returns the zero value
@@ -39,7 +71,9 @@ func ReadCheckpoint(fileSystem vfs.FS, path string) (Checkpoint, error) {
 	}
 	checkpoint := Checkpoint{Tip: contents.tip, ManifestName: manifestName, ManifestContents: vfs.EncodeChecksummed(contents.encode())}
 	for _, descriptor := range contents.runs {
-		checkpoint.Runs = append(checkpoint.Runs, RunFile{Name: formatRunName(descriptor.number), ContentID: descriptor.salt, Size: int64(descriptor.getPageCount()) * pageBytes})
+		checkpoint.Runs = append(checkpoint.Runs, RunFile{
+			Name: formatRunName(descriptor.number), ContentID: descriptor.salt, Size: int64(descriptor.getPageCount()) * pageBytes, descriptor: descriptor,
+		})
 	}
 	return checkpoint, nil
 }

@@ -11,3 +11,9 @@ func (p *Pipeline) DiscardIndex() {
 
 // ResumeIndexing lets a discarded index be rebuilt from the log.
 func (p *Pipeline) ResumeIndexing() { p.indexer.isSuspended.Store(false) }
+
+// ReportDamagedRun starts a rebuild of the index; see dedup.Index.ReportDamagedRun.
+func (p *Pipeline) ReportDamagedRun(contentID uint64, cause error) {
+	p.index.ReportDamagedRun(contentID, cause)
+	p.indexer.requestMaintenanceIfDue()
+}
