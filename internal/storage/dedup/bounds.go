@@ -75,7 +75,7 @@ func (s boundSet) addBound(added bound) {
 
 func (s boundSet) listBounds() boundList { return slices.SortedFunc(maps.Values(s), compareBounds) }
 
-// boundList is sorted, and takes at most 1 MiB. Nil stands for bounds that are not loaded yet.
+// boundList is sorted, and takes at most 1 MiB. Nil stands for bounds that are not in memory.
 type boundList []bound
 
 func (l boundList) mayContain(requestID []byte) bool {
@@ -84,7 +84,8 @@ func (l boundList) mayContain(requestID []byte) bool {
 	return l == nil || index < len(l) && l[index].getStream() == required.getStream()
 }
 
-func (r *run) readBounds() (bounds boundList, err error) {
+func (r *run) readBounds() (boundList, error) {
+	bounds := make(boundList, 0, r.boundPageCount*maxPageEntries)
 	for scanner := newPageScanner(r, r.getFirstBoundPage(), r.getPageCount(), transferPages); scanner.hasNext(); {
 		current, err := scanner.readNext()
 		if err != nil {
@@ -97,13 +98,32 @@ func (r *run) readBounds() (bounds boundList, err error) {
 	return bounds, nil
 }
 
+// getBoundBytes returns what the run's bounds count against the memory limit. A single page is free, as the run's other fields are.
+func (r *run) getBoundBytes() int64 { return int64(r.boundPageCount-1) * pageBytes }
+
+// planBounds selects the runs whose bounds are in memory, and returns the bytes that they take from budgetBytes.
+// It prefers large runs, whose filters cost the most.
+func planBounds(runs []*run, budgetBytes int64) (isResident []bool, usedBytes int64) {
+	isResident = make([]bool, len(runs))
+	for i, current := range slices.Backward(runs) {
+		if isResident[i] = usedBytes+current.getBoundBytes() <= budgetBytes; isResident[i] {
+			usedBytes += current.getBoundBytes()
+		}
+	}
+	return isResident, usedBytes
+}
+
 func (x *Index) loadBounds(source *run) error {
 	if source.bounds != nil {
 		return nil
 	}
 	bounds, err := source.readBounds()
+	x.setBounds(source, bounds)
+	return err
+}
+
+func (x *Index) setBounds(target *run, bounds boundList) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	source.bounds = bounds
-	return err
+	target.bounds = bounds
 }

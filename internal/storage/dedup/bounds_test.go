@@ -68,3 +68,24 @@ func TestBuiltIndexFindsEveryIDAndGrows(t *testing.T) {
 	f.log.appendBatches(100, 10)
 	f.requireCompleteIndex(0)
 }
+
+func TestBoundsOfManyStreamsStayWithinTheMemoryLimit(t *testing.T) {
+	f := newFixture(t, Config{MemoryBytes: 128 << 10})
+	for batchNumber := range 150 {
+		var requestIDs []string
+		for i := range 100 {
+			requestIDs = append(requestIDs, fmt.Sprintf("parcel-%d/scan", 100*batchNumber+i))
+		}
+		f.log.appendBatch(requestIDs)
+		f.indexWholeLog()
+		usedBytes := f.getMemoryBytes()
+		for _, current := range f.index.runs {
+			usedBytes += int64(max(cap(current.bounds)*entryBytes-pageBytes, 0))
+		}
+		if usedBytes > f.config.MemoryBytes {
+			t.Fatalf("the index takes %d bytes after batch %d, expected at most %d", usedBytes, batchNumber, f.config.MemoryBytes)
+		}
+	}
+	f.reopenIndex()
+	f.requireCompleteIndex(0)
+}

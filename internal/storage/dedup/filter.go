@@ -97,16 +97,24 @@ func planFilters(runs []*run, budgetBytes int64) (pageCounts []int, readRates []
 	return pageCounts, readRates
 }
 
-// balanceFilters evicts before it loads, so the budget holds throughout.
+// balanceFilters divides the budget among bounds and filters. It evicts before it loads, so the budget holds throughout.
 func (x *Index) balanceFilters(runs []*run) error {
-	pageCounts, _ := planFilters(runs, x.filterBudgetBytes)
+	hasResidentBounds, boundBytes := planBounds(runs, x.filterBudgetBytes/boundBudgetShare)
+	pageCounts, _ := planFilters(runs, x.filterBudgetBytes-boundBytes)
 	for i, current := range runs {
 		if pageCounts[i] < current.filter.getResidentPageCount() {
 			x.setResidentPages(&current.filter, pageCounts[i])
 			current.filter.memory.releaseFrom(len(current.filter.resident))
 		}
-		if err := x.loadBounds(current); err != nil {
-			return err
+		if !hasResidentBounds[i] && current.bounds != nil {
+			x.setBounds(current, nil)
+		}
+	}
+	for i, current := range runs {
+		if hasResidentBounds[i] {
+			if err := x.loadBounds(current); err != nil {
+				return err
+			}
 		}
 	}
 	// Each run gets its first layer before any gets its second, so that reads fall quickly after Open.

@@ -48,8 +48,8 @@ type Config struct {
 	Hash HashFunction
 	// Key is used unless Directory holds an index, which keeps its own.
 	Key Key
-	// MemoryBytes bounds tables plus filters, except that one batch always fits. Cached batch
-	// directories take an eighth more, and each run's bounds up to 1 MiB.
+	// MemoryBytes bounds tables, filters and bounds, except that one batch always fits. Cached batch
+	// directories take an eighth more, and each run's bounds one page.
 	// Zero selects DefaultMemoryBytes.
 	MemoryBytes int64
 	// MaxTableEntries bounds one memory table. Zero derives it from MemoryBytes.

@@ -97,12 +97,13 @@ func (x *Index) reserveTable(entryCount int) *table {
 	return active
 }
 
-// getActiveTable returns the unsealed table, if any, and the size of all tables.
+// getActiveTable returns the unsealed table, if any, and the size of all tables with their bounds
+// beyond one page. The caller holds insertMutex.
 func (x *Index) getActiveTable() (active *table, usedBytes int64) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, current := range x.tables {
-		usedBytes += getTableBytes(current.capacity)
+		usedBytes += getTableBytes(current.capacity) + int64(max(len(current.bounds)-maxPageEntries, 0))*boundSetEntryBytes
 		if !current.isSealed {
 			active = current
 		}

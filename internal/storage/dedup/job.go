@@ -44,10 +44,14 @@ func (x *Index) startJob(sealed *table, inputs []*run) error {
 	for _, input := range inputs {
 		started.entryCount, source = started.entryCount+input.entryCount, input.shard
 		identity.PutUint64(input.salt)
-		if err := x.loadBounds(input); err != nil {
-			return err
+		inputBounds := input.bounds
+		if inputBounds == nil {
+			var err error
+			if inputBounds, err = input.readBounds(); err != nil {
+				return err
+			}
 		}
-		for _, current := range input.bounds {
+		for _, current := range inputBounds {
 			bounds.addBound(current)
 		}
 	}

@@ -17,6 +17,10 @@ const (
 	minHugePageBytes = 2 * maxTableBytes
 	// directoryCacheShare is the inverse of the part of Config.MemoryBytes that the cache adds.
 	directoryCacheShare = 8
+	// boundBudgetShare is the inverse of the part of the filters' budget that the bounds of runs may take.
+	boundBudgetShare = 4
+	// boundSetEntryBytes is about what a Go map takes for one entry of a boundSet.
+	boundSetEntryBytes = 40
 	// maxDecodedBatches bounds the batches that lookups decompress at once. Each takes up to event.MaxBatchBytes.
 	maxDecodedBatches = 4
 	// admissionInterval is explained at OfferBatch.
