@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
 )
@@ -72,7 +73,8 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 	if err := s.checkVoters(opened.address, discovery.Voters); err != nil {
 		return err
 	}
-	s.recordDiscovery(opened.address, discovery)
+	opened.isLeaderless = discovery.Origin == nil && opened.conn.Version() >= wire.Version2
+	s.recordDiscovery(opened.address, discovery, opened.isLeaderless)
 	if discovery.Origin != nil {
 		opened.leader = discovery.Origin.Leader
 	}
@@ -124,6 +126,9 @@ func (s *serverSet) replaceWithFollower(ctx context.Context, voter *session, ope
 	if err != nil {
 		s.recordFailure(first.address)
 		return voter
+	}
+	if voter.isLeaderless {
+		s.recordFailure(voter.address) // If follower fails too, another voter may name one that has a leader.
 	}
 	voter.close()
 	return follower

@@ -95,7 +95,7 @@ func (s *serverSet) connectVerified(ctx context.Context, preferredRole Role, ver
 		if ctx.Err() != nil {
 			return nil, newConnectTimeoutError(ctx)
 		}
-		s.recordFailure(opened.address)
+		s.recordError(opened.address, err)
 		if !errors.Is(err, ErrHistoryMismatch) || mismatchedAddresses[opened.address] {
 			return nil, err
 		}

@@ -211,7 +211,7 @@ func TestCandidatesOnASilentHostRankBehindOtherGateways(t *testing.T) {
 	servers := newServerSet(t.Context(), Config{Servers: []string{"127.0.0.1:1", "127.0.0.1:2"}})
 	servers.recordDiscovery("127.0.0.1:1", clientproto.Discovery{Role: service.RoleGateway, Addresses: map[Role][]string{
 		service.RoleGateway: {"127.0.0.2:1"}, service.RoleVoter: {"127.0.0.3:1"},
-	}})
+	}}, false)
 	servers.recordSilence("127.0.0.1:1")
 	for i, candidate := range servers.listCandidates(service.RoleGateway) {
 		if expected := []string{"127.0.0.2:1", "127.0.0.1:2", "127.0.0.3:1", "127.0.0.1:1"}[i]; candidate.address != expected {

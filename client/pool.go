@@ -26,6 +26,8 @@ type sessionPool struct {
 	mutex              sync.Mutex
 	lastAppendOpenTime time.Time
 	moveDelay          time.Duration
+	// remainingVoterSkips is how many voters without a leader may still be left without moveDelay. A gateway's session renews it.
+	remainingVoterSkips int
 }
 
 func newSessionPool(servers *serverSet, view *view) *sessionPool {
@@ -100,6 +102,13 @@ func (p *sessionPool) adoptAppendSession(opened, replaced *session) *session {
 		p.moveDelay = 0
 	}
 	opened.moveDelay, p.lastAppendOpenTime = p.moveDelay, opened.openTime
+	// A long search passes the voters. Clients that waited there would stay on them when the quorum returns.
+	if opened.role != service.RoleVoter {
+		p.remainingVoterSkips = maxVoterSkips
+	} else if opened.isLeaderless && p.moveDelay == moveDelays.Max && p.remainingVoterSkips > 0 {
+		opened.moveDelay = 0
+		p.remainingVoterSkips--
+	}
 	if previous := p.appendSession.Swap(opened); previous != nil && previous != replaced {
 		previous.retire() // An unverified session may still be usable.
 	}
@@ -180,7 +189,7 @@ func (p *sessionPool) reportError(used *session, err error) {
 	}
 	isAppendOverload := errors.Is(err, ErrOverloaded) && used == p.appendSession.Load()
 	if isServerFailure(err) || isAppendOverload && p.servers.recordOverload(used.address, time.Now()) {
-		p.servers.recordFailure(used.address)
+		p.servers.recordError(used.address, err)
 		if used.retire() {
 			p.servers.counters.moves.Add(1)
 		}

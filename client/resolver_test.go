@@ -58,14 +58,14 @@ func TestClientMovesToAServerThatItNeverDialedWithoutDNS(t *testing.T) {
 	address := startNamedServer(t, &nameServer, "spare.quorlog.test")
 	servers := newServerSet(t.Context(), Config{SilenceTimeout: time.Second})
 	servers.resolver.System = nameServer.NewResolver()
-	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {address}}})
+	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {address}}}, false)
 	for deadline := time.Now().Add(time.Minute); !servers.resolver.IsResolved(address); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%s is not resolved after a minute", address)
 		}
 	}
 	nameServer.SetFault(true, time.Hour)
-	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {"unresolved.quorlog.test:1"}}})
+	servers.recordDiscovery("", clientproto.Discovery{Addresses: map[Role][]string{service.RoleGateway: {"unresolved.quorlog.test:1"}}}, false)
 	if first := servers.listCandidates(service.RoleGateway)[0].address; first != address {
 		t.Errorf("%s ranks first, expected %s", first, address)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -22,6 +23,9 @@ type server struct {
 	// role is empty while it is unknown.
 	role        Role
 	failureTime time.Time
+	// suspicionTime is when a gateway or follower without a leader last named this server, which is then probably
+	// on its side of a partition. It is zero if another member has named the server since.
+	suspicionTime time.Time
 	// isLastChoice is set in the result of listCandidates, for a voter or a server on a silent host.
 	isLastChoice bool
 	// needsLookup is set in the result of listCandidates, for a discovered server without a known IP address.
@@ -31,6 +35,11 @@ type server struct {
 // canSubstitute reports whether role serves the requests of preferredRole. Followers take no appends.
 func canSubstitute(role, preferredRole Role) bool {
 	return role != service.RoleFollower || preferredRole != service.RoleGateway
+}
+
+// isSuspected is false for a configured server, whose position is the user's choice.
+func (s *server) isSuspected(now time.Time) bool {
+	return !s.isConfigured && now.Sub(s.suspicionTime) <= failurePenalty
 }
 
 // getRank orders the servers that have not failed, for a request that suits preferredRole.
@@ -63,7 +72,7 @@ type serverSet struct {
 	counters counters
 
 	mutex sync.Mutex
-	// servers holds the configured servers in order, then the discovered ones, newest first.
+	// servers holds the configured servers in order, then the discovered ones, newest first, then those from members without a leader.
 	servers         []server
 	configuredCount int
 	hasConnected    bool
@@ -74,6 +83,9 @@ type serverSet struct {
 	// silentAddress is that of the last server that was replaced, at silenceTime.
 	silentAddress string
 	silenceTime   time.Time
+	// A search is a series of errors in servers' replies, each within failurePenalty of the one before.
+	// No failure since searchStartTime expires before the search ends, so that it reaches every server.
+	searchStartTime, searchEndTime time.Time
 }
 
 func newServerSet(ctx context.Context, config Config) *serverSet {
@@ -107,17 +119,23 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 	if time.Since(s.silenceTime) <= failurePenalty {
 		silentHosts = append(silentHosts, getHost(s.silentAddress))
 	}
+	now := time.Now()
+	oldestFailureTime := now.Add(-failurePenalty)
+	if now.Before(s.searchEndTime) && s.searchStartTime.Before(oldestFailureTime) {
+		oldestFailureTime = s.searchStartTime
+	}
 	s.mutex.Unlock()
 	for i := range candidates {
 		candidates[i].needsLookup = !candidates[i].isConfigured && !s.resolver.IsResolved(candidates[i].address)
 		candidates[i].isLastChoice = candidates[i].getRank(preferredRole) >= voterRank || slices.Contains(silentHosts, getHost(candidates[i].address))
-		if time.Since(candidates[i].failureTime) > failurePenalty {
+		if candidates[i].failureTime.Before(oldestFailureTime) {
 			candidates[i].failureTime = time.Time{}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b server) int {
 		return cmp.Or(compareBools(!canSubstitute(a.role, preferredRole), !canSubstitute(b.role, preferredRole)),
-			a.failureTime.Compare(b.failureTime), compareBools(a.isLastChoice, b.isLastChoice), a.getRank(preferredRole)-b.getRank(preferredRole))
+			a.failureTime.Compare(b.failureTime), compareBools(a.isLastChoice, b.isLastChoice),
+			compareBools(a.isSuspected(now), b.isSuspected(now)), a.getRank(preferredRole)-b.getRank(preferredRole))
 	})
 	if preferredRole == service.RoleFollower && candidates[0].role == service.RoleVoter {
 		promoteFollower(candidates, silentHosts)
@@ -129,7 +147,8 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 // commits. The others stay behind the configured servers, which may be the only reachable ones.
 func promoteFollower(candidates []server, silentHosts []string) {
 	index := slices.IndexFunc(candidates, func(known server) bool {
-		return known.role == service.RoleFollower && known.failureTime.IsZero() && !slices.Contains(silentHosts, getHost(known.address))
+		return known.role == service.RoleFollower && known.failureTime.IsZero() && !known.isSuspected(time.Now()) &&
+			!slices.Contains(silentHosts, getHost(known.address))
 	})
 	if index > 0 {
 		follower := candidates[index]
@@ -183,9 +202,31 @@ func (s *serverSet) recordFailure(address string) {
 	}
 }
 
+// recordError is recordFailure for a request that ended with err.
+func (s *serverSet) recordError(address string, err error) {
+	if isServerFailure(err) && !errors.Is(err, ErrUnreachable) {
+		s.extendSearch(time.Now())
+	}
+	s.recordFailure(address)
+}
+
+func (s *serverSet) extendSearch(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.After(s.searchEndTime) {
+		s.searchStartTime = now
+	}
+	s.searchEndTime = now.Add(failurePenalty)
+}
+
 // recordDiscovery adds to what is known and does not replace it, because a member that is
-// partitioned lists nobody.
-func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discovery) {
+// partitioned lists only its side. If source isLeaderless, its addresses displace no others.
+func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discovery, isLeaderless bool) {
+	// A voter without a leader raises no suspicion, so that reads stay on followers during a loss of the quorum.
+	var suspicionTime time.Time
+	if isLeaderless && discovery.Role != service.RoleVoter {
+		suspicionTime = time.Now()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasConnected = true
@@ -196,9 +237,13 @@ func (s *serverSet) recordDiscovery(source string, discovery clientproto.Discove
 		// A random order spreads the clients of a failed member.
 		for _, index := range rand.Perm(len(addresses)) {
 			if known := s.findLocked(addresses[index]); known != nil {
-				known.role = role
+				known.role, known.suspicionTime = role, suspicionTime
 			} else if !s.disableDiscovery {
-				s.servers = slices.Insert(s.servers, s.configuredCount, server{address: addresses[index], role: role})
+				position := s.configuredCount
+				if isLeaderless {
+					position = len(s.servers)
+				}
+				s.servers = slices.Insert(s.servers, position, server{address: addresses[index], role: role, suspicionTime: suspicionTime})
 			}
 		}
 	}

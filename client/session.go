@@ -46,6 +46,8 @@ type session struct {
 	role Role
 	// leader is the one that the server followed at openTime. It is zero if the server named none.
 	leader service.Endpoint
+	// isLeaderless is true if the server followed no leader at openTime. A server of v0.1.0 does not say.
+	isLeaderless bool
 	// voters has the addresses that the server stated at openTime.
 	voters service.VoterSet
 	// moveDelay is how long after openTime ErrNoQuorum does not retire the session.

@@ -81,7 +81,7 @@ type tail struct {
 	deliver func(tailPage) error
 	// request.From is the offset after the last delivered page.
 	request ReadRequest
-	// deadline is when retries stop. It counts from the end of the last stream that sent a page.
+	// deadline is when retries stop. It counts from the end of the last stream that made progress.
 	deadline time.Time
 	delays   retrySchedule
 }
@@ -142,7 +142,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		case <-done:
 		}
 	})
-	hasReceivedPage := false
+	hasReceivedPage, startOffset, startTime := false, t.request.From, time.Now()
 	for err == nil {
 		select {
 		case received := <-results:
@@ -154,7 +154,9 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 			err = ctx.Err()
 		}
 	}
-	if hasReceivedPage {
+	// A server without a leader sends idle pages until it reports that. A longer stream means that it found one.
+	isPartitioned := current.isLeaderless && errors.Is(err, ErrLagging) && t.request.From == startOffset && time.Since(startTime) < tailPageTimeout
+	if hasReceivedPage && !isPartitioned {
 		t.deadline, t.delays = time.Now().Add(t.client.timeout), retrySchedule{limit: minRetryDelay}
 	}
 	return err

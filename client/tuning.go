@@ -35,6 +35,8 @@ const (
 	handshakeWakeupCount = 4 * handshakeRoundTripCount
 	// failurePenalty is how long a server that failed ranks behind all others.
 	failurePenalty = 30 * time.Second
+	// maxVoterSkips is the number of voters in the largest usual cluster.
+	maxVoterSkips = 5
 	// maxDiscoveredServers bounds the addresses that the client keeps beyond the configured ones.
 	maxDiscoveredServers = 48
 	// prefetchCount is how many discovered servers of each role are resolved before they are needed.
