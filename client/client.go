@@ -29,7 +29,8 @@ type Config struct {
 	// It reads from a follower instead of a voter, unless DisableDiscovery is set.
 	Servers []string
 	// Timeout bounds a call whose context has no deadline, retries included. It also bounds how
-	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.
+	// long a Producer or a tail goes without progress. A Read still completes a page that is
+	// arriving on a slow link. Zero selects DefaultTimeout.
 	Timeout time.Duration
 	// SilenceTimeout is how long a server may stay silent, with requests and a ping outstanding,
 	// before the client closes the connection. If another server answers, the client moves much

@@ -156,6 +156,12 @@ func (s *session) queueLocked(request *clientproto.Request) error {
 // roundTrip sends request with a timeout derived from the deadline of ctx, and waits for the
 // reply.
 func (s *session) roundTrip(ctx context.Context, request clientproto.Request) (clientproto.Reply, error) {
+	return s.roundTripWithTransfer(ctx, ctx, request)
+}
+
+// roundTripWithTransfer is roundTrip that awaits a reply which is partly received when ctx ends, until transferCtx ends.
+// The watchdog ends a transfer that stalls. If the contexts differ, the session must have no other call.
+func (s *session) roundTripWithTransfer(ctx, transferCtx context.Context, request clientproto.Request) (clientproto.Reply, error) {
 	// A Timeout in request is an upper bound for the server.
 	type result struct {
 		reply clientproto.Reply
@@ -164,14 +170,23 @@ func (s *session) roundTrip(ctx context.Context, request clientproto.Request) (c
 	results := make(chan result, 2) // The handler may also get errSessionReplaced.
 	deadline, _ := ctx.Deadline()
 	request.Timeout = min(getAttemptTimeout(deadline.Add(-request.Read.Wait)), cmp.Or(request.Timeout, service.DefaultTimeout))
+	var startBytes uint64
+	if transferCtx != ctx {
+		startBytes = s.conn.GetStreamProgress().ReceivedBytes
+	}
 	if err := s.startCall(&request, func(reply clientproto.Reply, err error) { results <- result{reply, err} }); err != nil {
 		return clientproto.Reply{}, err
 	}
-	select {
-	case received := <-results:
-		return received.reply, received.err
-	case <-ctx.Done():
-		return clientproto.Reply{}, ctx.Err()
+	for {
+		select {
+		case received := <-results:
+			return received.reply, received.err
+		case <-ctx.Done():
+			if transferCtx == ctx || s.conn.GetStreamProgress().ReceivedBytes < startBytes+minTransferBytes {
+				return clientproto.Reply{}, ctx.Err()
+			}
+			ctx = transferCtx
+		}
 	}
 }
 

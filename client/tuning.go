@@ -144,6 +144,8 @@ const (
 	historyReadTimeout = time.Second
 	// The delay between attempts to compare a batch that the archive did not supply doubles within these bounds.
 	minHistoryRecheckDelay, maxHistoryRecheckDelay = time.Second, 16 * time.Second
+	// minTransferBytes exceeds the replies to the pings during one read, so more received bytes are part of its page.
+	minTransferBytes = 32 << 10
 	// readAheadPageCount bounds the pages of a tail that wait for the consumer.
 	readAheadPageCount = 4
 	// minReplayPageBytes is the size from which a page is decoded on its own goroutine.

@@ -1,0 +1,34 @@
+package client_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/testing/servicetest"
+)
+
+func TestOnlyTheContextInterruptsAPageThatIsArriving(t *testing.T) {
+	t.Parallel()
+	// The page of 64 chunks takes over 5 s.
+	const timeout, chunkDelay, eventCount = 4 * time.Second, 80 * time.Millisecond, 16
+	log, random := servicetest.NewLog(), rand.NewChaCha8([32]byte{})
+	server := startServer(t, log.NewBackend())
+	events := make([]client.Event, eventCount)
+	for i := range events {
+		events[i].Data = make([]byte, 64<<10)
+		_, _ = random.Read(events[i].Data) // It never fails.
+	}
+	_, err := newClient(t, client.Config{}, server.address).Append(t.Context(), "large", events...)
+	expectError(t, err, nil)
+	cluster := newClient(t, client.Config{Timeout: timeout, SilenceTimeout: time.Minute}, startProxy(t, server.address, chunkDelay).address)
+	if page, err := cluster.Read(t.Context(), client.ReadRequest{}); err != nil || len(page.Records) != eventCount {
+		t.Fatalf("the page has %d records, expected %d, error %v", len(page.Records), eventCount, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = cluster.Read(ctx, client.ReadRequest{})
+	expectError(t, err, context.DeadlineExceeded)
+}
