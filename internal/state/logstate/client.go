@@ -50,13 +50,18 @@ func (c *Client) WriteState(ctx context.Context, write service.StateWrite) (vers
 func (c *Client) RunWithTicket(ctx context.Context, attempt func(context.Context, event.WriteTicket) error) error {
 	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
 	defer cancel()
-	for {
+	deadline, _ := ctx.Deadline()
+	timeout := time.Until(deadline)
+	for isRetry := false; ; isRetry = true {
+		isContended := isRetry && time.Until(deadline) < timeout/2
 		ticket, err := c.IssueTicket(ctx)
-		if err != nil {
-			return err
-		}
 		// After a pause of the process, the timer of ctx may not have fired yet.
-		if deadline, _ := ctx.Deadline(); time.Now().After(deadline) {
+		switch isLate := time.Now().After(deadline); {
+		case isLate && isContended:
+			return problem.Errorf(problem.Overloaded, "other writes of the same key used up the timeout of this one; repeat it")
+		case err != nil:
+			return err
+		case isLate:
 			return problem.Errorf(problem.NoQuorum, "the write's ticket arrived after its deadline; repeat the write")
 		}
 		if err := attempt(ctx, ticket); !errors.Is(err, problem.StaleTicket) {

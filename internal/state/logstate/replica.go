@@ -51,8 +51,9 @@ type Config struct {
 type Replica struct {
 	config  Config
 	changed notify.Broadcast
-	// recentCommit belongs to Server.
+	// recentCommit and writeQueues belong to Server.
 	recentCommit recentCommit
+	writeQueues  writeQueues
 
 	mutex   sync.Mutex
 	machine *Machine
