@@ -26,11 +26,14 @@ func (a *tipAppend) observeBatch(batch event.Batch) {
 	if batch == nil {
 		return
 	}
-	var last event.DirectoryEntry
-	for stored := range batch.Directory() {
-		last = stored
+	a.observeAppend(event.NewTipAppend(batch), batch.EndOffset())
+}
+
+// observeAppend ignores a zero last.
+func (a *tipAppend) observeAppend(last event.TipAppend, endOffset Offset) {
+	if last.RequestID != "" {
+		*a = tipAppend{acknowledgedAppend{requestID: last.RequestID, offset: last.Offset}, endOffset}
 	}
-	*a = tipAppend{acknowledgedAppend{requestID: string(last.RequestID), offset: last.Offset}, batch.EndOffset()}
 }
 
 // readCommittedEvent requests the event at offset from the server's own log. timeout bounds the server's work, and not the transfer.
@@ -47,7 +50,7 @@ func hasReachedOffset(ctx context.Context, current *session, endOffset Offset) b
 }
 
 // getTipEvidenceLocked returns an append that ends the batch at the view's tip or follows it.
-// After a filtered page the client may know none, and the result is zero.
+// After a filtered page without a TipAppend the client may know none, and the result is zero.
 func (v *view) getTipEvidenceLocked() acknowledgedAppend {
 	if v.tipAppend.endOffset == v.tip.EndOffset {
 		return v.tipAppend.acknowledgedAppend

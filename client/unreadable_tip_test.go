@@ -79,6 +79,17 @@ func TestUnreadableTipIsCheckedByItsRequestID(t *testing.T) {
 	}
 }
 
+func TestUnreadableTipOfAFilteredPageIsCheckedByItsRequestID(t *testing.T) {
+	for storedID, expected := range map[string]error{"second": nil, "other": client.ErrHistoryMismatch} {
+		t.Run(storedID, func(t *testing.T) {
+			t.Parallel()
+			cluster := startMovedClient(t, client.ReadRequest{Filter: client.Filter{Topic: "orders"}}, getArchiveFailure, "first", storedID)
+			_, err := cluster.Append(t.Context(), "new", scan)
+			expectError(t, err, expected)
+		})
+	}
+}
+
 func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 	t.Parallel()
 	var readCount atomic.Int32
@@ -94,8 +105,8 @@ func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 
 func TestUnreadableTipWithoutEvidenceAdmitsNoAppend(t *testing.T) {
 	t.Parallel()
-	request := client.ReadRequest{Filter: client.Filter{Topic: "orders"}}
-	cluster := startMovedClient(t, request, getArchiveFailure, "other", "another")
+	cluster := startMovedClient(t, client.ReadRequest{}, getArchiveFailure, "first", "second")
+	cluster.ClearTipAppend()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := cluster.Append(ctx, "new", scan)

@@ -21,7 +21,7 @@ type view struct {
 	// tip is the highest batch with events that was read. Its checksum covers all earlier batches.
 	tip        event.Tip
 	lastAppend acknowledgedAppend
-	// tipAppend is the last append of tip's batch, or of an earlier one if tip came from a filtered page.
+	// tipAppend is the last append of tip's batch, or of an earlier one if tip came from a filtered page that did not name it.
 	tipAppend tipAppend
 	// uncomparedTips are those for which verifyUnreadableTip stood in, and which no server has shown since.
 	uncomparedTips []event.Tip
@@ -63,6 +63,9 @@ func (v *view) observePage(page service.Page) error {
 	}
 	if page.Selection != nil && page.Selection.Tip.Index > v.tip.Index {
 		v.tip = page.Selection.Tip
+	}
+	if page.Selection != nil && page.Selection.Tip == v.tip {
+		v.tipAppend.observeAppend(page.Selection.TipAppend, v.tip.EndOffset)
 	}
 	// An empty page's NextOffset repeats the request's From, which may lie beyond the log.
 	if page.NextOffset > page.From {

@@ -57,6 +57,13 @@ func (r *queryRunner) readPermittedPage(ctx context.Context, request service.Rea
 	return r.pages.Read(ctx, request)
 }
 
+// removeForbiddenTipAppend hides a request ID that may belong to a topic which grant may not read. selection may be nil.
+func removeForbiddenTipAppend(selection *event.Selection, grant *auth.Grant) {
+	if selection != nil && grant.HasTopicLimit() && !selection.TipAppend.IsSelected {
+		selection.TipAppend = event.TipAppend{}
+	}
+}
+
 // findPermittedRequest confirms an offset that the client already knows without checking the token's
 // limits. Each producer asks for that on a new connection, and must not wait for a read of the log.
 func (r *queryRunner) findPermittedRequest(ctx context.Context, request *clientproto.Request) (event.Receipt, error) {

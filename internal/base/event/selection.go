@@ -10,6 +10,8 @@ import (
 type Selection struct {
 	// Tip describes the last scanned batch that has events, so that a reader can pin the history.
 	Tip Tip
+	// TipAppend is the last append of that batch, which the leader confirms without the archive. It may be zero, and needs wire version 3.
+	TipAppend TipAppend
 	// Encoded is a concatenation of:
 	//
 	//	offset uvarint | timestamp i64 | request ID bytes | [positionMarker u8 | index uvarint | count uvarint] |
@@ -20,6 +22,25 @@ type Selection struct {
 	Encoded []byte
 	// LacksPositions is set by a client that received Encoded from a member below wire version 3.
 	LacksPositions bool
+}
+
+// TipAppend identifies the last append of a batch.
+type TipAppend struct {
+	RequestID string
+	Offset    Offset
+	// IsSelected is true if the Selection has one of its events. It is not encoded.
+	IsSelected bool
+}
+
+// NewTipAppend returns zero for a nil batch, and for one without events.
+func NewTipAppend(batch Batch) TipAppend {
+	var last DirectoryEntry
+	if batch != nil {
+		for stored := range batch.Directory() {
+			last = stored
+		}
+	}
+	return TipAppend{RequestID: string(last.RequestID), Offset: last.Offset}
 }
 
 // The markers are invalid as the flags that start an event.

@@ -15,6 +15,7 @@ const (
 	flagLeaderRead = 1 << iota
 	flagFiltered
 	flagUntilReached
+	flagTipAppend
 	firstUnknownPageFlag
 )
 
@@ -24,6 +25,9 @@ func getPageFlags(page *service.Page) (flags uint8) {
 	}
 	if page.Selection != nil {
 		flags |= flagFiltered
+	}
+	if page.Selection != nil && page.Selection.TipAppend.RequestID != "" {
+		flags |= flagTipAppend
 	}
 	if page.IsUntilReached {
 		flags |= flagUntilReached
@@ -39,14 +43,18 @@ func decodePage(decoder *wire.Decoder) service.Page {
 	}
 	flags := decoder.ReadUint8()
 	page.IsLeaderRead, page.IsUntilReached = flags&flagLeaderRead != 0, flags&flagUntilReached != 0
-	if flags >= firstUnknownPageFlag {
+	if flags >= firstUnknownPageFlag || flags&(flagFiltered|flagTipAppend) == flagTipAppend {
 		decoder.Failf("the page has unknown flags %#x", flags)
 	}
 	if flags&flagFiltered != 0 {
 		if page.From > page.NextOffset {
 			decoder.Failf("the page starts at offset %d and ends at %d", page.From, page.NextOffset)
 		}
-		page.Selection = &event.Selection{Tip: event.DecodeTip(decoder), Encoded: decoder.ReadRaw(decoder.Len())}
+		page.Selection = &event.Selection{Tip: event.DecodeTip(decoder)}
+		if flags&flagTipAppend != 0 {
+			page.Selection.TipAppend = event.TipAppend{RequestID: decoder.ReadString(), Offset: event.Offset(decoder.ReadUvarint())}
+		}
+		page.Selection.Encoded = decoder.ReadRaw(decoder.Len())
 		return page
 	}
 	batches, err := event.ParseBatches(decoder.ReadRaw(decoder.Len()))

@@ -15,7 +15,7 @@ import (
 //	KindReceipt   event.Receipt
 //	KindPage      from uvarint | next offset uvarint | end offset uvarint | flags u8 |
 //	              to the end of the payload: consecutive event.Batch values,
-//	              or if filtered, the tip and the records of an event.Selection
+//	              or if filtered, the tip, the tip's append if flagged, and the records of an event.Selection
 //	KindDocument  JSON, to the end of the payload
 //	KindDone      empty
 //	KindProblem   problem.Error
@@ -73,6 +73,10 @@ func (r *Reply) Queue(conn *transport.Conn) error {
 		encoder.PutUint8(getPageFlags(&r.Page))
 		if selection := r.Page.Selection; selection != nil {
 			selection.Tip.Encode(&encoder)
+			if last := selection.TipAppend; last.RequestID != "" {
+				encoder.PutString(last.RequestID)
+				encoder.PutUvarint(uint64(last.Offset))
+			}
 			return conn.Queue(r.Kind, encoder.Buffer, selection.Encoded)
 		}
 		parts := append(make([][]byte, 0, 1+len(r.Page.Batches)), encoder.Buffer)

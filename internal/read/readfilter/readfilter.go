@@ -40,7 +40,7 @@ func Read(ctx context.Context, reader service.Reader, request service.ReadReques
 			break
 		}
 	}
-	return builder.Page, nil
+	return builder.finishPage(), nil
 }
 
 // Tail is reader.Tail with only the events that match request.Filter. While none does, it delivers
@@ -65,7 +65,7 @@ func Tail(ctx context.Context, reader service.Reader, request service.ReadReques
 			reachesFirstEnd := from < firstEndOffset && builder.NextOffset >= firstEndOffset
 			if builder.matchCount > 0 || isIdle || reachesFirstEnd || time.Since(deliveryTime) >= positionInterval {
 				builder.From, from, deliveryTime = from, builder.NextOffset, time.Now()
-				if err := deliver(builder.Page); err != nil {
+				if err := deliver(builder.finishPage()); err != nil {
 					return err
 				}
 			}
@@ -95,11 +95,21 @@ type pageBuilder struct {
 	service.Page
 	filter                          event.Filter
 	limit, matchCount, scannedBytes int
+	// tipBatch is the batch at Selection.Tip, and matchEndOffset follows the last selected event.
+	tipBatch       event.Batch
+	matchEndOffset event.Offset
 }
 
 func newPageBuilder(first service.Page, filter event.Filter, limit int) *pageBuilder {
 	page := service.Page{Selection: new(event.Selection), From: first.From, NextOffset: first.From, EndOffset: first.EndOffset, IsLeaderRead: first.IsLeaderRead}
 	return &pageBuilder{Page: page, filter: filter, limit: limit}
+}
+
+// finishPage sets Selection.TipAppend, which most pages of a tail do not need, because they are not delivered.
+func (b *pageBuilder) finishPage() service.Page {
+	b.Selection.TipAppend = event.NewTipAppend(b.tipBatch)
+	b.Selection.TipAppend.IsSelected = b.tipBatch != nil && b.matchEndOffset > b.Selection.TipAppend.Offset && b.matchEndOffset <= b.tipBatch.EndOffset()
+	return b.Page
 }
 
 func (b *pageBuilder) isFull() bool {
@@ -119,6 +129,7 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 			b.growSelection(previousBytes, source, record)
 		}
 		b.Selection.Add(record)
+		b.matchEndOffset = record.Offset + 1
 		if b.matchCount++; b.isFull() {
 			b.NextOffset = record.Offset + 1
 			break
@@ -127,7 +138,7 @@ func (b *pageBuilder) scanPage(source service.Page) error {
 	b.IsUntilReached = source.IsUntilReached && b.NextOffset == source.NextOffset
 	for _, batch := range source.Batches {
 		if b.scannedBytes += batch.UncompressedLength(); batch.EventCount() > 0 {
-			b.Selection.Tip = batch.Tip()
+			b.Selection.Tip, b.tipBatch = batch.Tip(), batch
 		}
 	}
 	return nil
