@@ -181,7 +181,11 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 		if permit == nil && startedCount < len(candidates) {
 			go connect(candidates[startedCount].address)
 			startedCount++
-			hedge = time.After(hedgeDelay)
+			delay := hedgeDelay
+			if startedCount < len(candidates) {
+				delay = max(delay, candidates[startedCount].minHedgeDelay)
+			}
+			hedge = time.After(delay)
 		}
 		select {
 		case received := <-results:

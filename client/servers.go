@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 	"github.com/quorlog/quorlog/internal/net/transport"
@@ -23,6 +24,9 @@ type server struct {
 	// role is empty while it is unknown.
 	role        Role
 	failureTime time.Time
+	// minHedgeDelay is the least time that the preceding candidate gets before this one starts beside it. It doubles with each
+	// ErrLagging, and expires with failureTime. A fast server that lags would otherwise win every race against a slow one.
+	minHedgeDelay time.Duration
 	// suspicionTime is when a gateway or follower without a leader last named this server, which is then probably
 	// on its side of a partition. It is zero if another member has named the server since.
 	suspicionTime time.Time
@@ -129,7 +133,7 @@ func (s *serverSet) listCandidatesAwayFrom(preferredRole Role, silentAddress str
 		candidates[i].needsLookup = !candidates[i].isConfigured && !s.resolver.IsResolved(candidates[i].address)
 		candidates[i].isLastChoice = candidates[i].getRank(preferredRole) >= voterRank || slices.Contains(silentHosts, getHost(candidates[i].address))
 		if candidates[i].failureTime.Before(oldestFailureTime) {
-			candidates[i].failureTime = time.Time{}
+			candidates[i].failureTime, candidates[i].minHedgeDelay = time.Time{}, 0
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b server) int {
@@ -194,11 +198,20 @@ func (s *serverSet) recordSilence(address string) {
 	s.silentAddress, s.silenceTime = address, time.Now()
 }
 
-func (s *serverSet) recordFailure(address string) {
+func (s *serverSet) recordFailure(address string) { s.updateFailure(address, false) }
+
+func (s *serverSet) updateFailure(address string, isLagging bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known := s.findLocked(address); known != nil {
-		known.failureTime = time.Now()
+	known := s.findLocked(address)
+	if known == nil {
+		return
+	}
+	if !isLagging || time.Since(known.failureTime) > failurePenalty {
+		known.minHedgeDelay = 0
+	}
+	if known.failureTime = time.Now(); isLagging {
+		known.minHedgeDelay = laggingHedgeDelays.GetDelay(known.minHedgeDelay)
 	}
 }
 
@@ -207,7 +220,8 @@ func (s *serverSet) recordError(address string, err error) {
 	if isServerFailure(err) && !errors.Is(err, ErrUnreachable) {
 		s.extendSearch(time.Now())
 	}
-	s.recordFailure(address)
+	// Every server has the same error without a quorum or without the archive.
+	s.updateFailure(address, errors.Is(err, ErrLagging) && !errors.Is(err, ErrNoQuorum) && !problem.IsArchiveFailure(err))
 }
 
 func (s *serverSet) extendSearch(now time.Time) {

@@ -49,6 +49,9 @@ const (
 // append sessions are therefore kept for moveDelays.
 var moveDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 4 * time.Second}
 
+// laggingHedgeDelays are the values of server.minHedgeDelay.
+var laggingHedgeDelays = backoff.Policy{Min: firstHedgeDelay, Max: connectTimeout}
+
 // Detecting a silent or slow server.
 const (
 	// pingsPerSilenceTimeout is the least rate of pings while calls are outstanding.
