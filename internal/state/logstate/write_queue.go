@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 )
@@ -15,13 +17,15 @@ import (
 // It is also how long a writer that has stopped delays the others.
 const reservationTimeout = 2 * time.Second
 
-// writeQueues makes the leader fair to the writers of a contended key. A write whose ticket is stale gets
+// writeQueues makes the leader fair to the writers of a contended key. A write whose ticket is stale a second time gets
 // that answer once it holds the key's lock, and keeps the lock until its retry, whose ticket no other write can then make stale.
 // The lock only delays writes, and Machine.Apply alone decides them. The zero value is ready for use.
 type writeQueues struct {
 	mutex sync.Mutex
-	// byKey has a key only from a stale ticket until no write holds or awaits its lock.
+	// byKey has a key only from such a write until none holds or awaits its lock.
 	byKey map[string]*writeQueue
+	// staleHashes has the hashes of recent writes with a stale ticket. A collision costs a writer one more attempt.
+	staleHashes [1024]uint64
 }
 
 type writeQueue struct {
@@ -57,13 +61,23 @@ func (q *writeQueues) runWrite(ctx context.Context, write event.StateWrite, comm
 		q.releaseLock(write.Key, queue)
 		queue = nil
 	}
-	if isStale && queue == nil {
+	// After its first stale ticket a writer often has no retry, for example because the key now has another owner.
+	if isStale && queue == nil && (q.recordStaleWrite(write) || isRetry) {
 		queue, _ = q.acquireLock(ctx, write.Key, true) // If ctx has ended, the retry has no reservation.
 	}
 	if queue != nil {
 		q.reserveLock(write, queue)
 	}
 	return reply, err
+}
+
+func (q *writeQueues) recordStaleWrite(write event.StateWrite) (isRepeated bool) {
+	hash := xxh3.HashSeed(write.Value, xxh3.HashString(write.Key))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	slot := &q.staleHashes[hash%uint64(len(q.staleHashes))]
+	isRepeated, *slot = *slot == hash, hash
+	return isRepeated
 }
 
 // acquireLock returns nil without waiting if key has no queue, unless createsQueue.

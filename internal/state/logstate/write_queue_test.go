@@ -52,7 +52,7 @@ func TestDistantWritersSucceedBesideANearOne(t *testing.T) {
 	})
 }
 
-func TestAbandonedReservationExpiresAndALateCopyGetsNone(t *testing.T) {
+func TestOnlyASecondStaleTicketDelaysOtherWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, _ := startReplica(t, &testLog{}, t.TempDir(), nil)
 		expectWriteDelay := func(expected time.Duration) {
@@ -62,11 +62,15 @@ func TestAbandonedReservationExpiresAndALateCopyGetsNone(t *testing.T) {
 			}
 		}
 		expectWriteDelay(0)
-		for _, expected := range []time.Duration{reservationTimeout, 0} {
-			if err := newDistantAttempt(client, "abandoned", 0)(t.Context(), event.WriteTicket{Nonce: 1}); !errors.Is(err, problem.StaleTicket) {
+		// The second write is a late copy of the first.
+		for _, test := range []struct {
+			nonce    uint64
+			expected time.Duration
+		}{{1, 0}, {1, 0}, {2, reservationTimeout}} {
+			if err := newDistantAttempt(client, "abandoned", 0)(t.Context(), event.WriteTicket{Nonce: test.nonce}); !errors.Is(err, problem.StaleTicket) {
 				t.Fatalf("the abandoned write returned %v, expected a stale ticket", err)
 			}
-			expectWriteDelay(expected)
+			expectWriteDelay(test.expected)
 		}
 		expectState(t, client, "newer")
 		if queues := client.uplink.(testUplink).Replica.writeQueues.byKey; len(queues) != 0 {
