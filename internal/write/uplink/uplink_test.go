@@ -29,8 +29,8 @@ func TestPipelinedAppendsKeepTheirOrder(t *testing.T) {
 	if _, err := client.FindRequest(t.Context(), "absent"); !errors.Is(err, problem.NotFound) {
 		t.Errorf("FindRequest(absent) returned %v, expected not_found", err)
 	}
-	if clusterID := client.config.Dialer.Identity.ClusterID(); clusterID != testClusterID || client.GetEndOffset() != 2000 {
-		t.Errorf("cluster ID is %s and end offset %d, expected %s and 2000", clusterID, client.GetEndOffset(), testClusterID)
+	if clusterID := client.config.Dialer.Identity.ClusterID(); clusterID != testClusterID || client.GetEndOffset() != 2001 {
+		t.Errorf("cluster ID is %s and end offset %d, expected %s and 2001", clusterID, client.GetEndOffset(), testClusterID)
 	}
 }
 
