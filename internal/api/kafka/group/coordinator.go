@@ -142,6 +142,9 @@ func (c *Coordinator) ListGroupStates(ctx context.Context, knownNames []string) 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.unloadOutdatedGroups(ctx, claimsByGroup); err != nil {
+		return nil, err
+	}
 	statesByName := map[string]string{}
 	for _, name := range slices.AppendSeq(slices.Clip(knownNames), maps.Keys(claimsByGroup)) {
 		if claim := claimsByGroup[name]; statesByName[name] == "" && c.selectCoordinator(name, claim.CoordinatorName) == c.config.Name {

@@ -2,7 +2,9 @@ package kafkagroup
 
 import (
 	"context"
+	"errors"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -13,6 +15,9 @@ const ConsumerProtocolType = "consumer"
 func (c *Coordinator) DescribeGroup(ctx context.Context, name string) (kmsg.DescribeGroupsResponseGroup, error) {
 	described := kmsg.NewDescribeGroupsResponseGroup()
 	described.Group, described.ProtocolType = name, ConsumerProtocolType
+	if err := c.checkGroupClaim(ctx, name); err != nil && !errors.Is(err, kerr.NotCoordinator) {
+		return described, err
+	}
 	current := c.lockGroup(name)
 	if current == nil {
 		claim, err := c.getReplaceableClaim(ctx, name)

@@ -14,6 +14,9 @@ func (c *Coordinator) JoinGroup(ctx context.Context, client Client, request *kms
 	if timeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond; timeout < minSessionTimeout || timeout > maxSessionTimeout {
 		return nil, kerr.InvalidSessionTimeout
 	}
+	if err := c.checkGroupClaim(ctx, request.Group); err != nil {
+		return nil, err
+	}
 	current, err := c.lockOrCreateGroup(ctx, request.Group)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,10 @@ func (c *Coordinator) lockSender(ctx context.Context, sender Sender) (*group, *c
 	if err = cmp.Or(err, current.authorizeSender(ctx, sender.MemberID, nil)); err == nil && sender.Generation != current.generation {
 		err = kerr.IllegalGeneration
 	}
+	if found == nil {
+		// An outdated group lacks the member IDs that a later coordinator has issued.
+		return nil, nil, cmp.Or(current.unlockAndCheckClaim(ctx), err)
+	}
 	if err != nil {
 		current.mutex.Unlock()
 		return nil, nil, err
@@ -68,8 +72,7 @@ func (c *Coordinator) GetCommitFence(ctx context.Context, sender Sender) (event.
 	if sender.Generation < 0 {
 		claim, err := c.getReplaceableClaim(ctx, sender.GroupName)
 		if current := c.lockGroup(sender.GroupName); current != nil {
-			current.mutex.Unlock()
-			err = kerr.UnknownMemberID
+			err = cmp.Or[error](current.unlockAndCheckClaim(ctx), kerr.UnknownMemberID)
 		} else if err == nil && getUnloadedState(claim) != stateEmpty {
 			err = kerr.UnknownMemberID
 		}
