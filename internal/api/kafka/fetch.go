@@ -16,6 +16,9 @@ import (
 // minRedirectVersion is the first Fetch with a preferred read replica.
 const minRedirectVersion = 11
 
+// kafkaJSFetchVersion is the highest Fetch of kafkajs, which names no software.
+const kafkaJSFetchVersion = 11
+
 type fetchResult = kmsg.FetchResponseTopicPartition
 
 func (c *connection) serveFetch(ctx context.Context, received *request, body *kmsg.FetchRequest) kmsg.Response {
@@ -164,6 +167,10 @@ func (c *connection) failFetch(received *request, err error, results ...*fetchRe
 
 func (c *connection) mayRedirectToFollower(received *request) bool {
 	if c.Role == service.RoleFollower || received.version < minRedirectVersion {
+		return false
+	}
+	// kafkajs would stay with a paused or partitioned follower for minutes; see kafkaJSMetadataVersion.
+	if received.version == kafkaJSFetchVersion && c.softwareName == "" {
 		return false
 	}
 	// A single gateway could not move the consumer from a failed follower; see selectGateways.

@@ -16,7 +16,7 @@ import (
 
 func (c *testConn) fetchFrom(offset int64, maxBytes int32) kmsg.FetchResponseTopicPartition {
 	partition := kmsg.FetchRequestTopicPartition{FetchOffset: offset, PartitionMaxBytes: maxBytes}
-	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{TopicID: getTopicID(event.WholeLogTopic), Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
+	body := &kmsg.FetchRequest{MaxBytes: maxBytes, Topics: []kmsg.FetchRequestTopic{{Topic: event.WholeLogTopic, TopicID: getTopicID(event.WholeLogTopic), Partitions: []kmsg.FetchRequestTopicPartition{partition}}}}
 	return c.roundTrip(body).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
@@ -71,4 +71,18 @@ func TestGatewayServesAConsumerThatItsLaggingFollowerSendsBack(t *testing.T) {
 		}
 	}
 	follower.sendBatch(testBatch{}, "a").expectProduceError(kerr.NotLeaderForPartition)
+}
+
+func TestGatewayDoesNotRedirectKafkaJSToAFollower(t *testing.T) {
+	config := newConfig(servicetest.FillLog(t, 1, 10, 1))
+	config.Backend.Inspector = servicetest.Member{Status: service.Status{HasQuorum: true}, Members: append(listMembers(service.RoleGateway, 2), listMembers(service.RoleFollower, 1)...)}
+	for softwareName, expected := range map[string]int32{"": -1, "sarama": FollowerNodeID} {
+		conn := dialNewServer(t, config)
+		if conn.version = 11; softwareName != "" {
+			conn.roundTrip(&kmsg.ApiVersionsRequest{ClientSoftwareName: softwareName})
+		}
+		if result := conn.fetchFrom(5, 1000); result.ErrorCode != 0 || result.PreferredReadReplica != expected || (len(result.RecordBatches) > 0) != (expected < 0) {
+			t.Errorf("the software %q got %+v, expected the preferred replica %d", softwareName, result, expected)
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 // kafkaJSMetadataVersion identifies kafkajs, which keeps a preferred replica for 5 minutes whatever
 // happens to the leader. It restarts its consumer only if that replica is listed and refuses connections.
+// Only a gateway of an earlier release gives it such a replica.
 const kafkaJSMetadataVersion = 6
 
 // kafkaJSAPIVersionsVersion is the ApiVersions of kafkajs, which sends that request only to a bootstrap server.
