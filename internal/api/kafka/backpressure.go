@@ -72,7 +72,7 @@ func (c *connection) prepareAppendsAfterWait(ctx context.Context, received *requ
 // of their own, which take over the reserved memory, and leaves the last in received.
 func (c *connection) receiveParts(ctx context.Context, received *request) error {
 	decoder := received.produce.unreadBatches
-	decoder.recordProgress = c.memory.renewReservation
+	decoder.recordProgress, decoder.partBytes = c.memory.renewReservation, maxPartBytes
 	decoder.restartTimeout = func() error { return c.setReadTimeout(ctx, transferTimeout) }
 	decoder.submitPart = func(body produceRequest) error {
 		part := *received

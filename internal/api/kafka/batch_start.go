@@ -199,6 +199,9 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 	}
 	// The appends replace the encoded batch, and are larger if that was compressed.
 	if addedBytes := appendBytes - len(pending.encoded); addedBytes > 0 && !pending.hasAwaitedMemory {
+		if err := c.checkAddedBytes(pending, addedBytes); err != nil {
+			return err
+		}
 		if err := c.memory.resizeReservation(addedBytes); err != nil {
 			return c.prepareAppendsAfterWait(ctx, received, pending, addedBytes)
 		}

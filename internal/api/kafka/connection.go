@@ -121,7 +121,7 @@ func (c *connection) abort() {
 func (c *connection) receiveRequests(ctx context.Context) error {
 	for {
 		received, err := c.readRequest(ctx)
-		if err == nil && received.produce != nil && received.produce.unreadBatches != nil {
+		if err == nil && received.produce != nil && received.produce.acks == 0 && received.produce.unreadBatches != nil {
 			err = c.receiveParts(ctx, received)
 		}
 		if err != nil {

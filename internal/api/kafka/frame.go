@@ -108,13 +108,20 @@ func (c *connection) readRequest(ctx context.Context) (*request, error) {
 		frame.err = received.reserveMemory(&c.memory, length)
 		received.body = frame.readBytes(frame.remainingBytes)
 	}
+	if err := c.recordArrival(received); err != nil {
+		return nil, err
+	}
+	return received, frame.err
+}
+
+func (c *connection) recordArrival(received *request) error {
 	received.arrivalTime = time.Now()
 	// After a pause of the process, data in the socket can precede the expired deadline. The sequences of such old batches cannot be unwrapped.
 	if interval := received.arrivalTime.Sub(c.lastArrivalTime); interval > idleTimeout {
-		return nil, fmt.Errorf("the request was read %s after the previous one, and the idle timeout is %s", interval, idleTimeout)
+		return fmt.Errorf("the request was read %s after the previous one, and the idle timeout is %s", interval, idleTimeout)
 	}
 	c.lastArrivalTime = received.arrivalTime
-	return received, frame.err
+	return nil
 }
 
 // setReadTimeout checks ctx last, because it may overwrite the deadline that the end of ctx has set.

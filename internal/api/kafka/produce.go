@@ -34,24 +34,68 @@ func isTransactional(transactionalID *string) bool {
 	return transactionalID != nil && *transactionalID != ""
 }
 
+// pendingProduce belongs to the receiver until its last part is queued.
+type pendingProduce struct {
+	received *request
+	body     *produceRequest
+	filter   *partitionFilter
+	// results answers the batches of the finished parts.
+	results []batchResult
+	// batches is the current part. Its appends take addedBytes of received.reservedBytes beyond its encodedBytes.
+	batches                  []*pendingBatch
+	encodedBytes, addedBytes int
+}
+
+// batchResult refers to no record of its batch.
+type batchResult struct {
+	runKey
+	baseOffset int64
+	err        error
+}
+
 func (c *connection) startProduce(ctx context.Context, received *request) (respondFunc, error) {
-	body, filter := received.produce, c.newPartitionFilter(received)
-	if received.produce = nil; len(body.batches) == 0 {
-		return nil, errEmptyProduce
-	}
-	if err := c.evictRuns(); err != nil {
-		return nil, err
-	}
-	acks, batches := body.acks, make([]*pendingBatch, len(body.batches))
+	produce := &pendingProduce{received: received, body: received.produce, filter: c.newPartitionFilter(received)}
+	received.produce = nil
+	acks := produce.body.acks
 	if acks == 0 {
 		c.memory.pin()
 		defer c.memory.unpin()
+	} else if produce.body.unreadBatches != nil {
+		if err := c.receiveAcknowledgedParts(ctx, produce); err != nil {
+			return nil, err
+		}
 	}
+	if err := c.startBatches(ctx, produce); err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) (kmsg.Response, error) {
+		if acks == 0 {
+			c.memory.pin()
+			defer c.memory.unpin()
+		}
+		response, failure := buildProduceResponse(received, append(produce.results, c.finishBatches(ctx, produce.batches)...))
+		if acks == 0 {
+			return nil, failure // A closed connection is the only error that such a producer can see.
+		}
+		return response, nil
+	}, nil
+}
+
+// startBatches takes the decoded batches from produce.body.
+func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) error {
+	received, body := produce.received, produce.body
+	if len(body.batches) == 0 {
+		return errEmptyProduce
+	}
+	if err := c.evictRuns(); err != nil {
+		return err
+	}
+	batches := make([]*pendingBatch, len(body.batches))
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
 	var unlocated []*pendingBatch
 	for i, produced := range body.batches {
-		pending := &pendingBatch{producedBatch: produced, omitsAnswer: acks == 0}
-		_, err := filter.admitPartition(ctx, produced.topic, produced.partition)
+		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
+		_, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
 		// A refused batch joins its run too, so that its successors are refused.
 		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
@@ -60,25 +104,25 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 			unlocated = append(unlocated, pending)
 		}
 	}
+	body.batches = nil
 	// The appends' deadline starts before the epoch is checked, so that a pause after the check expires them.
 	callConcurrently(unlocated, func(pending *pendingBatch) { pending.err = c.locateBatch(ctx, pending) })
-	for _, pending := range batches {
+	clear(unlocated)
+	for i, pending := range batches {
+		if body.acks != 0 && produce.estimateAddedBytes(pending) > c.memory.headroomBytes {
+			if err := c.finishPart(ctx, produce); err != nil {
+				return err
+			}
+		}
+		previousBytes := received.reservedBytes
 		if pending.run != nil {
 			c.startBatch(ctx, received, pending)
 		}
+		produce.batches, batches[i] = append(produce.batches, pending), nil
+		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+received.reservedBytes-previousBytes
 		pending.encoded, pending.batch = nil, nil
 	}
-	return func(ctx context.Context) (kmsg.Response, error) {
-		if acks == 0 {
-			c.memory.pin()
-			defer c.memory.unpin()
-		}
-		response, failure := c.finishProduce(ctx, received, batches)
-		if acks == 0 {
-			return nil, failure // A closed connection is the only error that such a producer can see.
-		}
-		return response, nil
-	}, nil
+	return nil
 }
 
 // evictRuns keeps each run with a pending or failed batch, whose successors must not be acknowledged.
@@ -106,25 +150,33 @@ func (s *server) checkProduce(body *produceRequest) error {
 	return nil
 }
 
-func (s *server) finishProduce(ctx context.Context, received *request, batches []*pendingBatch) (_ kmsg.Response, failure error) {
+// finishBatches runs on the responder.
+func (s *server) finishBatches(ctx context.Context, batches []*pendingBatch) []batchResult {
 	s.awaitBatches(ctx, batches)
-	response := kmsg.NewPtrProduceResponse()
-	for i, pending := range batches {
-		result := kmsg.NewProduceResponseTopicPartition()
+	return mapSlice(batches, func(pending *pendingBatch) batchResult {
 		baseOffset, err := pending.getBaseOffset()
 		if pending.run != nil {
 			err = pending.run.recordAnswer(pending.recordCount, err)
 		}
-		if result.Partition, result.BaseOffset, result.LogStartOffset = pending.partition, baseOffset, 0; err == nil {
+		if err == nil {
 			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
-		} else {
+		}
+		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
+	})
+}
+
+func buildProduceResponse(received *request, results []batchResult) (_ kmsg.Response, failure error) {
+	response := kmsg.NewPtrProduceResponse()
+	for i, finished := range results {
+		result, err := kmsg.NewProduceResponseTopicPartition(), finished.err
+		if result.Partition, result.BaseOffset, result.LogStartOffset = finished.index, finished.baseOffset, 0; err != nil {
 			failure, result.BaseOffset, result.ErrorCode, result.ErrorMessage = err, -1, received.reportError(produceErrors, err), getErrorMessage(err)
 		}
 		if conflicts, isConflict := errors.AsType[*conflictError](err); isConflict {
 			result.ErrorRecords = conflicts.records
 		}
-		if i == 0 || batches[i-1].topic != pending.topic {
-			response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: pending.topic})
+		if i == 0 || results[i-1].topic != finished.topic {
+			response.Topics = append(response.Topics, kmsg.ProduceResponseTopic{Topic: finished.topic})
 		}
 		topic := &response.Topics[len(response.Topics)-1]
 		topic.Partitions = append(topic.Partitions, result)

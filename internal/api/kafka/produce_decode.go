@@ -16,7 +16,7 @@ type produceRequest struct {
 	acks            int16
 	timeout         time.Duration
 	batches         []producedBatch
-	// unreadBatches is set with acks=0, for which decodeRequest reads only the fields before the topics.
+	// unreadBatches is set with acks=0 and for a large request, for which decodeRequest reads only the fields before the topics.
 	unreadBatches *produceDecoder
 }
 
@@ -40,9 +40,10 @@ type produceDecoder struct {
 	memory     *connectionMemory
 	body       produceRequest
 	topicCount int
-	// submitPart takes the decoded batches of a request with acks=0, which needs no response and may exceed the memory.
+	// submitPart, unless nil, takes the decoded batches before the request's reservation exceeds partBytes.
 	submitPart func(part produceRequest) error
-	// restartTimeout follows each reservation for such a request, so that transferTimeout excludes the member's waits.
+	partBytes  int
+	// restartTimeout follows each reservation for a request with acks=0, so that transferTimeout excludes the member's waits.
 	restartTimeout func() error
 }
 
@@ -53,7 +54,7 @@ func (d *produceDecoder) decodeRequest() *produceRequest {
 		}
 		d.body.acks, d.body.timeout, d.topicCount = fields.Int16(), time.Duration(fields.Int32())*time.Millisecond, d.readLength(fields)
 	})
-	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 {
+	if d.memory.waitsForCapacity.Store(d.body.acks == 0); d.body.acks == 0 || d.remainingBytes > maxBufferedShares*d.memory.headroomBytes {
 		d.body.unreadBatches = d
 	} else {
 		d.decodeBatches()
@@ -83,7 +84,7 @@ func (d *produceDecoder) decodeBatch(topic string) {
 	batch, length := producedBatch{topic: topic}, 0
 	d.readFields(func(fields *kbin.Reader) { batch.partition, length = fields.Int32(), d.readLength(fields) })
 	keptLength := min(length, kafkarecord.HeaderBytes)
-	if d.err == nil && d.body.acks == 0 && len(d.body.batches) > 0 && d.received.reservedBytes+length > maxPartBytes {
+	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 && d.received.reservedBytes+length > d.partBytes {
 		d.err, d.body.batches = d.submitPart(d.body), nil
 	}
 	if d.err == nil && length <= kafkarecord.MaxBatchBytes {

@@ -1,0 +1,94 @@
+package kafkaapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// kafkajs repeats a whole Produce if one of its batches finds no memory, so every request must fit an idle member.
+// A large one is therefore processed in parts. Each part frees its memory before the next starts, and one response answers all.
+
+// The shares are multiples of connectionMemory.headroomBytes. The last of the headroomDivisor shares is for the reads of compareResends.
+const (
+	// maxBufferedShares bounds a request that is read whole before its first batch starts.
+	maxBufferedShares = 2
+	// maxBatchShares bounds what the appends of one batch add to its encoded size.
+	maxBatchShares = headroomDivisor - maxBufferedShares - 1
+	// conflictRecordBytes is charged for each of conflictError.records until the response.
+	conflictRecordBytes = 32
+)
+
+// checkAddedBytes gives a final error to a split batch that this member may be unable to hold even when it is idle.
+func (c *connection) checkAddedBytes(pending *pendingBatch, addedBytes int) error {
+	// A refusal would lose the records of a producer with acks=0, whose large batches start alone.
+	maxBytes := maxBatchShares * c.memory.headroomBytes
+	if pending.omitsAnswer {
+		maxBytes = headroomDivisor*c.memory.headroomBytes - len(pending.encoded)
+	}
+	if !pending.isSplit || addedBytes <= maxBytes {
+		return nil
+	}
+	return fmt.Errorf("the batch of %d records with request IDs needs %d bytes of memory, and this gateway allows %d; send smaller batches, or raise its --memory-limit: %w",
+		pending.recordCount, addedBytes, maxBytes, kerr.MessageTooLarge)
+}
+
+// estimateAddedBytes returns addedBytes with next in the part. It assumes that next is split if the preceding batch is.
+func (p *pendingProduce) estimateAddedBytes(next *pendingBatch) int {
+	if len(p.batches) > 0 && p.batches[len(p.batches)-1].isSplit {
+		return p.addedBytes + next.recordCount*appendOverheadBytes
+	}
+	return p.addedBytes
+}
+
+// finishPart waits until the responder has the results of produce.batches, and then frees their memory.
+// It does not pin the connection, because the reads of compareResends could then wait for pinned memory forever.
+func (c *connection) finishPart(ctx context.Context, produce *pendingProduce) error {
+	received, batches, finished := produce.received, produce.batches, make(chan []batchResult, 1)
+	c.queue <- pendingResponse{&request{key: kmsg.Produce, arrivalTime: received.arrivalTime}, func(ctx context.Context) (kmsg.Response, error) {
+		finished <- c.finishBatches(ctx, batches)
+		return nil, nil
+	}}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case results := <-finished:
+		freedBytes := produce.encodedBytes + produce.addedBytes
+		for _, result := range results {
+			if conflicts, isConflict := errors.AsType[*conflictError](result.err); isConflict {
+				freedBytes -= len(conflicts.records) * conflictRecordBytes
+			}
+		}
+		c.memory.release(freedBytes)
+		received.reservedBytes -= freedBytes
+		produce.results, produce.batches, produce.encodedBytes, produce.addedBytes = append(produce.results, results...), nil, 0, 0
+		return nil
+	}
+}
+
+// receiveAcknowledgedParts reads the batches of a large Produce without acks=0. It finishes all but the
+// last part, which it leaves in produce.body. Each part has its own deadlines, as if it were a request.
+func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pendingProduce) error {
+	recordPartArrival := func() error {
+		produce.filter.deadline = time.Now().Add(registryTimeout)
+		return c.recordArrival(produce.received)
+	}
+	decoder := produce.body.unreadBatches
+	decoder.partBytes = c.memory.headroomBytes
+	decoder.submitPart = func(produceRequest) error {
+		if err := recordPartArrival(); err != nil {
+			return err
+		}
+		if err := c.startBatches(ctx, produce); err != nil {
+			return err
+		}
+		return cmp.Or(c.finishPart(ctx, produce), c.setReadTimeout(ctx, transferTimeout))
+	}
+	decoder.decodeBatches()
+	return cmp.Or(decoder.err, recordPartArrival())
+}
