@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/background"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -34,11 +35,13 @@ type indexer struct {
 	progress notify.Broadcast
 	// cancelRead interrupts followLog's wait for a batch that an emptied index no longer expects.
 	cancelRead atomic.Pointer[context.CancelFunc]
+	// nextReadBytes belongs to followLog.
+	nextReadBytes int
 }
 
 func newIndexer(index *dedup.Index, log Log, scheduler *background.Scheduler, logger *slog.Logger) *indexer {
 	return &indexer{
-		index: index, log: log, scheduler: scheduler, logger: logger,
+		index: index, log: log, scheduler: scheduler, logger: logger, nextReadBytes: readBytes,
 		maintenanceDue: notify.NewSignal(), maintenanceDone: notify.NewSignal(), firstStepDone: make(chan struct{}),
 	}
 }
@@ -66,7 +69,11 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 		notify.Sleep(ctx, readRetryDelay)
 		return
 	}
-	batches, err := x.log.ReadBatches(ctx, from, readBytes)
+	isCold, startTime := x.log.IsCold(x.index.Tip().EndOffset), time.Now()
+	batches, err := x.log.ReadBatches(ctx, from, x.nextReadBytes)
+	if x.nextReadBytes = adaptReadBytes(x.nextReadBytes, time.Since(startTime)); !isCold || err != nil {
+		x.nextReadBytes = readBytes
+	}
 	if err != nil && ctx.Err() == nil {
 		x.logger.Warn("cannot read the log for the request ID index; retrying", "batch_index", from, "error", err)
 		notify.Sleep(ctx, readRetryDelay)
@@ -82,6 +89,18 @@ func (x *indexer) insertNextBatches(ctx context.Context) {
 	}
 	x.progress.Notify()
 	x.requestMaintenanceIfDue()
+}
+
+// adaptReadBytes returns the size of the cold read after one of byteCount that took duration. With reads of readBytes,
+// the latency of an archive could keep a rebuild slower than the log, whose local segments do not wait for it on a small disk.
+func adaptReadBytes(byteCount int, duration time.Duration) int {
+	switch {
+	case duration > 2*maxGrowingReadDuration:
+		return max(byteCount/2, readBytes)
+	case duration >= minGrowingReadDuration && duration <= maxGrowingReadDuration:
+		return min(byteCount*2, maxColdReadBytes)
+	}
+	return byteCount
 }
 
 func (x *indexer) maintainIndex(ctx context.Context) {

@@ -56,6 +56,11 @@ const (
 const (
 	// readBytes bounds the memory of the batches that are indexed in one step.
 	readBytes = 4 << 20
+	// A cold read that takes from minGrowingReadDuration to maxGrowingReadDuration doubles the next one, up to maxColdReadBytes.
+	// A read of twice that duration halves it, long before it would reach the archive's timeout.
+	maxColdReadBytes       = 4 * readBytes
+	minGrowingReadDuration = 50 * time.Millisecond
+	maxGrowingReadDuration = 500 * time.Millisecond
 	// readRetryDelay and maintenanceRetryDelay keep a lasting failure from becoming a busy loop.
 	readRetryDelay        = 250 * time.Millisecond
 	maintenanceRetryDelay = time.Second
