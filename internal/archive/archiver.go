@@ -49,6 +49,9 @@ type Config struct {
 	VoterNames []string
 	// VoterAddresses has the address in --voters of each name.
 	VoterAddresses map[string]string
+	// GetPeerAddress, unless nil, returns the address at which this voter has admitted the named one, or "". During a rolling
+	// change of --voters it differs from VoterAddresses. A copy of the cluster admits no voter at one of the original's addresses.
+	GetPeerAddress func(name string) string
 	// IsAccepted, unless nil, reports whether this voter may write to Store.
 	IsAccepted func() bool
 	// StartTerm is the term that this voter found on its disk when it first started after a change of all VoterAddresses. It is 0 if that disk was empty.

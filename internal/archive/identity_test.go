@@ -95,6 +95,25 @@ func TestOnlyAMoveOfAllVotersIsRecorded(t *testing.T) {
 	requireMove(newNamedArchiver(store, "b", "copy"), true)
 }
 
+func TestRollingChangeOfAllAddressesIsNoMove(t *testing.T) {
+	store := &memoryStore{}
+	for _, name := range []string{"a", "b", "c"} {
+		segmenttest.RequireNoError(t, newNamedArchiver(store, name, "old").registerVoter(t.Context()))
+	}
+	first, peerAddresses := newNamedArchiver(store, "a", "new"), map[string]string{}
+	first.config.GetPeerAddress = func(name string) string { return peerAddresses[name] }
+	segmenttest.RequireNoError(t, first.registerVoter(t.Context()))
+	if first.isRegistered.Load() {
+		t.Error("isRegistered is true before a peer has connected, so no probe would repeat the registration")
+	}
+	peerAddresses["b"] = newNamedArchiver(store, "b", "old").config.VoterAddresses["b"]
+	segmenttest.RequireNoError(t, first.registerVoter(t.Context()))
+	last := newNamedArchiver(store, "c", "new")
+	if _, hasMoved, err := last.prepareRegistration(t.Context(), last.newWriter(testClusterID)); err != nil || hasMoved {
+		t.Errorf("hasMoved is %t after the error %v, expected false", hasMoved, err)
+	}
+}
+
 func TestMoveIsRecordedBeforeTheFirstUpload(t *testing.T) {
 	original, store, voter, _ := buildRecordedArchive(t, 3)
 	config := original.config

@@ -43,7 +43,8 @@ func (a *Archiver) registerVoter(ctx context.Context) error {
 	} else if err == nil && !slices.Contains(registeredNames, a.config.Name) {
 		err = writer.RegisterVoter(ctx, a.config.Name, "")
 	}
-	a.isRegistered.Store(err == nil)
+	// A voter at its registered address may connect later.
+	a.isRegistered.Store(err == nil && !hasMoved)
 	return err
 }
 
@@ -62,7 +63,7 @@ func (a *Archiver) prepareRegistration(ctx context.Context, writer Writer) (regi
 	registeredNames = slices.DeleteFunc(slices.Clone(a.config.VoterNames), func(name string) bool { return slices.Contains(missingNames, name) })
 	for _, name := range registeredNames {
 		address, _ := a.reader.readRegisteredAddress(ctx, writer.ClusterID, name) // An unreadable registration must not prevent its replacement.
-		if address == a.config.VoterAddresses[name] {
+		if address == a.config.VoterAddresses[name] || address != "" && a.config.GetPeerAddress != nil && address == a.config.GetPeerAddress(name) {
 			return registeredNames, false, nil
 		}
 		hasMoved = hasMoved || address != ""

@@ -56,10 +56,15 @@ func newTieredLog(host *member.Host, store *voterstore.Store, c *consensus, imag
 	if !options.IsEnabled() {
 		return t, nil
 	}
+	// Voters that advertise other addresses than --voters has may be a copy's with the original's --advertise, unless a marker covers the change of --voters.
+	var getPeerAddress func(name string) string
+	if addresses[host.Config.Name] == host.Config.AdvertiseAddress || image.Freshness == raft.FreshnessProven && startTerm == image.State.Term {
+		getPeerAddress = c.getFirstPeerAddress
+	}
 	objects, err := objectstore.Open(options.Config)
 	t.archiver = archive.NewArchiver(archive.Config{
 		Options: options, Store: objects, Voter: t, Name: host.Config.Name, VoterNames: c.names, VoterAddresses: addresses, Scheduler: host.Scheduler, Logger: c.logger,
-		IsAccepted: c.isVerified, StartTerm: startTerm,
+		IsAccepted: c.isVerified, StartTerm: startTerm, GetPeerAddress: getPeerAddress,
 	})
 	t.holdBootstrap(image)
 	return t, err

@@ -75,6 +75,8 @@ type peerLane struct {
 	inbound *transport.Conn
 	// statedAddress is from the latest connection.
 	statedAddress string
+	// firstStatedAddress is from the first connection.
+	firstStatedAddress string
 	// mismatch is why that voter cannot be part of this cluster, or nil.
 	mismatch error
 }
