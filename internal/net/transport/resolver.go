@@ -16,6 +16,8 @@ import (
 type Resolver struct {
 	// System performs the lookups. It is immutable, and nil means net.DefaultResolver.
 	System *net.Resolver
+	// FallbackIPs is immutable. It has addresses from an earlier process, for a host whose first lookup fails.
+	FallbackIPs map[string][]netip.Addr
 
 	mutex sync.Mutex
 	hosts map[string]*hostRecord
@@ -23,7 +25,7 @@ type Resolver struct {
 
 // hostRecord is guarded by Resolver.mutex.
 type hostRecord struct {
-	// ips is empty until a lookup succeeds. It is replaced, and never modified.
+	// ips is empty until a lookup succeeds, or fails for a host in FallbackIPs. It is replaced, and never modified.
 	ips []netip.Addr
 	// err and endTime describe the last lookup that ended.
 	err     error
@@ -152,6 +154,8 @@ func (r *Resolver) startLookupLocked(host string, record *hostRecord) {
 		defer r.mutex.Unlock()
 		if len(ips) > 0 {
 			record.ips = ips
+		} else if len(record.ips) == 0 {
+			record.ips = r.FallbackIPs[host]
 		}
 		close(record.lookupDone)
 		record.err, record.endTime, record.lookupDone = err, time.Now(), nil

@@ -72,6 +72,8 @@ type Config struct {
 	ReadWallClock func() time.Time
 	// SystemResolver looks up the host names of other members. It is nil except in tests.
 	SystemResolver *net.Resolver
+	// Retained may be nil if the process calls Open only once.
+	Retained *RetainedState
 
 	// Logger never blocks its caller.
 	Logger *slog.Logger

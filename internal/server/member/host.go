@@ -20,7 +20,7 @@ import (
 
 // Host is the part of a member that does not depend on its role. Its exported fields are immutable.
 type Host struct {
-	// Config always has an AdvertiseAddress, with the bound port if ListenAddress has port 0.
+	// Config always has Retained and an AdvertiseAddress, with the bound port if ListenAddress has port 0.
 	Config     Config
 	Identity   *transport.Identity
 	Dialer     transport.Dialer
@@ -54,6 +54,7 @@ func Open(config Config) (*Host, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	config.Retained = config.getRetainedState()
 	identity, err := loadIdentity(config)
 	if err != nil {
 		return nil, err
@@ -65,7 +66,7 @@ func Open(config Config) (*Host, error) {
 	config.AdvertiseAddress = config.getAdvertiseAddress(getAddress(bound.native).Port)
 	h := &Host{Config: config, Identity: identity, HTTPURL: bound.getHTTPURL(config.AdvertiseAddress), sockets: bound, startTime: time.Now()}
 	h.Metrics, h.Scheduler = metrics.NewRegistry(), new(background.Scheduler)
-	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: &transport.Resolver{System: config.SystemResolver}, SourceIP: bound.getSourceIP()}
+	h.Dialer = transport.Dialer{Identity: h.Identity, Resolver: config.Retained.resolver, SourceIP: bound.getSourceIP()}
 
 	gossipConfig := gossip.Config{
 		Name: config.Name, Role: config.Role, Address: config.AdvertiseAddress, HTTPURL: h.HTTPURL, KafkaAddress: bound.getKafkaAddress(config),

@@ -32,7 +32,7 @@ func (s *sockets) bindKafka(config Config) error {
 	if config.KafkaListenAddress == "" {
 		return nil
 	}
-	address, err := resolveListenAddress("--kafka-listen", config.KafkaListenAddress, config.CredentialsDirectory != "")
+	address, err := resolveListenAddress("--kafka-listen", config.KafkaListenAddress, config.CredentialsDirectory != "", config.Retained.listenAddresses)
 	if err != nil {
 		return err
 	}

@@ -21,9 +21,12 @@ func loadIdentity(config Config) (identity *transport.Identity, err error) {
 	if config.CredentialsDirectory == "" {
 		return identity, nil
 	}
-	if identity.Member, err = credentials.LoadMember(config.CredentialsDirectory, config.Role, config.Name); err != nil {
-		return nil, fmt.Errorf("--credentials: %w; use a current copy of the directory members/%s from `quorlog init`", err, config.Name)
+	if config.Retained.credentials == nil {
+		if config.Retained.credentials, err = credentials.LoadMember(config.CredentialsDirectory, config.Role, config.Name); err != nil {
+			return nil, fmt.Errorf("--credentials: %w; use a current copy of the directory members/%s from `quorlog init`", err, config.Name)
+		}
 	}
+	identity.Member = config.Retained.credentials
 	identity.Authenticator = auth.NewAuthenticator(identity.Member.ListTokenKeys())
 	return identity, nil
 }

@@ -72,6 +72,10 @@ func (h *Host) Serve(ctx context.Context, role Role) error {
 	// of the departure would declare this member dead.
 	defer StartComponent(func(ctx context.Context) { transport.Serve(ctx, h.sockets.native, h.Identity, handlers) })()
 	defer h.startNamePrefetcher()()
+	if h.Config.Role == service.RoleVoter {
+		// Serve does not wait for it, because the disk may be stalled.
+		go h.storeResolvedAddresses(ctx, maps.Clone(h.Config.Retained.listenAddresses))
+	}
 	defer StartComponent(h.Uplink.Run)()
 	defer StartComponent(func(ctx context.Context) { h.runGossip(ctx, role, stopMember) })()
 	defer StartComponent(func(ctx context.Context) { h.maintainCredentials(ctx, role) })()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 	"syscall"
 )
@@ -21,11 +22,11 @@ type sockets struct {
 }
 
 func bindSockets(config Config) (*sockets, error) {
-	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.CredentialsDirectory != "")
+	nativeAddress, err := resolveListenAddress("--listen", config.ListenAddress, config.CredentialsDirectory != "", config.Retained.listenAddresses)
 	if err != nil {
 		return nil, err
 	}
-	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.CredentialsDirectory != "")
+	httpAddress, err := resolveListenAddress("--http-listen", config.HTTPListenAddress, config.CredentialsDirectory != "", config.Retained.listenAddresses)
 	if err != nil {
 		return nil, err
 	}
@@ -53,9 +54,14 @@ func bindSockets(config Config) (*sockets, error) {
 }
 
 // resolveListenAddress checks the IP address that will be bound, because a host name can resolve to any.
-func resolveListenAddress(flag, address string, hasCredentials bool) (*net.TCPAddr, error) {
+// It records the result in lastResolved, and takes it from there if the lookup fails.
+func resolveListenAddress(flag, address string, hasCredentials bool, lastResolved map[string]netip.AddrPort) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
+	if err == nil {
+		lastResolved[address] = resolved.AddrPort()
+	} else if last := lastResolved[address]; last.IsValid() {
+		resolved = net.TCPAddrFromAddrPort(last)
+	} else {
 		return nil, fmt.Errorf("%s %q: %w", flag, address, err)
 	}
 	if !resolved.IP.IsLoopback() && !hasCredentials {

@@ -43,3 +43,6 @@ const (
 	// maxListedPeers bounds the names in one warning.
 	maxListedPeers = 5
 )
+
+// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its data directory.
+const addressStoreInterval = 500 * time.Millisecond

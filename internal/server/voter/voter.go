@@ -29,6 +29,7 @@ import (
 // Run serves until ctx ends or the disk fails. A leader transfers leadership before it stops.
 func Run(ctx context.Context, config member.Config) error {
 	var attestations raft.Attestations
+	config.Retained = &member.RetainedState{}
 	for {
 		if err := runUntilCheckpoint(ctx, config, &attestations); !errors.Is(err, errCheckpointStaged) {
 			return err

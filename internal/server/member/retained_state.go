@@ -1,0 +1,117 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/transport"
+	"github.com/quorlog/quorlog/internal/security/credentials"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+const (
+	resolvedAddressesFileName = "resolved-addresses"
+	resolvedAddressesVersion  = 1
+)
+
+// RetainedState is what a process keeps from one Open to the next, because DNS may be down or the credentials invalid by then.
+// The zero value is ready. Only one Host may use it at a time.
+type RetainedState struct {
+	credentials *credentials.Member
+	resolver    *transport.Resolver
+	// listenAddresses maps each flag's listen address to its last resolution.
+	listenAddresses map[string]netip.AddrPort
+}
+
+// resolvedAddresses is the payload of a checksummed file in a voter's data directory.
+type resolvedAddresses struct {
+	Version int `json:"version"`
+	// Hosts has the IP addresses of the voters' host names.
+	Hosts           map[string][]netip.Addr   `json:"hosts"`
+	ListenAddresses map[string]netip.AddrPort `json:"listen_addresses"`
+}
+
+// getRetainedState initializes c.Retained on its first use, or returns a new state if that is nil.
+func (c Config) getRetainedState() *RetainedState {
+	state := c.Retained
+	if state == nil {
+		state = &RetainedState{}
+	}
+	if state.resolver == nil {
+		stored := c.loadResolvedAddresses()
+		state.resolver = &transport.Resolver{System: c.SystemResolver, FallbackIPs: stored.Hosts}
+		if state.listenAddresses = stored.ListenAddresses; state.listenAddresses == nil {
+			state.listenAddresses = map[string]netip.AddrPort{}
+		}
+	}
+	return state
+}
+
+// loadResolvedAddresses returns nothing unless the file has an IP address of this machine for the advertised host.
+// The directory may otherwise be a copy, whose voters must not contact the original's.
+func (c Config) loadResolvedAddresses() (stored resolvedAddresses) {
+	if c.Role != service.RoleVoter {
+		return resolvedAddresses{}
+	}
+	payload, err := vfs.ReadChecksummedFile(vfs.OS, filepath.Join(c.DataDirectory, resolvedAddressesFileName))
+	if err == nil {
+		err = json.Unmarshal(payload, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Logger.Warn("the stored IP addresses of the voters are unreadable, so this start needs DNS", "error", err)
+	}
+	ownHost, _, _ := net.SplitHostPort(c.getAdvertiseAddress(0))
+	if err != nil || !slices.ContainsFunc(stored.Hosts[ownHost], isLocalIP) {
+		return resolvedAddresses{}
+	}
+	return stored
+}
+
+func isLocalIP(ip netip.Addr) bool {
+	addresses, _ := net.InterfaceAddrs() // After an error, only loopback addresses are local.
+	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, isIPNetwork := address.(*net.IPNet)
+		return isIPNetwork && network.IP.Equal(ip.AsSlice())
+	})
+}
+
+// storeResolvedAddresses keeps the file current until ctx ends. It writes none if no voter has a host name.
+func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[string]netip.AddrPort) {
+	var storedPayload []byte
+	for hasWarned := false; notify.Sleep(ctx, addressStoreInterval); {
+		current := resolvedAddresses{Version: resolvedAddressesVersion, Hosts: map[string][]netip.Addr{}, ListenAddresses: listenAddresses}
+		hasHostName := false
+		for _, voter := range slices.Concat(h.Config.Voters, h.Uplink.ListVoters(), []service.Endpoint{{Address: h.Config.AdvertiseAddress}}) {
+			host, _, _ := net.SplitHostPort(voter.Address)
+			if ip, err := netip.ParseAddr(host); err == nil {
+				current.Hosts[host] = []netip.Addr{ip}
+			} else if ips, _ := h.Dialer.Resolver.GetIPs(host); len(ips) > 0 {
+				// A name server may rotate the addresses.
+				current.Hosts[host], hasHostName = slices.SortedFunc(slices.Values(ips), netip.Addr.Compare), true
+			} else if ips := h.Dialer.Resolver.FallbackIPs[host]; len(ips) > 0 {
+				current.Hosts[host], hasHostName = ips, true
+			}
+		}
+		payload, err := json.Marshal(current)
+		if !hasHostName || slices.Equal(payload, storedPayload) {
+			continue
+		}
+		if err == nil {
+			err = vfs.WriteChecksummedFile(vfs.OS, filepath.Join(h.Config.DataDirectory, resolvedAddressesFileName), payload)
+		}
+		if err == nil {
+			storedPayload = payload
+		} else if !hasWarned {
+			hasWarned = true
+			h.Config.Logger.Warn("cannot store the IP addresses of the voters, so the next start may need DNS", "error", err)
+		}
+	}
+}
