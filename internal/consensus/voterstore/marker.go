@@ -1,13 +1,13 @@
 package voterstore
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -40,32 +40,36 @@ type marker struct {
 	tipChecksum              event.Checksum
 }
 
-// encode returns the contents of the marker file, which are two frames of vfs.EncodeChecksummed:
+// encode returns the contents of the marker file, which is one frame of vfs.EncodeChecksummed:
 //
 //	version u8 | boot hash u64 | identity u64 | next identity u64 |
-//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64
-//
-//	XXH3 of the first payload u64 |
+//	state counter u64 | log counter u64 | tip index u64 | tip checksum u64 |
 //	directory hash u64 | cluster hash u64 | incarnation number u64 | state hash u64 | next state hash u64
 //
-// Earlier releases read and overwrite only the first, so the second counts only beside the payload that it names.
-func (m *marker) encode() []byte {
-	first := wire.Encoder{Buffer: make([]byte, 0, 64)}
-	first.PutUint8(markerVersion)
+// With isSplit, the last line is in a second frame, after the XXH3 of the first payload. Release v0.1.0 reads and overwrites
+// only such a first frame, so the second counts only beside the payload that it names.
+func (m *marker) encode(isSplit bool) []byte {
+	encoder := wire.Encoder{Buffer: make([]byte, 0, 104)}
+	encoder.PutUint8(markerVersion)
 	for _, value := range []uint64{m.bootHash, m.identity, m.nextIdentity, m.stateCounter, m.logCounter, uint64(m.tipIndex), uint64(m.tipChecksum)} {
-		first.PutUint64(value)
+		encoder.PutUint64(value)
 	}
 	if m.directoryHash == 0 {
-		return vfs.EncodeChecksummed(first.Buffer)
+		return vfs.EncodeChecksummed(encoder.Buffer)
 	}
-	second := wire.Encoder{Buffer: make([]byte, 0, 48)}
-	for _, value := range []uint64{xxh3.Hash(first.Buffer), m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash} {
-		second.PutUint64(value)
+	var firstFrame []byte
+	if isSplit {
+		firstHash := xxh3.Hash(encoder.Buffer)
+		firstFrame, encoder.Buffer = vfs.EncodeChecksummed(encoder.Buffer), encoder.Buffer[:0]
+		encoder.PutUint64(firstHash)
 	}
-	return slices.Concat(vfs.EncodeChecksummed(first.Buffer), vfs.EncodeChecksummed(second.Buffer))
+	for _, value := range []uint64{m.directoryHash, m.clusterHash, m.incarnationNumber, m.stateHash, m.nextStateHash} {
+		encoder.PutUint64(value)
+	}
+	return append(firstFrame, vfs.EncodeChecksummed(encoder.Buffer)...)
 }
 
-// decodeMarker also reads the marker of release v0.1.0, which has only the first frame, and that of v0.2.0, which has all fields in it.
+// decodeMarker also reads the marker of release v0.1.0, which is the first frame of a split one.
 func decodeMarker(contents []byte) (marker, error) {
 	payload, err := vfs.DecodeChecksummed(contents)
 	if err != nil {
@@ -106,6 +110,8 @@ type markerFile struct {
 	// current is the stored marker if isValid, and otherwise zero.
 	current marker
 	isValid bool
+	// isSplit is the argument of marker.encode.
+	isSplit bool
 	// isRemoved is true while the file is known not to exist.
 	isRemoved bool
 }
@@ -133,7 +139,7 @@ func (f *markerFile) load(isStale func(marker) bool) error {
 	}
 	if stored, err := decodeMarker(contents); err == nil && stored.bootHash == f.bootHash &&
 		cmp.Or(stored.directoryHash, f.directoryHash) == f.directoryHash && !isStale(stored) {
-		f.current, f.isValid = stored, true
+		f.current, f.isValid, f.isSplit = stored, true, !bytes.HasPrefix(contents, stored.encode(false)) || stored.directoryHash == 0
 	}
 	return nil
 }
@@ -145,7 +151,7 @@ func (f *markerFile) write(updated marker) error {
 	if f.isValid && updated == f.current && f.file != nil {
 		return nil
 	}
-	contents := updated.encode()
+	contents := updated.encode(f.isSplit)
 	if f.file == nil {
 		f.isRemoved = false
 		err := f.fileSystem.MkdirAll(filepath.Dir(f.path))
@@ -161,6 +167,22 @@ func (f *markerFile) write(updated marker) error {
 	f.current, f.isValid = updated, true
 	_, err := f.file.WriteAt(contents, 0)
 	return vfs.WrapWriteFailure(err)
+}
+
+// SetMarkerFormat selects the form of the marker that every release reads which can run at level, the feature level of the
+// committed log. v0.2.0 takes a split marker for one of v0.1.0, and then detects fewer losses.
+func (s *Store) SetMarkerFormat(level wire.FeatureLevel) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	f, isSplit := s.marker, level < wire.FeatureLevel2
+	if f.isSplit == isSplit {
+		return nil
+	}
+	if f.isSplit = isSplit; s.failure != nil || !f.isValid || f.file == nil {
+		return nil
+	}
+	_, err := f.file.WriteAt(f.current.encode(isSplit), 0)
+	return err
 }
 
 // RecreateMarker writes the freshness marker again if its file was deleted, as systemd-logind does at a logout.
@@ -183,7 +205,7 @@ func (s *Store) RecreateMarker() error {
 	if err := f.fileSystem.MkdirAll(filepath.Dir(f.path)); err != nil {
 		return err
 	}
-	contents := f.current.encode()
+	contents := f.current.encode(f.isSplit)
 	file, err := openOrCreateFile(f.fileSystem, f.path, int64(len(contents)))
 	if err != nil {
 		return err

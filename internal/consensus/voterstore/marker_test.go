@@ -25,8 +25,11 @@ func encodeReleasedMarker(fields ...uint64) []byte {
 
 func TestMarkerIsCompatibleWithEarlierReleases(t *testing.T) {
 	current := marker{1, 8, 9, 10, 2, 3, 11, 12, 4, 5, 6, 7}
-	if !bytes.HasPrefix(current.encode(), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7)) {
+	if !bytes.HasPrefix(current.encode(true), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7)) {
 		t.Fatal("the first frame is not a marker of v0.1.0")
+	}
+	if !bytes.Equal(current.encode(false), encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)) {
+		t.Fatal("the single frame is not a marker of v0.2.0")
 	}
 	for _, test := range []struct {
 		release  string
@@ -37,9 +40,23 @@ func TestMarkerIsCompatibleWithEarlierReleases(t *testing.T) {
 		{"v0.1.0", encodeReleasedMarker(1, 2, 3, 40, 5, 6, 7), marker{bootHash: 1, identity: 2, nextIdentity: 3, stateCounter: 40, logCounter: 5, tipIndex: 6, tipChecksum: 7}},
 		{"v0.2.0", encodeReleasedMarker(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 110, 120), marker{1, 8, 9, 10, 2, 3, 110, 120, 4, 5, 6, 7}},
 	} {
-		overwritten := slices.Concat(test.written, current.encode()[len(test.written):])
+		overwritten := slices.Concat(test.written, current.encode(true)[len(test.written):])
 		if decoded, err := decodeMarker(overwritten); err != nil || decoded != test.expected {
 			t.Errorf("after a write by release %s the marker is %+v, %v, expected %+v", test.release, decoded, err, test.expected)
+		}
+	}
+}
+
+func TestMarkerIsSplitOnlyAtTheFirstFeatureLevel(t *testing.T) {
+	host, store := startVoter(t, nil)
+	for _, level := range []wire.FeatureLevel{wire.FeatureLevel1, wire.FeatureLevel2} {
+		RequireNoError(t, store.SetMarkerFormat(level))
+		// A restart keeps the form until the level is known.
+		restarted := host.clone()
+		restarted.openStore(t, raft.FreshnessProven)
+		payload, err := vfs.ReadChecksummedFile(restarted.runtime, store.marker.path)
+		if isSplit := len(payload) == 1+7*8; err != nil || isSplit != (level == wire.FeatureLevel1) {
+			t.Errorf("at level %d the first frame has %d bytes, with error %v", level, len(payload), err)
 		}
 	}
 }
