@@ -55,6 +55,9 @@ type Producer struct {
 	needsBudget bool
 	// lacksQuorum is true from ErrNoQuorum to the next receipt. Meanwhile only the first append is sent.
 	lacksQuorum bool
+	// isFirstOverloaded has the same effect, from an ErrOverloaded of the first append to the next receipt. Its
+	// successors cannot be stored without it, and resending them each time would overload the leader.
+	isFirstOverloaded bool
 	// failure is the error of the append that stopped the producer.
 	failure error
 	// isRunning is true while the sending goroutine exists, which it does only while it has work.

@@ -131,7 +131,7 @@ func (p *Producer) takeWaitingAppends() (waiting []appendCopy, deadline time.Tim
 		first.finishWithError(addStopReason(first.err, context.DeadlineExceeded))
 		return nil, p.deadline
 	}
-	for ; p.sendIndex < len(p.queue) && (p.sendIndex == 0 || !p.lacksQuorum); p.sendIndex++ {
+	for ; p.sendIndex < len(p.queue) && (p.sendIndex == 0 || !p.lacksQuorum && !p.isFirstOverloaded); p.sendIndex++ {
 		if pending := p.queue[p.sendIndex]; pending.state == stateWaiting {
 			pending.state, pending.hadPendingPredecessor = stateSent, p.sendIndex > 0
 			pending.position.RaiseSettledCount(p.nextPosition.SettledCount)
@@ -154,13 +154,14 @@ func (p *Producer) recordResult(sent appendCopy, receipt Receipt, err error, isS
 	case copies.isAcknowledged():
 		sent.state, sent.receipt, sent.err = stateFinished, copies.receipt, nil
 		p.nextPosition.RaiseSettledCount(sent.position.Sequence + 1)
-		p.lacksQuorum, p.needsBudget = false, false
+		p.lacksQuorum, p.isFirstOverloaded, p.needsBudget = false, false, false
 		p.client.appendRetries.recordSuccess()
 	case copies.isAwaited || sent.state != stateSent:
 	case p.client.failFast && sent.pendingAppend == p.queue[0] && copies.isFinalRefusal(err):
 		sent.finishWithError(err)
 	case isRetryable(err) || sent.hadPendingPredecessor && errors.Is(err, ErrPredecessorMissing):
 		sent.state, sent.err, p.sendIndex = stateWaiting, err, 0
+		p.isFirstOverloaded = p.isFirstOverloaded || sent.pendingAppend == p.queue[0] && errors.Is(err, ErrOverloaded)
 		p.scheduleRetryLocked(err)
 	default:
 		sent.finishWithError(err)
@@ -198,7 +199,7 @@ func (p *Producer) reportResults() (isIdle bool) {
 	}
 	if len(finished) > 0 {
 		if len(p.queue) > 0 && p.sendIndex < len(p.queue) {
-			p.wake.Notify() // With lacksQuorum, the new first append may be due.
+			p.wake.Notify() // With lacksQuorum or isFirstOverloaded, the new first append may be due.
 		}
 		clear(finished) // It shares its array with the queue, which would keep the payloads in memory.
 		p.deadline, p.delays = time.Now().Add(p.client.timeout), retrySchedule{}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/write/forward"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 const redialInterval = 50 * time.Millisecond
@@ -185,6 +186,10 @@ func (v *voter) serveUplinkRequest(request forward.Request, reply func(outcome f
 	marker, arrivedAt := &v.intake.marker, v.getTime()
 	marker.ObserveArrival()
 	v.serveRequest(request, func(outcome forward.Outcome) {
-		reply(outcome, marker.ObserveReply(v.getTime(), v.getTime().Sub(arrivedAt), outcome.IsNewlyStored()))
+		delay := v.getTime().Sub(arrivedAt)
+		if sequencer.MayFollowHold(outcome.Receipt, outcome.Err()) {
+			delay = 0
+		}
+		reply(outcome, marker.ObserveReply(v.getTime(), delay, outcome.IsNewlyStored()))
 	})
 }

@@ -11,8 +11,8 @@ const (
 	stageBlocked
 	stageWaiting
 	stageInFlight
-	// stageHeld was sent before an append that has been stored. The leader stores appends in the order
-	// of their arrival, so this one waits for a predecessor or a lookup, and occupies no window.
+	// stageHeld was sent before an append that has been stored, or before a probe that has been answered.
+	// The leader stores appends in the order of their arrival, so this one waits for a predecessor or a lookup, and occupies no window.
 	// The appends of a sender that resends a backlog wait for lookups too.
 	stageHeld
 )
@@ -22,8 +22,9 @@ type Request struct {
 	// Sender is 0 for a client that has one append at a time.
 	Sender    SenderID
 	ByteCount int
-	// AttemptNumber is that of event.Append.
-	AttemptNumber uint32
+	// AttemptNumber, RequestID and After are those of event.Append.
+	AttemptNumber    uint32
+	RequestID, After string
 }
 
 // Reply describes the leader's answer to an append.
@@ -39,8 +40,9 @@ type Entry[Value any] struct {
 	value          Value
 	previous, next *Entry[Value]
 	// sender is nil if Request.Sender is 0.
-	sender    *sender[Value]
-	byteCount int
+	sender           *sender[Value]
+	byteCount        int
+	requestID, after string
 	// queuedAt is the start of stageBlocked, and then that of stageWaiting.
 	queuedAt, sentAt clock.Instant
 	loadAtSend       load
@@ -48,6 +50,8 @@ type Entry[Value any] struct {
 	stage            stage
 	// isSurplus is true for an append that was sent from stageBlocked, because no other was waiting.
 	isSurplus bool
+	// isProbe is true for an append that was sent although a window was full.
+	isProbe bool
 }
 
 // IsQueued reports whether the append awaits a Decision.

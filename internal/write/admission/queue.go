@@ -43,13 +43,17 @@ type Queue[Value any] struct {
 	window                 window
 	shedder                shedder
 	lastSendAt, lastScanAt clock.Instant
+	// lastProgressAt is the time of the last probe or stored append.
+	lastProgressAt clock.Instant
+	// hasProbeSucceeded is true from the reply to a probe that overtook held appends until the next Dispatch.
+	hasProbeSucceeded bool
 }
 
 // Add queues an append. A later Dispatch passes value to its callback.
 func (q *Queue[Value]) Add(now clock.Instant, e *Entry[Value], value Value, request Request) {
 	*e = Entry[Value]{
 		value: value, sender: q.senders.ensureSender(request.Sender), byteCount: request.ByteCount,
-		queuedAt: now, priority: getPriority(now, request.AttemptNumber),
+		queuedAt: now, priority: getPriority(now, request.AttemptNumber), requestID: request.RequestID, after: request.After,
 	}
 	if q.queuedCount == 0 {
 		q.lastScanAt = now
@@ -73,21 +77,34 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 	if reply.IsMarked {
 		q.window.markedUntil = now.Add(holdDuration)
 	}
+	// A duplicate or a problem needs no commit. It shows that earlier appends are held only if it
+	// answers a probe, which follows them by targetDelay, and the leader is not congested.
+	isMarked := now < q.window.markedUntil
+	if reply.IsNewlyStored || e.isProbe && !isMarked {
+		q.holdOvertakenEntries(e)
+	}
+	// An unmarked reply that stores nothing may end a hold, whose length is no evidence of an overload.
 	oldestQueuedAt := now
-	if q.waiting.first != nil {
+	if q.waiting.first != nil && (reply.IsNewlyStored || isMarked) {
 		oldestQueuedAt = q.waiting.first.queuedAt
 	}
 	q.shedder.observeReply(now, e.queuedAt, oldestQueuedAt, q.window.isCongested(now))
 	if reply.IsNewlyStored {
+		q.lastProgressAt = now
 		// The latency of an append that was sent before the end of a stall measures neither the path nor a rate.
 		previousLimitBytes, hasSpannedStall := q.window.limitBytes, e.sentAt < q.shedder.resumedAt
 		q.window.observeLatency(now, now.Sub(e.sentAt), q.shedder.getBacklogDelay(now), e.loadAtSend, !reply.IsMarked && !hasSpannedStall)
 		if hasSpannedStall {
 			q.window.limitBytes = max(q.window.limitBytes, previousLimitBytes)
 		}
-		for q.inFlight.first != e {
-			q.moveEntry(q.inFlight.first, stageHeld)
-		}
+	}
+}
+
+// holdOvertakenEntries frees the windows of the appends that were sent before answered.
+func (q *Queue[Value]) holdOvertakenEntries(answered *Entry[Value]) {
+	for q.inFlight.first != answered {
+		q.moveEntry(q.inFlight.first, stageHeld)
+		q.hasProbeSucceeded = q.hasProbeSucceeded || answered.isProbe
 	}
 }
 
@@ -119,7 +136,8 @@ func (q *Queue[Value]) isResending(s *sender[Value]) bool {
 // Dispatch passes every append whose wait ends at now to apply, which may call Remove. It must follow
 // each other input, and is due at GetDeadline.
 func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) {
-	if q.queuedCount == 0 {
+	hasProbeSucceeded := q.hasProbeSucceeded
+	if q.hasProbeSucceeded = false; q.queuedCount == 0 {
 		return
 	}
 	isScanDue := now >= q.GetDeadline()
@@ -140,8 +158,10 @@ func (q *Queue[Value]) Dispatch(now clock.Instant, apply func(Value, Decision)) 
 	if q.waiting.first == nil {
 		q.serveBlockedSenders(now, apply)
 	}
-	if q.queuedCount > 0 && now.Sub(q.lastSendAt) >= targetDelay && now >= q.window.markedUntil {
-		q.sendEntry(now, q.selectProbe(), apply)
+	if q.needsProbe(now, hasProbeSucceeded) {
+		probe := q.selectProbe()
+		probe.isProbe, q.lastProgressAt = true, now
+		q.sendEntry(now, probe, apply)
 	}
 }
 
@@ -206,23 +226,6 @@ func (q *Queue[Value]) getSenderWindowBytes() int {
 func (q *Queue[Value]) isInWindow(now clock.Instant, e *Entry[Value]) bool {
 	oldest := q.inFlight.first
 	return oldest == nil || q.window.isOpen(now, e.queuedAt.Sub(oldest.queuedAt), now.Sub(max(oldest.sentAt, q.shedder.resumedAt)))
-}
-
-// selectProbe returns an append to send although a window is full. All that is in flight may be held,
-// which only a later append can show. One whose sender has nothing at the leader is least likely to be held too.
-func (q *Queue[Value]) selectProbe() *Entry[Value] {
-	if q.waiting.first == nil {
-		selected := q.blockedSenders[0]
-		q.blockedSenders = append(slices.Delete(q.blockedSenders, 0, 1), selected)
-		return selected.blocked.first
-	}
-	for e := q.waiting.first; e != nil; e = e.next {
-		if e.sender == nil || e.sender.sentCount == 0 {
-			e.queuedAt = q.waiting.first.queuedAt // The probe must not advance the window.
-			return e
-		}
-	}
-	return q.waiting.first
 }
 
 func (q *Queue[Value]) sendEntry(now clock.Instant, e *Entry[Value], apply func(Value, Decision)) {

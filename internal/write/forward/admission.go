@@ -28,6 +28,7 @@ func (f *Forwarder[Token]) checkMemory(a *attempt[Token]) *problem.Error {
 	if f.pending.byteCount == 0 || f.pending.byteCount+senderBytes+a.getSize() <= f.config.MaxPendingBytes {
 		return nil
 	}
+	f.recordChainGap(a)
 	return f.errMemoryFull
 }
 
@@ -41,7 +42,10 @@ func (f *Forwarder[Token]) startAttempt(now clock.Instant, a *attempt[Token]) {
 		f.sendCopy(now, a)
 		return
 	}
-	request := admission.Request{Sender: a.operation.getSender(), ByteCount: a.getSize(), AttemptNumber: a.operation.Append.AttemptNumber}
+	request := admission.Request{
+		Sender: a.operation.getSender(), ByteCount: a.getSize(), AttemptNumber: a.operation.Append.AttemptNumber,
+		RequestID: a.operation.Append.RequestID, After: a.operation.Append.After,
+	}
 	f.pending.queue.Add(now, &a.entry, a, request)
 	if f.dispatchAppends(now); a.entry.IsQueued() && f.isCommitStalled() {
 		f.refuseQueuedAppend(a) // The leader would refuse it at once too.
@@ -50,7 +54,7 @@ func (f *Forwarder[Token]) startAttempt(now clock.Instant, a *attempt[Token]) {
 
 func (f *Forwarder[Token]) dispatchAppends(now clock.Instant) {
 	f.pending.queue.Dispatch(now, func(a *attempt[Token], decision admission.Decision) {
-		if decision == admission.Send {
+		if decision == admission.Send && f.admitChainPosition(a) {
 			f.sendCopy(now, a)
 		} else {
 			f.refuseQueuedAppend(a)
@@ -59,6 +63,7 @@ func (f *Forwarder[Token]) dispatchAppends(now clock.Instant) {
 }
 
 func (f *Forwarder[Token]) refuseQueuedAppend(a *attempt[Token]) {
+	f.recordChainGap(a)
 	if f.isCommitStalled() {
 		f.abandonAttempt(a, errNoQuorum) // The stall has filled the window.
 	} else {
@@ -73,6 +78,7 @@ func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
 		f.refuseQueuedAppend(a)
 	case isUnsentAppend && f.isLeaderServing(now):
 		// A healthy leader also sends no reply while all appends in flight wait for their predecessors.
+		f.recordChainGap(a)
 		f.abandonAttempt(a, errQueuedUntilDeadline)
 	default:
 		f.abandonAttempt(a, errNoLeaderByDeadline)

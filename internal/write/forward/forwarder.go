@@ -43,6 +43,7 @@ type Forwarder[Token any] struct {
 	router        router
 	pending       attemptTable[Token]
 	settledCounts chain.SettledCounts
+	chainGaps     chain.Table[chainGap]
 	// route is where the latest copy of every pending attempt went, unless the relay has it.
 	route route
 	// routeStart is when route was selected.

@@ -2,11 +2,23 @@ package sequencer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/problem"
 )
+
+// MayFollowHold reports whether a result can be late because its append was held. Its delay then says nothing about the queue.
+func MayFollowHold(receipt event.Receipt, err error) bool {
+	if err == nil {
+		return receipt.Duplicate
+	}
+	isQueueExpiry := errors.Is(err, errExpiredUnordered)
+	return errors.Is(err, problem.PredecessorMissing) || errors.Is(err, problem.RequestIDConflict) || errors.Is(err, problem.Overloaded) && !isQueueExpiry
+}
 
 // markHeld moves an attempt from Limits.MaxPendingBytes to Limits.MaxHeldBytes, until unlinkAttempt.
 func (s *Sequencer) markHeld(current *attempt) {

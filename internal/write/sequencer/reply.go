@@ -16,6 +16,7 @@ var (
 
 	errHeldBytesExceeded = problem.Errorf(problem.Overloaded, "too many appends are waiting for a predecessor or for a read of old events; retry later")
 	errExpiredUnordered  = problem.Errorf(problem.Overloaded, "the leader could not order the append before its deadline; retry later")
+	errExpiredWhileHeld  = problem.Errorf(problem.Overloaded, "the append waited for a predecessor or for a read of old events until its deadline; retry later")
 	errStorageFull       = problem.Errorf(problem.StorageFull, "the voters' disks are full; free disk space and retry")
 	errCommitStalled     = problem.Errorf(problem.NoQuorum, "no majority of the voters can store appends; retry later, and run `quorlog status` for the cause")
 	errLeadershipLost    = problem.Errorf(problem.OutcomeUnknown, "leadership changed before the append committed; retry with the same request ID")

@@ -21,6 +21,7 @@ import (
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/write/admission"
 	"github.com/quorlog/quorlog/internal/write/forward"
+	"github.com/quorlog/quorlog/internal/write/sequencer"
 )
 
 // Leader executes operations on a voter. Each method fails with problem.NotLeader while the
@@ -175,7 +176,11 @@ func (s *Server) handleRequest(conn *transport.Conn, payload []byte, queries *er
 			if err != nil {
 				conn.CopyNextFrames()
 			}
-			queueMessage(conn, s.selectReplyKind(clock.Now(), arrivedAt, outcome.IsNewlyStored()), encodeReply, forward.Reply{ID: id, Outcome: outcome})
+			now, queuedAt := clock.Now(), arrivedAt
+			if sequencer.MayFollowHold(receipt, err) {
+				queuedAt = now
+			}
+			queueMessage(conn, s.selectReplyKind(now, queuedAt, outcome.IsNewlyStored()), encodeReply, forward.Reply{ID: id, Outcome: outcome})
 			s.replies.requestFlush(conn)
 		})
 	default:
