@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -65,18 +67,33 @@ func (c *Client) attemptAppend(ctx context.Context, call *appendCall) error {
 	if call.getCopies().isStored {
 		return nil
 	}
-	current, err := c.sessions.getAppendSession(ctx)
-	if err == nil {
-		c.sendCopy(ctx, current, call)
-		err = call.waitForResult(ctx)
-	}
+	err := c.runAttemptWithinLimit(ctx, call)
 	if copies := call.getCopies(); c.failFast && copies.isFinalRefusal(err) {
 		return finalError{err}
 	}
 	return err
 }
 
-func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCall) {
+// runAttemptWithinLimit counts an attempt from before it needs a session until its copy's first result, also if ctx ends earlier.
+func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) error {
+	deadline, _ := ctx.Deadline()
+	attempt := c.servers.counters.attempts.admitAttempt(time.Until(deadline))
+	if attempt == nil {
+		return errTooManyAttempts
+	}
+	current, err := c.sessions.getAppendSession(ctx)
+	if err != nil {
+		attempt.releaseWeight()
+		return err
+	}
+	c.sendCopy(ctx, current, call, attempt)
+	if err = call.waitForResult(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		attempt.markExpired()
+	}
+	return err
+}
+
+func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCall, attempt *admittedAttempt) {
 	call.mutex.Lock()
 	number := call.copies.startCopy(&c.servers.counters)
 	call.mutex.Unlock()
@@ -87,6 +104,7 @@ func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCal
 	request.Kind, request.Timeout, request.SendTime = clientproto.KindAppend, getAttemptTimeout(deadline), clock.Now()
 	request.Append = call.request
 	handleResult := func(receipt Receipt, err error, isSent bool) {
+		attempt.releaseWeight()
 		c.sessions.reportError(current, err)
 		call.recordResult(number, receipt, err, isSent)
 	}
