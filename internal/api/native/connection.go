@@ -42,19 +42,28 @@ type connection struct {
 }
 
 func (c *connection) serveRequests() error {
+	c.conn.SetReadSlots(c.server.readSlots)
 	defer func() {
+		c.conn.ReleaseReadSlot()
 		if c.queries != nil {
 			c.queries.stop()
 		}
 	}()
 	for {
 		// A client that does not read its replies gets no further request served.
-		if err := c.conn.WaitForQueue(context.Background(), budget.UnreservedBytes); err != nil {
-			return err
+		if c.conn.QueuedBytes() > budget.UnreservedBytes {
+			c.conn.ReleaseReadSlot()
+			if err := c.conn.WaitForQueue(context.Background(), budget.UnreservedBytes); err != nil {
+				return err
+			}
 		}
 		frame, err := c.conn.Receive()
 		if err != nil {
 			return err
+		}
+		// Other requests may wait for memory, for the client or for earlier queries.
+		if frame.Kind != clientproto.KindAppend && frame.Kind != clientproto.KindPing || c.conn.Grant().MayBlock() {
+			c.conn.ReleaseReadSlot()
 		}
 		c.hasBufferedRequest.Store(c.conn.HasBufferedFrame())
 		if !c.refuseIfStale(frame) {

@@ -23,6 +23,7 @@ type Server struct {
 	logger           *slog.Logger
 	discovery        discoveryCache
 	cpu              budget.CPUSaturation
+	readSlots        chan struct{}
 	lateAppends      lateAppendBudget
 	isDraining       atomic.Bool
 	lastConnectionID atomic.Uint32
@@ -34,7 +35,8 @@ type Server struct {
 
 // NewServer returns a Server. It starts no goroutine.
 func NewServer(backend service.Backend, logger *slog.Logger) *Server {
-	return &Server{backend: backend, logger: logger, connections: make(map[*connection]struct{})}
+	readSlots := make(chan struct{}, readSlotCount)
+	return &Server{backend: backend, logger: logger, readSlots: readSlots, cpu: budget.CPUSaturation{Slots: readSlots}, connections: make(map[*connection]struct{})}
 }
 
 // ServeConn is the transport.Handler of transport.ChannelClient.

@@ -2,6 +2,9 @@ package nativeapi
 
 import "time"
 
+// readSlotCount connections at most hold a read of up to 256 KiB whose appends are not yet submitted.
+const readSlotCount = 32
+
 // Queries.
 const (
 	// maxConcurrentFinds bounds the goroutines of one connection.

@@ -34,6 +34,15 @@ func (g *Grant) Context() context.Context {
 	return g.ctx
 }
 
+// MayBlock reports whether Authorize may wait if it is called now.
+func (g *Grant) MayBlock() bool {
+	if g == nil || g == MemberGrant || g.claims.isKeyHolder() {
+		return false
+	}
+	lease := g.authenticator.revocations.lease.current.Load()
+	return lease == nil || !lease.isValidAt(time.Now()) || g.needsListingCheck()
+}
+
 // Authorize returns a *problem.Error unless the token is still valid and has the required scope.
 // It blocks for up to 3 s while the member has no valid Lease, or checks a token that is new to it.
 func (g *Grant) Authorize(required Scope) error {

@@ -13,6 +13,9 @@ var GetThreadLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
 // CPUSaturation measures the scheduling delay of goroutines. The zero value is ready to use.
 type CPUSaturation struct {
+	// Slots, unless nil, is a semaphore that is held only for computation. Its queue counts as a scheduling delay.
+	Slots chan struct{}
+
 	mutex          sync.Mutex
 	isProbing      bool
 	slowProbeEnd   clock.Instant
@@ -27,6 +30,10 @@ func (s *CPUSaturation) IsSaturated(now clock.Instant) bool {
 		// The timer is late by the wait in the kernel's run queue, and the yield adds that in Go's.
 		time.AfterFunc(probeInterval, func() {
 			runtime.Gosched()
+			if s.Slots != nil {
+				s.Slots <- struct{}{}
+				<-s.Slots
+			}
 			s.finishProbe(now.Add(probeInterval), clock.Now())
 		})
 	}

@@ -24,6 +24,9 @@ type receiver struct {
 	remainingCopiedBytes atomic.Int64
 
 	scratchReader scratchReader
+	// readSlots is nil unless SetReadSlots was called.
+	readSlots   chan struct{}
+	hasReadSlot bool
 }
 
 // SetReceiveDeadline makes Receive fail after deadline; the zero time disables that.
@@ -89,6 +92,7 @@ func (c *Conn) Receive() (Frame, error) {
 				_ = c.socket.SetReadDeadline(deadline) // A closed socket fails the read below.
 			}
 		}
+		c.ReleaseReadSlot()
 		if err := c.readSocket(); err != nil {
 			return Frame{}, err
 		}

@@ -99,10 +99,18 @@ func (c *Conn) startTLS(socket net.Conn, newSession func(net.Conn, *tls.Config) 
 
 // extendPending adds what readSocket supplies to the pending bytes, decrypted if the connection has TLS.
 func (c *Conn) extendPending(readSocket func([]byte) (int, error)) error {
-	if c.tls == nil {
-		return c.receiver.extendPending(readSocket)
+	err := c.acquireReadSlot()
+	switch {
+	case err != nil:
+	case c.tls == nil:
+		err = c.receiver.extendPending(readSocket)
+	default:
+		err = c.receiver.extendPending(func(target []byte) (int, error) { return c.tls.readPlaintext(target, readSocket) })
 	}
-	return c.receiver.extendPending(func(target []byte) (int, error) { return c.tls.readPlaintext(target, readSocket) })
+	if err != nil {
+		c.ReleaseReadSlot()
+	}
+	return err
 }
 
 // readBufferedPlaintext reports whether it extended the pending bytes without the socket.
