@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -30,6 +31,9 @@ type Config struct {
 	SegmentBytes int64
 	// MinReservedBytes is a lower bound on the reserve of HasFreeSpace.
 	MinReservedBytes int64
+	// CanRecoverFromPeers, unless nil, reports whether a majority serves the cluster without this voter.
+	// Only then does Open take an unreadable end of the log for a loss. Otherwise it fails.
+	CanRecoverFromPeers func(event.ClusterID) bool
 }
 
 func (c *Config) validate() error {

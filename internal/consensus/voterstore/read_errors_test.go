@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -42,6 +43,21 @@ func TestReadErrorsAtOpenAreNoLoss(t *testing.T) {
 			}
 			store, _ := host.openStore(t, expected)
 			RequireStored(t, store.Log(), batches)
+		}
+	}
+}
+
+func TestUnreadableLogIsALossOnlyBesideAServingMajority(t *testing.T) {
+	running, _ := startVoter(t, ExtendLog(nil, 1, 5, 1))
+	for _, canRecover := range []bool{false, true} {
+		for _, host := range []machine{running.clone(), running.cloneAfterPowerLoss(1)} {
+			config := host.getConfig()
+			config.FS = failingReadFS{FS: config.FS, pathPart: ".seg"}
+			config.CanRecoverFromPeers = func(clusterID event.ClusterID) bool { return canRecover && clusterID == newState(1).ClusterID }
+			_, image, err := Open(config)
+			if canRecover && (err != nil || image.Freshness != raft.FreshnessLost) || !canRecover && !errors.Is(err, syscall.EIO) {
+				t.Errorf("with canRecover=%t, Open returned freshness %d and error %v", canRecover, image.Freshness, err)
+			}
 		}
 	}
 }

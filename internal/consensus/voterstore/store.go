@@ -150,7 +150,10 @@ func (s *Store) openLog(isStateUnreadable bool) (_ raft.DiskImage, err error) {
 	freshness, err := s.assessFreshness(&recovery, isStateUnreadable)
 	// A read error can end. A recorded loss cannot, and the next write would remove the batches after the tip.
 	if err == nil && s.log.HasReadError() && (freshness == raft.FreshnessLost || freshness == raft.FreshnessUnknown && recovery.HasLostBatches) {
-		err = fmt.Errorf("read the log in %s: %w; unreadable blocks may hold acknowledged batches, so %s", s.getPath(LogDirectoryName), syscall.EIO, readErrorAdvice)
+		if freshness = raft.FreshnessLost; s.config.CanRecoverFromPeers == nil || !s.config.CanRecoverFromPeers(s.state.current.hardState.ClusterID) {
+			err = fmt.Errorf("read the log in %s: %w; unreadable blocks may hold acknowledged batches, and no majority of other voters is serving, so %s",
+				s.getPath(LogDirectoryName), syscall.EIO, readErrorAdvice)
+		}
 	}
 	if err == nil && freshness == raft.FreshnessProven {
 		// The last process may have been killed between a sync and its marker update. This one

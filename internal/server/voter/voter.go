@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
@@ -52,7 +53,7 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 		names = append(names, voter.Name)
 	}
 	slices.Sort(names)
-	store, image, err := openStore(ctx, config, host.NewFileSystem(), names)
+	store, image, err := openStore(ctx, host, names)
 	if err != nil {
 		return err
 	}
@@ -104,15 +105,20 @@ func runUntilCheckpoint(ctx context.Context, config member.Config, attestations 
 }
 
 // openStore waits for free space if it needs any, as a running voter does.
-func openStore(ctx context.Context, config member.Config, fileSystem vfs.FS, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
+func openStore(ctx context.Context, host *member.Host, names []string) (store *voterstore.Store, image raft.DiskImage, err error) {
+	config := host.Config
 	bootID, err := voterstore.ReadBootID()
 	if err != nil {
 		return nil, raft.DiskImage{}, err
 	}
 	storeConfig := voterstore.Config{
-		FS: fileSystem, RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
+		FS: host.NewFileSystem(), RuntimeFS: vfs.OS, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		PrepareRuntimeDirectory: config.PrepareRuntimeDirectory, BootID: bootID, Name: config.Name, VoterNames: names,
 		SegmentBytes: config.Archive.GetSegmentBytes(), MinReservedBytes: voterstore.DefaultReservedBytes,
+		CanRecoverFromPeers: func(clusterID event.ClusterID) bool {
+			config.Logger.Warn("the end of the log is unreadable; the voter copies it from the others if a majority of them is serving")
+			return host.IsServedByOtherVoters(ctx, clusterID)
+		},
 	}
 	for attempt := 0; ; attempt++ {
 		// The index needs no other space to open.

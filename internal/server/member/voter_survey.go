@@ -1,0 +1,54 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/net/clientproto"
+)
+
+// voterSurveyTimeout bounds the age of the answers on which IsServedByOtherVoters decides.
+const voterSurveyTimeout = 2 * time.Second
+
+// IsServedByOtherVoters reports whether a majority of Config.Voters, without this member, serves clusterID. It does not need Serve.
+func (h *Host) IsServedByOtherVoters(ctx context.Context, clusterID event.ClusterID) bool {
+	ctx, cancel := context.WithTimeout(ctx, voterSurveyTimeout)
+	defer cancel()
+	dialer := h.Dialer
+	dialer.AcceptsAnyCluster = true
+	statuses := make([]service.Status, len(h.Config.Voters))
+	var requests sync.WaitGroup
+	for i, voter := range h.Config.Voters {
+		if voter.Name == h.Config.Name {
+			continue
+		}
+		requests.Go(func() {
+			var status service.Status
+			if _, err := dialAndFetchDocument(ctx, dialer, voter.Address, clientproto.KindStatus, &status); err == nil && status.Name == voter.Name {
+				statuses[i] = status
+			}
+		})
+	}
+	requests.Wait()
+	return hasServingMajority(statuses, clusterID)
+}
+
+// hasServingMajority takes one status for each voter, which is zero if that voter did not answer.
+// It requires a leader, and a majority of verified voters in its term.
+func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bool {
+	servingCounts, hasLeader := map[event.Term]int{}, map[event.Term]bool{}
+	for _, status := range statuses {
+		isLeader := status.State == service.StateLeader
+		if status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
+			continue
+		}
+		servingCounts[status.Term]++
+		if hasLeader[status.Term] = hasLeader[status.Term] || isLeader; hasLeader[status.Term] && servingCounts[status.Term] > len(statuses)/2 {
+			return true
+		}
+	}
+	return false
+}
