@@ -114,6 +114,8 @@ func TestConfirmationsShareRoundsButNeverOneInFlight(t *testing.T) {
 		})
 	}
 	leader.confirmationGate.Lock()
+	unlockGate := sync.OnceFunc(leader.confirmationGate.Unlock)
+	defer unlockGate()
 	startConfirmation(1)
 	waitUntil(t, "the first round is in flight", func() bool { return leader.confirmationCount.Load() == 1 })
 	requireOffset(t, startAppend(client, "second"), 1)
@@ -125,7 +127,7 @@ func TestConfirmationsShareRoundsButNeverOneInFlight(t *testing.T) {
 	if _, err := client.ConfirmCommit(expiring); !errors.Is(err, problem.NoQuorum) || leader.confirmationCount.Load() != 1 {
 		t.Errorf("an expired call returned %v with %d rounds sent, expected no_quorum and 1", err, leader.confirmationCount.Load())
 	}
-	leader.confirmationGate.Unlock()
+	unlockGate()
 	calls.Wait()
 }
 
