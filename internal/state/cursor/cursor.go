@@ -126,8 +126,9 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 		if write.RemovesKafkaOffset {
 			written.NextOffset, write.IsDeletion = current.NextOffset, err != nil
 		}
-		// A change of only the owner is no commit of an offset.
-		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && current.NextOffset == write.NextOffset
+		// A change of only the owner is no commit of an offset. `cursors set-owner` is conditional, and may repeat the owner.
+		isOwnerChange := current.NextOffset == write.NextOffset && (written.Owner != current.Owner || write.ExpectedVersion != nil)
+		written.HasNoKafkaOffset = write.RemovesKafkaOffset || current.HasNoKafkaOffset && isOwnerChange
 	}
 	change := service.StateWrite{Key: logstate.CursorPrefix + write.Name, Condition: write.Fence}
 	if write.ExpectedVersion != nil {
