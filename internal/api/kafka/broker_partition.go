@@ -1,6 +1,7 @@
 package kafkaapi
 
 import (
+	"slices"
 	"time"
 )
 
@@ -41,6 +42,22 @@ func (c *topologyCache) isKnownLeaderless(listed broker) bool {
 	return check != nil && check.lacksLeader
 }
 
+// preferGatewayWithLeader replaces a first broker that lacks a leader, as this member does, by a gateway that has one. Two partitioned
+// gateways would otherwise name each other, and kafkajs asks no third. isConfirmed keeps an election from moving all clients to the coordinators.
+func (c *topologyCache) preferGatewayWithLeader(brokers []broker) []broker {
+	if len(brokers) == 0 || !c.isKnownLeaderless(brokers[0]) {
+		return brokers
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, listed := range brokers {
+		if check := c.checks[listed.address]; check != nil && check.hasLeader && check.isConfirmed && listed.NodeID != FollowerNodeID {
+			return slices.Insert(brokers, 0, listed)
+		}
+	}
+	return brokers
+}
+
 // checkCoordinators starts the checks that are due, and does not wait for them. It reports whether
 // another coordinator has followed a leader for minPartitionDuration, while this member has not.
 func (c *topologyCache) checkCoordinators(ownName string) (isLeaderConfirmed bool) {
@@ -56,9 +73,25 @@ func (c *topologyCache) checkCoordinators(ownName string) (isLeaderConfirmed boo
 	return isLeaderConfirmed
 }
 
+// confirmCoordinators waits for the checks of the other coordinators. It returns false while one of them lacks a leader, because
+// another member may already omit that one from its metadata, and no broker that a client asks would then list its groups.
+func (c *topologyCache) confirmCoordinators(ownName string) bool {
+	for {
+		if coordinators := c.getTopology().coordinators; c.checkBrokers(coordinators, ownName) {
+			return !slices.ContainsFunc(coordinators, c.isKnownLeaderless)
+		}
+	}
+}
+
 // isPartitioned reports whether this member alone lacks a leader.
 func (s *server) isPartitioned() bool {
 	return !s.topology.hasOwnLeader() && s.topology.checkCoordinators(s.Name)
+}
+
+// confirmPartition is isPartitioned after the checks that are due.
+func (s *server) confirmPartition() bool {
+	s.topology.checkBrokers(s.topology.getTopology().coordinators, s.Name)
+	return s.isPartitioned()
 }
 
 // listCoordinatorNames checks the coordinators for a group, but not for the empty name, which every member asks for periodically.

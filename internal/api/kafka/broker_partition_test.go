@@ -3,10 +3,14 @@ package kafkaapi
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
@@ -72,6 +76,48 @@ func TestCoordinatorIsReplacedOnlyWhileItAloneLacksALeader(t *testing.T) {
 				t.Errorf("after step %d the coordinators are %v and isPartitioned is %t, expected %+v", step, names, isPartitioned, expected)
 			}
 			synctest.Wait()
+		}
+	})
+}
+
+func TestListGroupsFailsWhileAnotherCoordinatorMayBePartitioned(t *testing.T) {
+	for expected, leaderlessNames := range map[*kerr.Error][]string{nil: nil, kerr.CoordinatorNotAvailable: {"gateway-3"}} {
+		views := &leaderViews{Member: servicetest.Member{Members: listMembers(service.RoleGateway, 3)}, leaderlessNames: leaderlessNames}
+		for i := range views.Members {
+			views.Members[i].Address = views.Members[i].Name
+		}
+		config := newConfig(servicetest.NewLog())
+		config.Backend.Inspector, config.Backend.CursorStore = views, largeCursorList{}
+		config.InspectBroker = func(_ context.Context, address string) (BrokerState, error) {
+			return BrokerState{HasLeader: views.hasLeader(address)}, nil
+		}
+		requireCode(t, dialNewServer(t, config).roundTrip(&kmsg.ListGroupsRequest{}).(*kmsg.ListGroupsResponse).ErrorCode, expected)
+	}
+}
+
+func TestPartitionedGatewayNamesAGatewayWithALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		views := &leaderViews{Member: servicetest.Member{Members: listMembers(service.RoleGateway, 3)}, leaderlessNames: []string{"gateway-1", "gateway-2"}}
+		for i := range views.Members {
+			views.Members[i].Address = views.Members[i].Name
+		}
+		c := &connection{server: &server{Config: newConfig(servicetest.NewLog())}}
+		c.Backend.Inspector, c.topology.inspector = views, views
+		c.topology.inspectBroker = func(_ context.Context, address string) (BrokerState, error) {
+			return BrokerState{HasLeader: views.hasLeader(address)}, nil
+		}
+		listLeaderNames := func() (names []string) {
+			for number := range 20 {
+				names = append(names, c.selectClientBrokers(&request{clientID: strconv.Itoa(number)})[0].name)
+			}
+			return slices.Compact(slices.Sorted(slices.Values(names)))
+		}
+		if names := listLeaderNames(); !slices.Equal(names, []string{"gateway-2", "gateway-3"}) {
+			t.Errorf("before minPartitionDuration the leaders are %v, expected both other gateways", names)
+		}
+		time.Sleep(minPartitionDuration)
+		if names := listLeaderNames(); !slices.Equal(names, []string{"gateway-3"}) {
+			t.Errorf("the leaders are %v, expected only gateway-3", names)
 		}
 	})
 }

@@ -51,6 +51,8 @@ type request struct {
 	isSeedMetadata bool
 	// hasStaleTopics means that the list of topics for a Metadata may be incomplete.
 	hasStaleTopics bool
+	// namesNewTopic means that a Metadata names a topic that is not in metadataDelay.knownTopics.
+	namesNewTopic bool
 }
 
 func (r *request) reserveMemory(memory *connectionMemory, byteCount int) error {

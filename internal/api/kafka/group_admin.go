@@ -25,6 +25,9 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 	if received.authorizationError != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, received.authorizationError)}
 	}
+	if c.Role == service.RoleGateway && !c.topology.confirmCoordinators(c.Name) {
+		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, kerr.CoordinatorNotAvailable)}
+	}
 	var statesByName map[string]string
 	err := c.Backend.RunList(ctx, func(ctx context.Context) error {
 		cursors, err := c.Backend.ListCursors(ctx, "")

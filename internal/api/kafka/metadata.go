@@ -36,6 +36,9 @@ func (c *connection) serveMetadata(ctx context.Context, received *request, body 
 	var partitions []kmsg.MetadataResponseTopicPartition
 	for _, found := range topics {
 		result := kmsg.MetadataResponseTopic{Topic: &found.Name, TopicID: found.id, ErrorCode: received.reportError(metadataErrors, found.err)}
+		if len(body.Topics) > 0 && (found.err != nil || !c.metadataDelay.recordTopic(found.Name)) {
+			received.namesNewTopic = true
+		}
 		operations := operationTable{}
 		if found.err == nil {
 			for template.Partition = int32(len(partitions)); len(partitions) < found.PartitionCount; template.Partition++ {
@@ -99,7 +102,7 @@ func (c *connection) describeBrokers(received *request) (*kmsg.MetadataResponse,
 func (c *connection) selectClientBrokers(received *request) []broker {
 	for {
 		if brokers := c.selectUncheckedBrokers(received); c.topology.checkBrokers(brokers, c.Name) {
-			return brokers
+			return c.topology.preferGatewayWithLeader(brokers)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 // A producer with acks=0 takes a batch for delivered once it is in its socket, and may exit while a Metadata response is outstanding.
 // Its kernel answers that response with a reset, and discards the batches that it has not sent. The response therefore waits until all have arrived.
+// A response for a new topic does not wait, because the producer holds records that it cannot send without it.
 
 const (
 	// maxMetadataDelay is half of the request timeout of most clients.
@@ -32,6 +33,20 @@ type metadataDelay struct {
 	// These fields belong to the responder. The connection's memory covers frames.
 	frames   []byte
 	deadline time.Time
+	// knownTopics has the topics that the connection has produced to, or got metadata for.
+	knownTopics map[topicID]bool
+}
+
+// recordTopic reports whether the client knew the topic already.
+func (d *metadataDelay) recordTopic(name string) (wasKnown bool) {
+	id := getTopicID(name)
+	if wasKnown = d.knownTopics[id]; !wasKnown && len(d.knownTopics) < maxPartitionsPerConnection {
+		if d.knownTopics == nil {
+			d.knownTopics = map[topicID]bool{}
+		}
+		d.knownTopics[id] = true
+	}
+	return wasKnown
 }
 
 // recordProduce derives the limit from the request's timeout, which most clients also apply to Metadata.
@@ -63,7 +78,7 @@ func (c *connection) hasUnreadBytes() bool {
 // sendFrame sends frame after the delayed responses, or adds it to them.
 func (c *connection) sendFrame(ctx context.Context, received *request, frame []byte) error {
 	delay := &c.metadataDelay
-	if received.key == kmsg.Metadata && c.hasBacklog() && len(delay.frames)+len(frame) <= maxDelayedBytes && c.memory.resizeReservation(len(frame)) == nil {
+	if received.key == kmsg.Metadata && !received.namesNewTopic && c.hasBacklog() && len(delay.frames)+len(frame) <= maxDelayedBytes && c.memory.resizeReservation(len(frame)) == nil {
 		if len(delay.frames) == 0 {
 			delay.deadline = received.arrivalTime.Add(time.Duration(delay.limit.Load()))
 		}

@@ -15,11 +15,11 @@ import (
 )
 
 // sendMetadataInBacklog sends a batch with acks=0, a Metadata request, and a second batch without its last byte, which it returns.
-func (c *testConn) sendMetadataInBacklog(timeout time.Duration) (remainder []byte) {
+func (c *testConn) sendMetadataInBacklog(timeout time.Duration, topics ...kmsg.MetadataRequestTopic) (remainder []byte) {
 	body := buildPlainRequest(0, strings.Repeat("x", 8<<10))
 	body.TimeoutMillis = int32(timeout.Milliseconds())
 	batch := c.encodeRequest(body)
-	_, err := c.Write(append(append(batch[:len(batch):len(batch)], c.encodeRequest(&kmsg.MetadataRequest{})...), batch[:len(batch)-1]...))
+	_, err := c.Write(append(append(batch[:len(batch):len(batch)], c.encodeRequest(&kmsg.MetadataRequest{Topics: topics})...), batch[:len(batch)-1]...))
 	requireNoError(c.t, err)
 	return batch[len(batch)-1:]
 }
@@ -57,4 +57,25 @@ func TestDelayedMetadataResponsePrecedesALaterResponse(t *testing.T) {
 	requireNoError(t, conn.Conn.(*net.TCPConn).CloseWrite())
 	conn.readResponse(kmsg.Metadata)
 	conn.expectOffset(2)
+}
+
+func TestMetadataResponseInABacklogWaitsOnlyForKnownTopics(t *testing.T) {
+	for _, test := range []struct {
+		askedTopic, requestedTopic string
+		isDelayed                  bool
+	}{{"", "scans", true}, {"payments", "payments", true}, {"", "payments", false}, {"absent", "absent", false}} {
+		conn := dialNewServer(t, newConfig(servicetest.NewLog()))
+		if test.askedTopic != "" {
+			conn.roundTrip(&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &test.askedTopic}}})
+		}
+		conn.sendMetadataInBacklog(time.Minute, kmsg.MetadataRequestTopic{Topic: &test.requestedTopic})
+		timeout := maxMetadataDelay * 2 / 3
+		if test.isDelayed {
+			timeout = 200 * time.Millisecond
+		}
+		requireNoError(t, conn.SetReadDeadline(time.Now().Add(timeout)))
+		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) != test.isDelayed {
+			t.Errorf("%+v: the read returned the error %v", test, err)
+		}
+	}
 }

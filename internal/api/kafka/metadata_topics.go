@@ -48,7 +48,9 @@ func (s *server) findRequestedTopics(ctx context.Context, received *request, bod
 			found = s.findNamedTopic(ctx, filter, name, false)
 		}
 		// kafkajs takes no brokers from a response with an error. It asks one of them for a topic that the response omits.
-		if received.isSeedMetadata && metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum {
+		// It repeats any later request on the same broker, until redirectClient closes the connection.
+		isUnavailable := metadataErrors.getCode(found.err) == kerr.LeaderNotAvailable.Code && !s.Backend.GetStatus().HasQuorum
+		if isUnavailable && (received.isSeedMetadata || received.version == kafkaJSMetadataVersion && s.confirmPartition()) {
 			received.hasStaleTopics = true
 			continue
 		}

@@ -75,6 +75,9 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		}
 		response, failure := buildProduceResponse(received, append(produce.results, c.finishBatches(ctx, produce.batches)...))
 		if acks == 0 {
+			for _, pending := range produce.batches {
+				c.metadataDelay.recordTopic(pending.topic)
+			}
 			return nil, failure // A closed connection is the only error that such a producer can see.
 		}
 		return response, nil
