@@ -16,6 +16,8 @@ type seedReport struct {
 	voters    service.VoterSet
 	// formerAddresses is service.Status.FormerVoterAddresses.
 	formerAddresses []string
+	// statesFormerAddresses is false for a seed of v0.2.0 or earlier.
+	statesFormerAddresses bool
 	// isVersion1 is true for a seed of v0.1.0, which never reports an origin or voters.
 	isVersion1 bool
 }

@@ -26,14 +26,34 @@ func (h *Host) checkMinorityChoice(ctx context.Context, chosen seedReport, repor
 	if len(others) <= ownCount {
 		return nil
 	}
-	var voterAddresses []string
-	for _, voter := range chosen.listVoters() {
-		voterAddresses = append(voterAddresses, voter.Address)
-	}
-	voterReports := h.surveyAddresses(ctx, voterAddresses, func(voterReports []seedReport) bool {
+	voterReports := h.surveyAddresses(ctx, chosen.listVoterAddresses(), func(voterReports []seedReport) bool {
 		return checkFormerAddresses(chosen, voterReports, ownCount, others) == nil
 	})
 	return checkFormerAddresses(chosen, voterReports, ownCount, others)
+}
+
+func (r seedReport) listVoterAddresses() (addresses []string) {
+	for _, voter := range r.listVoters() {
+		addresses = append(addresses, voter.Address)
+	}
+	return addresses
+}
+
+// haveMovedSingly reports whether most of chosen's voters follow its leader, and none of those lists most of stated as former addresses.
+// The voters of a copy do, except for those that got an empty disk.
+func haveMovedSingly(chosen seedReport, voterReports []seedReport, stated service.VoterSet) bool {
+	voterCount, witnessCount := len(chosen.listVoters()), 0
+	for _, report := range voterReports {
+		if report.origin == nil || !report.statesFormerAddresses || report.contradicts(chosen) {
+			continue
+		}
+		former := slices.DeleteFunc(slices.Clone(stated), func(voter service.Endpoint) bool { return !slices.Contains(report.formerAddresses, voter.Address) })
+		if 2*len(former) > voterCount {
+			return false
+		}
+		witnessCount++
+	}
+	return 2*witnessCount > voterCount
 }
 
 // checkFormerAddresses takes the results of splitSeeds. An address counts against chosen if all of its voters that

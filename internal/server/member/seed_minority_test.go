@@ -41,6 +41,30 @@ func TestMinorityOfSeedsDoesNotOutweighFormerAddresses(t *testing.T) {
 	}
 }
 
+func TestVotersWithoutFormerAddressesHaveMovedSingly(t *testing.T) {
+	stated := makeVoterReport("p1", "p1 p2 p3", "").voters
+	makeReport := func(address, formerAddresses string) seedReport {
+		report := makeVoterReport(address, "p1 c2 c3", formerAddresses)
+		report.statesFormerAddresses = true
+		return report
+	}
+	chosen := makeReport("p1", "")
+	for name, test := range map[string]struct {
+		others   []seedReport
+		expected bool
+	}{
+		"single moves":           {[]seedReport{makeReport("c2", "")}, true},
+		"earlier relocation":     {[]seedReport{makeReport("c2", "p1 x2 x3")}, true},
+		"only the seed answers":  {nil, false},
+		"copy with empty voters": {[]seedReport{makeReport("c2", ""), makeReport("c3", "p1 p2 p3")}, false},
+		"previous release":       {[]seedReport{makeVoterReport("c2", "p1 c2 c3", "")}, false},
+	} {
+		if result := haveMovedSingly(chosen, append([]seedReport{chosen}, test.others...), stated); result != test.expected {
+			t.Errorf("%s: haveMovedSingly returned %t, expected %t", name, result, test.expected)
+		}
+	}
+}
+
 func TestSeedAtAStatedAddressMayBeANamesake(t *testing.T) {
 	stated := makeVoterReport("p1", "p1 p2 p3", "").voters
 	for _, test := range []struct {

@@ -95,7 +95,11 @@ func (h *Host) searchLostLeader(ctx context.Context) {
 		reports := slices.DeleteFunc(h.surveySeeds(ctx, addresses), func(report seedReport) bool { return h.Identity.CheckClusterID(report.clusterID) != nil })
 		choice := chooseCluster(reports, len(addresses))
 		_, isAccepted := h.acceptedSeeds.Load(choice.chosen.address)
-		if choice.confirmsLeader(isAccepted && !choice.chosen.mayBeNamesake(h.Uplink.GetStatedVoters())) {
+		if stated := h.Uplink.GetStatedVoters(); isAccepted && !choice.isFinal && choice.chosen.mayBeNamesake(stated) {
+			voterReports := h.surveyAddresses(ctx, choice.chosen.listVoterAddresses(), func([]seedReport) bool { return false })
+			isAccepted = haveMovedSingly(choice.chosen, voterReports, stated)
+		}
+		if choice.confirmsLeader(isAccepted) {
 			if choice.isFinal {
 				h.setOrigin(choice.chosen, choice.chosen.origin.Commit) // This replaces a choice that has never led to a leader.
 			}
@@ -161,7 +165,7 @@ func (h *Host) querySeed(ctx context.Context, address string) (seedReport, error
 	}
 	return seedReport{
 		address: address, name: peer.Name, clusterID: peer.ClusterID, origin: discovery.Origin, voters: discovery.Voters,
-		formerAddresses: discovery.FormerVoterAddresses, isVersion1: peer.version == wire.Version1,
+		formerAddresses: discovery.FormerVoterAddresses, statesFormerAddresses: peer.version >= wire.Version3, isVersion1: peer.version == wire.Version1,
 	}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -29,6 +30,12 @@ type relocation struct {
 	isDetected bool
 	// formerAddresses also has those of earlier processes. It is immutable.
 	formerAddresses []string
+	// isUnmoved is true for each peer that has connected from its address in stored.
+	isUnmoved [raft.MaxVoters]bool
+	// hasReturned is true once this process has found most voters at former addresses.
+	hasReturned bool
+	// fileMutex orders the writes of formerAddresses. It precedes the consensus mutex.
+	fileMutex sync.Mutex
 }
 
 func (m *mesh) loadRelocation(image raft.DiskImage) {
@@ -38,7 +45,7 @@ func (m *mesh) loadRelocation(image raft.DiskImage) {
 		}
 	}
 	if payload, err := vfs.ReadChecksummedFile(m.host.NewFileSystem(), m.getFormerVotersPath()); err == nil {
-		m.relocation.formerAddresses = strings.Split(string(payload), ",")
+		m.relocation.formerAddresses = strings.FieldsFunc(string(payload), func(character rune) bool { return character == ',' })
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		m.host.Config.Logger.Warn("the voters' former addresses are unreadable, so a new member cannot tell whether this cluster may be a copy", "error", err)
 	}
@@ -50,6 +57,29 @@ func (m *mesh) getFormerVotersPath() string {
 
 // detectRelocationLocked follows each admission of a peer, so it precedes a recovery that counts that peer.
 func (m *mesh) detectRelocationLocked() {
+	r := &m.relocation
+	previous := r.formerAddresses
+	m.recordFormerAddressesLocked()
+	current := []string{m.host.Config.AdvertiseAddress}
+	for id, name := range m.consensus.names {
+		address := m.peers[id][laneControl].statedAddress
+		current = append(current, address)
+		r.isUnmoved[id] = r.isUnmoved[id] || slices.Contains(r.stored, service.Endpoint{Name: name, Address: address})
+	}
+	if r.removeReusedAddresses(current, len(m.consensus.names)); !slices.Equal(r.formerAddresses, previous) {
+		go m.storeFormerAddresses()
+	}
+}
+
+// removeReusedAddresses removes current from formerAddresses once most of voterCount voters run at former addresses. No original can run there then.
+func (r *relocation) removeReusedAddresses(current []string, voterCount int) {
+	remaining := slices.DeleteFunc(slices.Clone(r.formerAddresses), func(address string) bool { return slices.Contains(current, address) })
+	if r.hasReturned = r.hasReturned || 2*(len(r.formerAddresses)-len(remaining)) > voterCount; r.hasReturned {
+		r.formerAddresses = remaining
+	}
+}
+
+func (m *mesh) recordFormerAddressesLocked() {
 	c, r := m.consensus, &m.relocation
 	if r.isDetected {
 		return
@@ -73,10 +103,12 @@ func (m *mesh) detectRelocationLocked() {
 		addresses = append(slices.DeleteFunc(addresses, func(address string) bool { return address == voter.Address }), voter.Address)
 	}
 	r.formerAddresses = addresses[max(0, len(addresses)-maxFormerAddressCount):]
-	go m.storeFormerAddresses(r.formerAddresses)
 }
 
-func (m *mesh) storeFormerAddresses(addresses []string) {
+func (m *mesh) storeFormerAddresses() {
+	m.relocation.fileMutex.Lock()
+	defer m.relocation.fileMutex.Unlock()
+	addresses := m.listFormerAddresses()
 	if err := vfs.WriteChecksummedFile(m.host.NewFileSystem(), m.getFormerVotersPath(), []byte(strings.Join(addresses, ","))); err != nil {
 		m.host.Config.Logger.Warn("the voters' former addresses were not stored, so after a restart a new member cannot tell whether this cluster may be a copy", "error", err)
 	}
@@ -90,9 +122,10 @@ func (m *mesh) listFormerAddresses() []string {
 
 // getAnnouncedAddressLocked is getConfirmedAddressLocked, but does not wait for the fence of a relocated peer.
 // The original's members would otherwise see the voters move one at a time, and follow them.
+// Another address of an unmoved peer may be that of a second process with its name.
 func (m *mesh) getAnnouncedAddressLocked(id raft.VoterID) string {
 	address := m.getConfirmedAddressLocked(id)
-	if m.relocation.isDetected && slices.Contains(m.relocation.stored, service.Endpoint{Name: m.consensus.names[id], Address: address}) {
+	if m.relocation.isDetected && !m.relocation.isUnmoved[id] && slices.Contains(m.relocation.stored, service.Endpoint{Name: m.consensus.names[id], Address: address}) {
 		return cmp.Or(m.peers[id][laneControl].statedAddress, address)
 	}
 	return address
