@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	feedplan "github.com/quorlog/quorlog/internal/read/plan"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // scanObject reads and verifies a whole object from the store, and not from this host's cache.
@@ -185,8 +186,8 @@ func (r *Reader) ScanObjects(ctx context.Context, catalog Catalog, consume func(
 }
 
 // ScanListedObjects passes to consume the intact batches of the objects of listing that are not in skippedKeys, whatever their history.
-// The calls do not overlap, and have no particular order.
-func (r *Reader) ScanListedObjects(ctx context.Context, listing Listing, skippedKeys map[string]bool, consume func(event.Batch)) error {
+// The calls do not overlap, and have no particular order. It returns the keys of the objects to which the store denies access.
+func (r *Reader) ScanListedObjects(ctx context.Context, listing Listing, skippedKeys map[string]bool, consume func(event.Batch)) (deniedKeys []string, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanAheadCount)
 	var mutex sync.Mutex
@@ -197,6 +198,13 @@ func (r *Reader) ScanListedObjects(ctx context.Context, listing Listing, skipped
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
+			}
+			// readRange would take the denial for an outage, and return it for other objects too.
+			if _, err := r.readWithTimeout(object.GetKey(), 0, 1); objectstore.IsAccessDenied(err) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				deniedKeys = append(deniedKeys, object.GetKey())
+				return nil
 			}
 			// Without its index, the object is salvaged by its key.
 			if catalog, err := retryRead(ctx, func() (Catalog, error) { return r.LoadCatalog(ctx, object) }); err == nil {
@@ -216,7 +224,8 @@ func (r *Reader) ScanListedObjects(ctx context.Context, listing Listing, skipped
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	return deniedKeys, err
 }
 
 // downloadObject sends object with its batches to result.

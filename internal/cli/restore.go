@@ -129,6 +129,10 @@ func (o *restoreOptions) describeResult(result restore.Result) []string {
 	if result.LaterRevocationCount > 0 {
 		lines = append(lines, fmt.Sprintf("Kept %s from the discarded or damaged part of the log, or from another cluster.", formatCount(result.LaterRevocationCount, "token revocation")))
 	}
+	if len(result.DeniedObjects) > 0 {
+		lines = append(lines, fmt.Sprintf("Access was denied to %s of other clusters or histories, such as %s. A token that was revoked only there is valid again: revoke it, or grant access and restore again.",
+			formatCount(len(result.DeniedObjects), "object"), result.DeniedObjects[0]))
+	}
 	for _, directory := range result.SkippedSources {
 		lines = append(lines, fmt.Sprintf("Skipped %s, which belongs to another cluster.", directory))
 	}

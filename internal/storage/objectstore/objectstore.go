@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // ErrMissing is wrapped when the store answers and lacks an object, or the requested part of it.
@@ -26,6 +29,12 @@ func IsUnreadable(err error) bool {
 
 // IsServerError selects the errors of IsUnreadable that come from a bucket: a 5xx reply or a closed connection.
 func IsServerError(err error) bool { return errors.As(err, new(unreadableError)) }
+
+// IsAccessDenied reports whether the store has answered that the caller lacks a permission.
+func IsAccessDenied(err error) bool {
+	var response minio.ErrorResponse
+	return errors.Is(err, fs.ErrPermission) || errors.As(err, &response) && response.Code == minio.AccessDenied
+}
 
 // Store is safe for concurrent use. Keys are relative paths with forward slashes.
 type Store interface {

@@ -56,6 +56,8 @@ type Result struct {
 	SkippedSources []string `json:"skipped_sources,omitempty"`
 	// LaterRevocationCount counts the tokens that stay revoked although the restored batches do not revoke them.
 	LaterRevocationCount int `json:"later_revocation_count,omitempty"`
+	// DeniedObjects has the keys of the objects outside the restored log whose revocations are unknown, because the store denies access.
+	DeniedObjects []string `json:"denied_objects,omitempty"`
 }
 
 // Run restores a cluster. It writes nothing to the archive or to a source directory.
@@ -107,6 +109,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,
 		ArchivedEndOffset: built.lastObject.End.EndOffset, ObjectCount: built.lastObject.Number, TotalBytes: catalog.TotalBytes,
 		DiscardedBranches: merged.discarded, SkippedSources: copies.skipped, LaterRevocationCount: revocationCount,
+		DeniedObjects: slices.Sorted(slices.Values(copies.deniedKeys)),
 	}, built.finish(copies.clusterID, selectSibling(copies.clusterID, merged.tip, relatedIDs), catalog)
 }
 

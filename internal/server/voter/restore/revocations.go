@@ -26,7 +26,9 @@ func (s *selection) readRemainder(ctx context.Context, reader *archive.Reader) e
 	for clusterID, listing := range s.listings {
 		isRelated, err := s.maySharePrefix(ctx, reader, clusterID)
 		if err == nil && isRelated {
-			err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
+			var deniedKeys []string
+			deniedKeys, err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
+			s.deniedKeys = append(s.deniedKeys, deniedKeys...)
 		}
 		if err != nil {
 			return fmt.Errorf("search the objects of cluster %s for token revocations: %w", clusterID, err)

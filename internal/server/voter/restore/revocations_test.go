@@ -1,6 +1,9 @@
 package restore
 
 import (
+	"context"
+	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -10,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 )
 
@@ -56,5 +60,34 @@ func TestRevocationsOfOtherHistoriesAreKept(t *testing.T) {
 				t.Errorf("Run returned %+v and %v, expected a LaterRevocationCount of %d", result, err, test.expectedCount)
 			}
 		})
+	}
+}
+
+// denyingStore denies access to deniedKey.
+type denyingStore struct {
+	objectstore.Store
+	deniedKey string
+}
+
+func (s denyingStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if key == s.deniedKey {
+		return nil, fs.ErrPermission
+	}
+	return s.Store.OpenRange(ctx, key, offset, length)
+}
+
+func TestDeniedObjectOfAnotherClusterIsReported(t *testing.T) {
+	t.Parallel()
+	shared, store := appendStateWrite(buildLog(2), buildTokenWrite(1, false)), denyingStore{Store: newStore(t)}
+	later := appendStateWrite(extendLog(shared, 1, 4, 99, "other"), buildTokenWrite(1, true))[len(shared):]
+	catalog := uploadLog(t, store.Store, shared, 2)
+	for i := range later {
+		if catalog = uploadCluster(t, store.Store, deriveSuccessorID(2, testClusterID, shared), "x", catalog, later[i:i+1]); i == 1 {
+			store.deniedKey = catalog.GetLast().GetKey()
+		}
+	}
+	result, _, err := runRestore(t, Config{Store: store, ClusterID: testClusterID})
+	if err != nil || result.LaterRevocationCount != 1 || !slices.Equal(result.DeniedObjects, []string{store.deniedKey}) {
+		t.Errorf("Run returned %+v and %v, expected one revocation and the denied object %s", result, err, store.deniedKey)
 	}
 }

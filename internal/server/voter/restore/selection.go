@@ -33,6 +33,8 @@ type selection struct {
 	first event.Tip
 	// revocations has those of all copies that the restored log lacks so far.
 	revocations tokenstore.RevocationSet
+	// deniedKeys is Result.DeniedObjects.
+	deniedKeys []string
 }
 
 func (s *selection) close() {
