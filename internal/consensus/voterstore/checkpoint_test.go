@@ -243,3 +243,25 @@ func FuzzDecodeOrigin(f *testing.F) {
 		}
 	})
 }
+
+func TestVerifyAcceptsAKillDuringACheckpointCopy(t *testing.T) {
+	batches := ExtendLog(nil, 3, 60, 50)
+	_, peer := startIndexedVoter(t, batches, 40)
+	RequireNoError(t, peer.RemovePrefix(40))
+	for _, storedCount := range []int{9, 25} {
+		host, store := startIndexedVoter(t, batches[:storedCount], 5)
+		var interrupted []machine
+		host.setFaultHook(func(vfs.Operation, string) error {
+			interrupted = append(interrupted, host.clone())
+			return nil
+		})
+		_, err := copyCheckpoint(t, openCheckpoint(t, peer), store)
+		RequireNoError(t, errors.Join(err, store.Close()))
+		store, _ = host.openStore(t, raft.FreshnessProven)
+		applyVerified(t, store, nil, batches[peer.Log().Base().Index:38])
+		host.setFaultHook(nil)
+		for _, killed := range append(interrupted, host.clone()) {
+			requireDamageCount(t, killed, 0)
+		}
+	}
+}

@@ -107,9 +107,14 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	// The next start replaces the checkpoints with the staged ones, of which some files may have moved already.
+	_, err = vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, completeName))
+	isInstalling := err == nil
 	// A voter that stops under load can checkpoint committed batches that it has not stored. It then records where its log ends.
 	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.Tip.Index) {
-		expectedIndex = max(expectedIndex, restored.tip.Index, findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
+		if expectedIndex = max(expectedIndex, restored.tip.Index); !isInstalling {
+			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
+		}
 	}
 	if expectedIndex > segments.Tip.Index {
 		segments.Damage = append(segments.Damage, segment.Damage{
@@ -124,13 +129,15 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 		}
 		segments.Damage = append(segments.Damage, damage...)
 	}
-	if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
-		return Report{}, err
+	if !isInstalling {
+		if err := dedup.Verify(fileSystem, filepath.Join(dataDirectory, dedup.DirectoryName), addDamage); err != nil {
+			return Report{}, err
+		}
+		verifyPrefixCoverage(fileSystem, dataDirectory, clusterID, state.logBase, addDamage)
 	}
 	if !clusterID.IsZero() || isNewlyRestored {
 		logstate.Verify(fileSystem, dataDirectory, clusterID, addDamage)
 	}
-	verifyPrefixCoverage(fileSystem, dataDirectory, clusterID, state.logBase, addDamage)
 	for i := range copies {
 		switch {
 		case copies[i].isDamaged:
