@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Steps: voter-5 stops. The others elect a leader in a later term, and acknowledge 30 events that they do not upload. A copy of the directories of voters 3 to 5 runs
-at other addresses with two empty voters, by mistake with the original's --archive, and takes 20 appends.
+at other addresses with two empty voters, by mistake with the original's --archive, and takes 20 appends. Voters 3 and 4 reach the archive only after the move was recorded.
 The operator restores the original from the archive and one of its directories, and passes the printed --end-offset.
-Expected: the restored log ends at offset 40, where the original's does. Whether the trigger occurs depends on which voter uploads first.
+Expected: the restored log ends at offset 40, where the original's does.
 Control: the copy has all five directories."""
 import json
 import re
@@ -25,6 +25,8 @@ def check_restore_ends_with_original():
     copy = Cluster("copy", voter_flags=create_archive_flags())
     for voter in [] if IS_CONTROL else copy.voters[:2]:
         shutil.rmtree(voter.data_directory)
+    for voter in copy.voters[2:4]:
+        voter.flags = ["--archive", Path("late-archive").absolute()]
     start_members(copy.voters)
 
     def attest_unless_ready():
@@ -33,8 +35,11 @@ def check_restore_ends_with_original():
         return all(voter.is_ready() for voter in copy.voters)
 
     wait_until(attest_unless_ready, "the copy to be ready")
+    wait_until(lambda: any(Path("archive").glob("*/moves/*[0-9]")), "the move to be recorded")
+    Path("late-archive").symlink_to("archive")
     # Voters 3 and 4 have the original's last term, and each checks the archive every 5 s.
-    poll_until(lambda: any(any(Path("archive").glob(f"*/moves/{start.name}")) for start in Path("archive").glob("*/starts/*/voter-[34]/*")), 20)
+    expect(IS_CONTROL or poll_until(lambda: any(any(Path("archive").glob(f"*/moves/{start.name}")) for start in Path("archive").glob("*/starts/*/voter-[34]/*")), 30),
+           "no move has the start term of voter-3 or voter-4")
     copy.voters[2].append_events("copy", 20)
     copy.wait_until_archived(60)
     stop_members(copy.members)

@@ -20,8 +20,12 @@ def check_original_log_survives():
     voter.replace_runtime_directory()
     if not IS_CONTROL:
         cluster.start_until_ready()
+        # A write that the voter starts between the mount and its next check is not prevented. Its only delayed writes are the first checkpoint and the end of the idle log.
+        synced_path = voter.data_directory / "synced"
+        wait_until(lambda: (voter.data_directory / "logstate").exists() and synced_path.exists() and any(synced_path.read_bytes()), "the first checkpoint")
+        previous_record = synced_path.read_bytes()
         voter.append_events("second", 1)
-        # A write that the voter starts between the mount and its next check is not prevented.
+        wait_until(lambda: synced_path.read_bytes() != previous_record, "the voter to record the end of its log")
         wait_until(lambda: time.time() - max(path.stat().st_mtime for path in voter.data_directory.rglob("*") if path.suffix != ".tmp") > 3, "the voter to be idle")
     run_required("mount", "--bind", "disk", voter.data_directory)
     expect(poll_until(lambda: voter.process.poll() is not None, 15), "the voter kept running on the mounted disk")
