@@ -39,7 +39,7 @@ The row in bold and the two after it show the member the same messages, so no ru
 
 **Fix.** A verified voter announces its incarnation's nonce, and `checkAnnouncedVoters` applies the rule to every leader, on every role. Three other paths to the same copy are closed:
 
-- A lone `--join` address no longer confirms a move if it is a voter at its stated address (`mayBeNamesake`).
+- A lone `--join` address no longer confirms a move if it is a voter at its stated address (`mayBeNamesake`), unless [its voters moved one at a time](hang-111-promise-110-single-moves.md).
 - The copy's voter announces its peers' new addresses before their fences, so that it cannot appear to move them one at a time.
 - The status omits the rejected voter, so that the commands do not use it.
 
