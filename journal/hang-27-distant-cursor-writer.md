@@ -1,11 +1,10 @@
-# A distant writer of a cursor starved behind a nearer one
+# A distant writer of a cursor starves behind a nearer one
 
 - **Found by:** An independent model tester.
 - **Symptom:** `cursors set` over a slow link failed with `no_quorum` while a consumer saved the same cursor.
-- **Cause:** The consumer always wrote between the distant writer's ticket and its write, so each ticket was stale.
-- **Fix:** The leader queues the writes of a cursor once one write has had two stale tickets. A refused writer gets its answer at the head of the queue, and the others wait until its retry is decided, for at most 2 s.
-  The retry is recognized by its value and condition. `Machine.Apply` and the formats are unchanged, so a delayed write still cannot move a cursor backward. A member whose retries use up its timeout answers `overloaded`.
-  Queueing at the first stale ticket stalled concurrent creators of a cursor, whose losers are forbidden and never retry.
-- **Cost:** The near writer waits two round trips of the distant one, or 2 s if that stops after its second stale ticket. A writer whose two round trips exceed 2 s can still starve. It needs a leader of this release.
-- **Tests:** `TestDistantWritersSucceedBesideANearOne`, `TestOnlyASecondStaleTicketDelaysOtherWrites`, `TestContentionIsNoLossOfTheQuorum`, and the case `distant_cursor_write_starves`.
-  That case could pass by chance, so its consumer no longer pauses, its link is slower, and its client can reach no other address.
+- **Cause:** The consumer always writes between the distant writer's ticket and its write, so each ticket is stale.
+- **State:** Open. A member whose retries use up its timeout now answers `overloaded` (`TestContentionIsNoLossOfTheQuorum`).
+- **Attempts:** The leader queued a cursor's writes, and reserved its lock for up to 2 s for the retry of a refused writer. That fixed the case.
+  Queueing at the first stale ticket stalled concurrent creators of a cursor, whose losers never retry. Queueing at the second caused [hang-120](hang-120-abandoned-cursor-writers.md), which is worse, so the queue was removed.
+  The leader cannot know whether a retry will come, so any reservation lets a stopped writer delay the others, whose waiting writes occupy their gateways' query slots.
+- **Test:** The case `distant_cursor_write_starves`. It could pass by chance, so its consumer no longer pauses, its link is slower, and its client can reach no other address.

@@ -51,9 +51,8 @@ type Config struct {
 type Replica struct {
 	config  Config
 	changed notify.Broadcast
-	// recentCommit and writeQueues belong to Server.
+	// recentCommit belongs to Server.
 	recentCommit recentCommit
-	writeQueues  writeQueues
 
 	mutex   sync.Mutex
 	machine *Machine

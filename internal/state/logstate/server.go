@@ -85,19 +85,6 @@ func (s Server) serveWrite(ctx context.Context, record event.ControlRecord) ([]b
 	if level, _ := s.Replica.GetFeatureLevel(); level < wire.FeatureLevel2 && strings.HasPrefix(record.Key, TopicPrefix) {
 		return nil, event.ErrTopicsUnsupported
 	}
-	isCopy := false
-	_ = s.Replica.WaitUntil(ctx, func(machine *Machine) bool { // It does not wait.
-		isCopy = machine.IsDecided(record.Ticket)
-		return true
-	})
-	// No retry follows a late copy, so it must reserve nothing.
-	if isCopy || !strings.HasPrefix(record.Key, CursorPrefix) {
-		return s.commitRecord(ctx, record)
-	}
-	return s.Replica.writeQueues.runWrite(ctx, record.StateWrite, func() ([]byte, error) { return s.commitRecord(ctx, record) })
-}
-
-func (s Server) commitRecord(ctx context.Context, record event.ControlRecord) ([]byte, error) {
 	if err := s.Submit(record); err != nil {
 		return nil, err
 	}
