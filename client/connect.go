@@ -86,6 +86,9 @@ func (s *serverSet) identifyServer(ctx context.Context, opened *session, preferr
 	if err := s.identity.AdoptClusterID(clusterID); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrHistoryMismatch, opened.address, err)
 	}
+	if opened.isLeaderless {
+		s.leaderlessHandshakeCount.Add(1)
+	}
 	if !canSubstitute(discovery.Role, preferredRole) {
 		return fmt.Errorf("%w: the member at %s %w", ErrUnreachable, opened.address, errFollower)
 	}

@@ -2,7 +2,7 @@ package client_test
 
 import (
 	"context"
-	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,27 +12,40 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-// partitionedReader ends each tail after one idle page.
-type partitionedReader struct{ service.Reader }
+// partitionedReader ends each tail with problem.Lagging until outageDuration after the first.
+type partitionedReader struct {
+	service.Reader
+	sendsIdlePage  bool
+	outageDuration time.Duration
+	startTime      atomic.Pointer[time.Time]
+}
 
-func (partitionedReader) Tail(_ context.Context, from client.Offset, deliver func(service.Page) error) error {
-	if err := deliver(service.Page{From: from, NextOffset: from}); err != nil {
-		return err
+func (r *partitionedReader) Tail(ctx context.Context, from client.Offset, deliver func(service.Page) error) error {
+	now := time.Now()
+	if r.startTime.CompareAndSwap(nil, &now); time.Since(*r.startTime.Load()) > r.outageDuration {
+		return r.Reader.Tail(ctx, from, deliver)
+	}
+	if r.sendsIdlePage {
+		if err := deliver(service.Page{From: from, NextOffset: from}); err != nil {
+			return err
+		}
 	}
 	return problem.Errorf(problem.Lagging, "this member has no leader")
 }
 
-func TestIdlePagesWithoutALeaderAreNoProgress(t *testing.T) {
+func TestTailOutlastsItsTimeoutWhileAMemberHasNoLeader(t *testing.T) {
 	t.Parallel()
-	backend := servicetest.NewLog().NewBackend()
-	backend.Reader = partitionedReader{backend.Reader}
-	cluster := newClient(t, client.Config{Timeout: time.Second}, startServerWithOrigin(t, backend, nil).address)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for _, err := range cluster.Tail(ctx, 0) {
-		// On busy CPUs the timeout may expire during a handshake.
-		if ctx.Err() != nil || !errors.Is(err, client.ErrLagging) && !errors.Is(err, client.ErrUnreachable) {
-			t.Fatalf("the tail ended with %v, expected the last failure after Config.Timeout", err)
-		}
+	const timeout = 5 * time.Second
+	for name, sendsIdlePage := range map[string]bool{"running member": true, "restarted member": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backend := servicetest.FillLog(t, 1, 1, 1).NewBackend()
+			backend.Reader = &partitionedReader{Reader: backend.Reader, sendsIdlePage: sendsIdlePage, outageDuration: timeout + time.Second}
+			cluster := newClient(t, client.Config{Timeout: timeout}, startServerWithOrigin(t, backend, nil).address)
+			for _, err := range cluster.Tail(t.Context(), 0) {
+				expectError(t, err, nil)
+				break
+			}
+		})
 	}
 }

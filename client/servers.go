@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -74,6 +75,8 @@ type serverSet struct {
 	identity transport.Identity
 	resolver transport.Resolver
 	counters counters
+	// leaderlessHandshakeCount counts the handshakes with members of the cluster that followed no leader.
+	leaderlessHandshakeCount atomic.Uint64
 
 	mutex sync.Mutex
 	// servers holds the configured servers in order, then the discovered ones, newest first, then those from members without a leader.

@@ -16,7 +16,8 @@ var errIterationStopped = errors.New("the iteration has ended")
 // repeats, and waits for new ones. When a server fails, it resumes through another.
 //
 // The iteration ends only with a break or after yielding one error: that of ctx, [ErrClosed],
-// [ErrHistoryMismatch], or the last failure once no server has delivered for Config.Timeout.
+// [ErrHistoryMismatch], or the last failure once, for Config.Timeout, no server has sent a page
+// or stated that it has no leader. An idle server sends empty pages, which are not yielded.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		err := c.runTail(ctx, TailRequest{From: from}, func(received tailPage) error {
@@ -81,7 +82,7 @@ type tail struct {
 	deliver func(tailPage) error
 	// request.From is the offset after the last delivered page.
 	request ReadRequest
-	// deadline is when retries stop. It counts from the end of the last stream that made progress.
+	// deadline is when retries stop. It counts from the end of the last attempt that got a page or reached a member without a leader.
 	deadline time.Time
 	delays   retrySchedule
 }
@@ -100,6 +101,7 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 	}
 	t := tail{client: c, request: request, deliver: deliver, deadline: time.Now().Add(c.timeout)}
 	for c.getStopReason(ctx) == nil {
+		leaderlessHandshakeCount := c.servers.leaderlessHandshakeCount.Load()
 		connectCtx, cancel := context.WithDeadline(ctx, t.deadline)
 		err := c.attemptQuery(connectCtx, c.view.verifyFollowerRead, func(current *session) error {
 			if err := checkReadVersion(current, t.request); err != nil {
@@ -116,6 +118,10 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 		}
 		if c.getStopReason(ctx) != nil {
 			break
+		}
+		// The tail outlasts a loss of the quorum and a search among partitioned members, also restarted ones, which send no page.
+		if c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
+			t.deadline = time.Now().Add(c.timeout)
 		}
 		retryTime, err := t.delays.scheduleRetry(t.deadline, err)
 		if err != nil {
@@ -142,7 +148,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 		case <-done:
 		}
 	})
-	hasReceivedPage, startOffset, startTime := false, t.request.From, time.Now()
+	hasReceivedPage := false
 	for err == nil {
 		select {
 		case received := <-results:
@@ -154,9 +160,7 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 			err = ctx.Err()
 		}
 	}
-	// A server without a leader sends idle pages until it reports that. A longer stream means that it found one.
-	isPartitioned := current.isLeaderless && errors.Is(err, ErrLagging) && t.request.From == startOffset && time.Since(startTime) < tailPageTimeout
-	if hasReceivedPage && !isPartitioned {
+	if hasReceivedPage {
 		t.deadline, t.delays = time.Now().Add(t.client.timeout), retrySchedule{limit: minRetryDelay}
 	}
 	return err

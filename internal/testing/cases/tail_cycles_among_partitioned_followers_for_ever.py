@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Steps: `quorlog tail --servers VOTERS` runs in a cluster with 8 followers. The followers lose their links to the voters, but clients
 still reach every member. Appends continue. With CONTROL=1, the cluster has 2 followers.
-Expected: the tail leaves the followers that are cut off and prints the new events through its healthy configured servers within 70 s. At the least, it fails after --timeout without progress."""
+Expected: the tail leaves the followers that are cut off and prints the new events through its healthy configured servers within 70 s."""
 import time
 from pathlib import Path
 
