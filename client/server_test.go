@@ -16,6 +16,7 @@ import (
 	nativeapi "github.com/quorlog/quorlog/internal/api/native"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -56,7 +57,11 @@ func startServer(t testing.TB, backend service.Backend) testServer {
 }
 
 func startClusterServer(t testing.TB, clusterID event.ClusterID, backend service.Backend) testServer {
-	identity := new(transport.Identity)
+	return startServerWithVersions(t, clusterID, wire.SupportedVersions, backend)
+}
+
+func startServerWithVersions(t testing.TB, clusterID event.ClusterID, versions wire.VersionRange, backend service.Backend) testServer {
+	identity := &transport.Identity{Versions: versions}
 	expectError(t, identity.AdoptClusterID(clusterID), nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	listener := openListener(t)

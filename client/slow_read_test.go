@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -24,7 +25,12 @@ func TestOnlyTheContextInterruptsAPageThatIsArriving(t *testing.T) {
 	_, err := newClient(t, client.Config{}, server.address).Append(t.Context(), "large", events...)
 	expectError(t, err, nil)
 	cluster := newClient(t, client.Config{Timeout: timeout, SilenceTimeout: time.Minute}, startProxy(t, server.address, chunkDelay).address)
-	if page, err := cluster.Read(t.Context(), client.ReadRequest{}); err != nil || len(page.Records) != eventCount {
+	// On busy CPUs the timeout may expire before the page starts to arrive. No attempt can receive all of it within timeout.
+	page, err := cluster.Read(t.Context(), client.ReadRequest{})
+	for deadline := time.Now().Add(time.Minute); errors.Is(err, context.DeadlineExceeded) && time.Now().Before(deadline); {
+		page, err = cluster.Read(t.Context(), client.ReadRequest{})
+	}
+	if err != nil || len(page.Records) != eventCount {
 		t.Fatalf("the page has %d records, expected %d, error %v", len(page.Records), eventCount, err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

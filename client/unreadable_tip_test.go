@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/quorlog/quorlog/client"
+	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
@@ -45,6 +47,12 @@ func newRecoveringArchive(isReadable *atomic.Bool) (getError func() error) {
 // and whose only remaining server has storedIDs and a failingOffsetReader.
 func startMovedClient(t *testing.T, request client.ReadRequest, getError func() error, storedIDs ...string) *client.Client {
 	t.Helper()
+	return startClientMovedFromVersion(t, wire.CurrentVersion, request, getError, storedIDs...)
+}
+
+// startClientMovedFromVersion is startMovedClient with a first server that supports at most version.
+func startClientMovedFromVersion(t *testing.T, version wire.Version, request client.ReadRequest, getError func() error, storedIDs ...string) *client.Client {
+	t.Helper()
 	firstLog, secondLog := servicetest.NewLog(), servicetest.NewLog()
 	appendDirectly(t, firstLog, "first")
 	appendDirectly(t, firstLog, "second")
@@ -54,7 +62,11 @@ func startMovedClient(t *testing.T, request client.ReadRequest, getError func() 
 	backend := secondLog.NewBackend()
 	backend.Reader = failingOffsetReader{backend.Reader, getError}
 	second := startServerWithOrigin(t, backend, firstOrigin)
-	first := startServerWithOrigin(t, firstLog.NewBackend(), firstOrigin, service.Member{Role: service.RoleGateway, State: service.Alive, Address: second.address})
+	backend = firstLog.NewBackend()
+	status := backend.GetStatus()
+	status.Origin = firstOrigin
+	backend.Inspector = servicetest.Member{Status: status}
+	first := startServerWithVersions(t, event.ClusterID{1}, wire.VersionRange{Min: wire.OldestVersion, Max: version}, advertiseServer(backend, second))
 	cluster := newClient(t, client.Config{}, first.address)
 	_, err := cluster.Read(t.Context(), request)
 	expectError(t, err, nil)
@@ -105,12 +117,15 @@ func TestTimeoutIsNoArchiveFailure(t *testing.T) {
 
 func TestUnreadableTipWithoutEvidenceAdmitsNoAppend(t *testing.T) {
 	t.Parallel()
-	cluster := startMovedClient(t, client.ReadRequest{}, getArchiveFailure, "first", "second")
-	cluster.ClearTipAppend()
+	// A filtered page of wire version 2 names no append.
+	request := client.ReadRequest{Filter: client.Filter{Topic: "orders"}}
+	cluster := startClientMovedFromVersion(t, wire.Version2, request, getArchiveFailure, "other", "another")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := cluster.Append(ctx, "new", scan)
-	expectError(t, err, client.ErrRefused)
+	if expectError(t, err, client.ErrRefused); errors.Is(err, client.ErrHistoryMismatch) {
+		t.Fatalf("the append returned %v, expected the client to have no evidence of a mismatch", err)
+	}
 }
 
 func TestUnreadableTipIsComparedOnceItIsReadable(t *testing.T) {

@@ -7,4 +7,4 @@
 - **Cost:** One request ID in each filtered page, under the new flag 8.
 - **What remains:** [hang-95](hang-95-limited-token-in-unreadable-archive.md), and pages from members of earlier releases.
 - **Tests:** `TestUnreadableTipOfAFilteredPageIsCheckedByItsRequestID`, `TestLimitedTokenGetsNoRequestIDOfAnotherTopic`, and the case `archive_outage_stops_go_client_after_filtered_read`.
-  `TestUnreadableTipWithoutEvidenceAdmitsNoAppend` now removes the evidence from the client, and its server has the same history.
+  `TestUnreadableTipWithoutEvidenceAdmitsNoAppend` now reads its filtered page from a server of wire version 2.
