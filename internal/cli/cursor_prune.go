@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/client"
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 )
 
@@ -48,6 +49,9 @@ func newCursorPruneCommand() *cobra.Command {
 				if cursors, err = omitCaughtUpGroups(command.Context(), cluster, cursors, position); err != nil {
 					return err
 				}
+				if cursors, err = omitRenewedCursors(command.Context(), cluster, cursors); err != nil {
+					return err
+				}
 			}
 			if isConfirmed {
 				return deleteUnchangedCursors(command, cluster, cursors)
@@ -61,6 +65,23 @@ func newCursorPruneCommand() *cobra.Command {
 	command.Flags().StringVar(&pattern, "pattern", "", "only cursors with this name `PATTERN`, as a warning of quorlog status prints it")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "delete the cursors instead of listing them")
 	return command
+}
+
+// omitRenewedCursors removes the cursors that change within cursorRenewalTimeout, as those of a running `tail --save-on-read` do.
+func omitRenewedCursors(ctx context.Context, cluster *client.Client, cursors []client.CursorStatus) ([]client.CursorStatus, error) {
+	if len(cursors) == 0 {
+		return cursors, nil
+	}
+	notify.Sleep(ctx, cursorRenewalTimeout)
+	currentCursors, err := cluster.ListCursors(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	versions := make(map[string]event.Index, len(currentCursors))
+	for _, cursor := range currentCursors {
+		versions[cursor.Name] = cursor.Version
+	}
+	return slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool { return versions[cursor.Name] != cursor.Version }), nil
 }
 
 // omitCaughtUpGroups removes the cursors of each Kafka group with a topic in which the group's partitions have no record between

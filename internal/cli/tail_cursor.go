@@ -74,6 +74,7 @@ func openCursor(ctx context.Context, cluster *client.Client, name string, start 
 
 // saveProgress saves periodically, and once more after the tail has ended.
 func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cursor, output *trackedOutput, tailResult <-chan error) (tailErr error) {
+	saver := cursorSaver{cluster: cluster, cursor: cursor}
 	for isFinal := false; !isFinal; {
 		select {
 		case <-time.After(cursorSaveInterval):
@@ -88,18 +89,56 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 				tailErr = nil
 			}
 		}
-		if nextOffset == cursor.NextOffset {
-			continue
-		}
-		err := syncOutputFile(output.printer.output)
-		if err == nil {
-			cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, nextOffset)
+		var err error
+		if nextOffset != saver.cursor.NextOffset {
+			if err = syncOutputFile(output.printer.output); err == nil {
+				err = saver.saveOffset(context.WithoutCancel(ctx), nextOffset)
+			}
+		} else if output.queue != nil && !isFinal {
+			// The cursor stays at the newest event, so only a new version shows `cursors prune` that its reader is running.
+			err = saver.renewCursor(ctx)
 		}
 		if err != nil {
 			return fmt.Errorf("%w\nThe events before offset %d were printed, and the cursor may not show that", cmp.Or(tailErr, err), nextOffset)
 		}
 	}
 	return tailErr
+}
+
+// cursorSaver writes a cursor on the condition that no other client has changed it.
+type cursorSaver struct {
+	cluster interface {
+		GetCursor(ctx context.Context, name string) (client.Cursor, error)
+		AdvanceCursor(ctx context.Context, current client.Cursor, nextOffset client.Offset) (client.Cursor, error)
+	}
+	cursor client.Cursor
+	// hasUnknownRenewal is true if a renewal may have changed the cursor's version.
+	hasUnknownRenewal bool
+}
+
+func (s *cursorSaver) saveOffset(ctx context.Context, nextOffset client.Offset) error {
+	saved, err := s.cluster.AdvanceCursor(ctx, s.cursor, nextOffset)
+	if s.hasUnknownRenewal && errors.Is(err, client.ErrVersionConflict) {
+		if current, readErr := s.cluster.GetCursor(ctx, s.cursor.Name); readErr == nil && current.NextOffset == s.cursor.NextOffset {
+			saved, err = s.cluster.AdvanceCursor(ctx, current, nextOffset)
+		} else if readErr != nil && !errors.Is(readErr, client.ErrNotFound) {
+			err = readErr
+		}
+	}
+	if err == nil {
+		s.cursor, s.hasUnknownRenewal = saved, false
+	}
+	return err
+}
+
+// renewCursor saves the same offset again. It fails only for a conflict, so that an idle tail outlasts a loss of the quorum.
+func (s *cursorSaver) renewCursor(ctx context.Context) error {
+	err := s.saveOffset(ctx, s.cursor.NextOffset)
+	if errors.Is(err, client.ErrVersionConflict) {
+		return err
+	}
+	s.hasUnknownRenewal = s.hasUnknownRenewal || errors.Is(err, client.ErrOutcomeUnknown)
+	return nil
 }
 
 // waitForStoppedTail waits for a pending write, which ends by itself, but not for the consumer to read it.

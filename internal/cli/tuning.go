@@ -42,6 +42,8 @@ const (
 	futureTimePollInterval = time.Second
 	// cursorSaveInterval limits the cursor's writes, each of which is a commit.
 	cursorSaveInterval = time.Second
+	// cursorRenewalTimeout is how long `cursors prune` waits for a running reader to save its cursor again.
+	cursorRenewalTimeout = 3 * cursorSaveInterval
 	// outputGracePeriod is how long after a signal a write to the output may take to finish.
 	outputGracePeriod = 500 * time.Millisecond
 	// atomicWriteBytes is PIPE_BUF: a pipe takes such a write as a whole or not at all.
