@@ -67,10 +67,11 @@ func (r *Replica) sendEmptyAppend(id VoterID) {
 	}
 }
 
-// probeForLoss provokes a rejection if batches sent a heartbeat interval ago did not arrive.
+// probeForLoss provokes a rejection if batches sent a heartbeat interval ago did not arrive. A voter that restarts with its marker
+// loses what it had accepted and not synced, and no new batch reveals that while commits are stalled.
 func (r *Replica) probeForLoss(id VoterID) {
 	p := &r.leading.progress[id]
-	if p.acceptedIndex < p.probedIndex {
+	if p.acceptedIndex < p.probedIndex || p.acceptedIndex == p.sentIndex && p.durableIndex < p.probedIndex {
 		r.sendEmptyAppend(id)
 	}
 	p.probedIndex = p.sentIndex
