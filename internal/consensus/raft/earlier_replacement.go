@@ -12,6 +12,8 @@ type earlierReplacement struct {
 	isOwnFenceComplete bool
 	// isReported is true from a peer's statement of such an incarnation of this voter until it is verified.
 	isReported bool
+	// mayHaveOutranked is true, until this voter is verified, if an earlier process or an untrusted attempt of this one has stored an incarnation.
+	mayHaveOutranked bool
 }
 
 // mayHaveReplaced reports whether i may belong to a replacement of the directory that has the higher incarnation stored.
@@ -21,7 +23,24 @@ func (i Incarnation) mayHaveReplaced(stored Incarnation) bool {
 
 // mayBeReplaced is false once this log has wire.FeatureLevel3, because no earlier release has run since then.
 func (r *Replica) mayBeReplaced() bool {
-	return r.earlierReplacement.isReported && r.health.FeatureLevel < wire.FeatureLevel3
+	isUnexcluded := r.earlierReplacement.mayHaveOutranked && !r.takeover.isNoReplacementAttested
+	return (r.earlierReplacement.isReported || isUnexcluded) && r.health.FeatureLevel < wire.FeatureLevel3
+}
+
+// findReplacementWaitReason requires mayBeReplaced.
+func (r *Replica) findReplacementWaitReason() WaitReason {
+	if r.earlierReplacement.isReported {
+		return WaitReasonPossibleReplacement
+	}
+	return WaitReasonInterruptedRecovery
+}
+
+// recordIncompleteRecovery precedes the write of a new incarnation. That of a trusted process outranks no replacement; see chooseIncarnation.
+func (r *Replica) recordIncompleteRecovery() {
+	r.state.IsRecoveryIncomplete, r.state.VotedFor = true, NoVoter
+	if !r.isTrusted() {
+		r.earlierReplacement.mayHaveOutranked, r.recovery.isIntact = true, false
+	}
 }
 
 // selectAskedIncarnation returns the entry for the sender of ask in the reply. The ask itself may have erased the replacement's.

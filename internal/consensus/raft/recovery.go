@@ -101,6 +101,10 @@ func (r *Replica) tickRecovery() {
 		r.recovery.askDeadline = r.now.Add(fenceTimeout)
 		r.startAsking()
 	case r.now >= r.recovery.resendAt:
+		// An untrusted peer answers no fence while another voter is down, so a miss is evidence only while attempts continue.
+		if r.phase == PhaseAsking && r.now >= r.recovery.askDeadline && !r.isSufficient(r.recovery.asked) {
+			r.recovery.hasMissedFence = [MaxVoters]bool{}
+		}
 		r.sendRecoveryRequests()
 	}
 	r.tickTakeover()
@@ -199,6 +203,7 @@ func (r *Replica) finishAsking() {
 		return
 	}
 	r.phase = PhaseFencing
+	r.recordIncompleteRecovery()
 	r.state.Vector[r.config.Self] = r.chooseIncarnation()
 	r.recovery.incarnationWritten, r.recovery.fenceDeadline = r.persistState(), clock.Never
 }

@@ -131,6 +131,8 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		attested := config.Attestations
 		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
 		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
+		r.takeover.isNoReplacementAttested = attested.isNoReplacementAttested
+		r.earlierReplacement.mayHaveOutranked = r.state.IsRecoveryIncomplete && !attested.isIntact
 		r.startAsking()
 	}
 	return r

@@ -20,6 +20,8 @@ type takeover struct {
 	isAttested bool
 	// isOriginAttested is true when the attestation answered WaitReasonUnprovenOrigin.
 	isOriginAttested bool
+	// isNoReplacementAttested is true when the attestation answered WaitReasonInterruptedRecovery.
+	isNoReplacementAttested bool
 	// inUseSince is when a majority began to report the owner, or clock.Never.
 	inUseSince clock.Instant
 	// earliestClaimAt delays the fence of a process that has waited for an owner.
@@ -36,6 +38,7 @@ type takeover struct {
 func (r *Replica) AttestTakeover() {
 	waitReason, _ := r.FindWaitReason()
 	r.takeover.isAttested, r.takeover.isOriginAttested = true, r.takeover.isOriginAttested || waitReason == WaitReasonUnprovenOrigin
+	r.takeover.isNoReplacementAttested = r.takeover.isNoReplacementAttested || waitReason == WaitReasonInterruptedRecovery
 	if r.phase == PhaseRetired {
 		r.startAsking()
 	}

@@ -40,6 +40,9 @@ const (
 	WaitReasonUnansweredFence
 	// WaitReasonUnansweredFenceAfterLoss is the same for a voter that AttestIntact does not help.
 	WaitReasonUnansweredFenceAfterLoss
+	// WaitReasonInterruptedRecovery means that this directory's incomplete recovery may hide a replacement of an earlier release.
+	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
+	WaitReasonInterruptedRecovery
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -71,14 +74,16 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 		}
 	case r.countPeers(func(id VoterID) bool { return r.recovery.hasMissedFence[id] && r.isInContact(id) }) > 0:
 		isMissing = func(id VoterID) bool { return !r.isInContact(id) || r.recovery.hasMissedFence[id] }
-		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.mayBeReplaced() {
+		if waitReason = WaitReasonUnansweredFence; !r.mayBeIntact() || r.mayBeReplaced() && r.earlierReplacement.isReported {
 			waitReason = WaitReasonUnansweredFenceAfterLoss
+		} else if r.mayBeReplaced() {
+			waitReason = WaitReasonInterruptedRecovery
 		}
 	case r.phase == PhaseAsking || r.lacksRestoreSource():
 		if waitReason = WaitReasonUnprovenDisk; !r.mayBeIntact() {
 			waitReason = WaitReasonLostDisk
 		} else if r.mayBeReplaced() {
-			waitReason = WaitReasonPossibleReplacement
+			waitReason = r.findReplacementWaitReason()
 		}
 	case r.leading == nil && r.following.leader == NoVoter && !r.isMajorityWithSelf(isVoting):
 		waitReason, isMissing = WaitReasonNoMajority, func(id VoterID) bool { return !isVoting(id) }

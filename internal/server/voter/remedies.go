@@ -31,6 +31,12 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
 	raft.WaitReasonPossibleReplacement: {text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
 		"may have acknowledged events that this disk lacks; start MISSING"},
+	raft.WaitReasonInterruptedRecovery: {
+		text: "this voter's last recovery did not complete, which below feature level 3 can hide a replacement that acknowledged events; start MISSING, " +
+			"or repair their disks; only if you know that no other data directory has run under this voter's name since this one last served, " +
+			"attest a takeover with `quorlog recover`",
+		attestation: service.AttestTakeover,
+	},
 	raft.WaitReasonUnansweredFence: {
 		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
 		attestation: service.AttestNotRestored,

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 // translateNumbers makes original see the step of 2^32 that its replacement took after baseNumber as a step of 1, as v0.2.0 takes it.
@@ -18,6 +21,16 @@ func (s *script) translateNumbers(original *voter, baseNumber uint64) {
 		}
 		return false
 	})
+}
+
+// clearIncompleteRecovery gives the stopped voter the state that a recovery of v0.2.0 leaves.
+func (v *voter) clearIncompleteRecovery() {
+	config := v.getStoreConfig()
+	config.RuntimeFS = vfs.NewMemory()
+	store, image, err := voterstore.Open(config)
+	v.cluster.checker.requireSuccess(err)
+	image.State.IsRecoveryIncomplete = false
+	v.cluster.checker.requireSuccess(errors.Join(store.Apply([]raft.DiskWrite{{Sequence: 1, State: &image.State}}), store.Close()))
 }
 
 func TestAttestedVoterDoesNotOutrankAReplacementOfAnEarlierRelease(t *testing.T) {
@@ -39,6 +52,7 @@ func TestAttestedVoterDoesNotOutrankAReplacementOfAnEarlierRelease(t *testing.T)
 				fences := s.interruptRecoveries(s.e, 2)
 				s.e.cutPower()
 				fences.stopCollecting()
+				s.e.clearIncompleteRecovery()
 				commitOnReplacementOfE(s, s.e.replaceMachine())
 				s.translateNumbers(s.e, baseNumber)
 				startVoters(s)
@@ -67,5 +81,49 @@ func TestAttestationResumesBesidePeersThatMissedAMove(t *testing.T) {
 		s.expectNoElection()
 		s.attestAsRequested(s.c, s.d, s.e)
 		s.commitAppend("next")
+	})
+}
+
+func TestInterruptedRecoveryDoesNotHideAReplacementAtTheSameAddress(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.featureLevel = wire.FeatureLevel2
+		baseNumber := s.e.disk.state.Vector[s.e.id].Number
+		fences := s.interruptRecoveries(s.e, 2)
+		s.e.cutPower()
+		fences.stopCollecting()
+		replacement := s.e.replaceMachine()
+		replacement.kill()
+		replacement.address = s.e.address
+		replacement.start()
+		commitOnReplacementOfE(s, replacement)
+		s.translateNumbers(s.e, baseNumber)
+		s.e.start()
+		s.runFor(observationPeriod)
+		expectAttestedEToWait(s)
+		s.expectWaitReason(s.e, raft.WaitReasonInterruptedRecovery, s.a, s.b)
+		applyToEach((*voter).start, s.a, s.b)
+		s.waitForVerification(s.e)
+		s.filters = nil
+	})
+}
+
+func TestTakeoverAllowsAnAttestationAfterAnInterruptedRecovery(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.featureLevel = wire.FeatureLevel2
+		fences := s.interruptRecoveries(s.e, 1)
+		applyToEach((*voter).cutPower, s.voters...)
+		fences.stopCollecting()
+		applyToEach((*voter).start, s.c, s.d, s.e)
+		s.expectNoElection()
+		s.expectWaitReason(s.e, raft.WaitReasonInterruptedRecovery, s.a, s.b)
+		s.e.replica.AttestTakeover()
+		s.attestAsRequested(s.c, s.d, s.e)
+		s.commitAppend("next")
+		s.waitForVerification(s.e)
+		s.runFor(observationPeriod)
+		s.e.cutPower()
+		s.e.start()
+		s.runFor(observationPeriod)
+		s.expectWaitReason(s.e, raft.WaitReasonUnprovenDisk, s.a, s.b)
 	})
 }

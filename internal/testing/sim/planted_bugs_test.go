@@ -97,6 +97,8 @@ var plantedBugs = []plantedBug{
 		"(r.wasProvisional() || !r.state.Vector[r.config.Self].isBefore(r.announced))", "true"},
 	{"replacement-of-an-earlier-release-is-ignored", "consensus/raft/earlier_replacement.go",
 		"e.isReported = true", ""},
+	{"interrupted-recovery-is-forgotten", "consensus/raft/replica.go",
+		"r.state.IsRecoveryIncomplete && !attested.isIntact", "false"},
 	{"ask-erases-a-replacement-of-an-earlier-release", "consensus/raft/earlier_replacement.go",
 		"return overtaken", "return known"},
 	{"damage-beside-zeros-is-a-torn-write", "storage/segment/record_writer.go",

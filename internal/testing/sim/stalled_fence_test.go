@@ -41,3 +41,17 @@ func TestRebootedVotersNameAStalledPeerAndAcceptAnAttestation(t *testing.T) {
 		s.commitAppend("next")
 	})
 }
+
+func TestVoterThatDiesDuringAFenceIsTheOnlyOneNamed(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).cutPower, s.voters...)
+		s.holdMatching(func(sent envelope) bool { return sent.Kind == raft.KindFence })
+		s.startAll()
+		s.waitUntil("C fences", func() bool { return s.c.summary.Phase == raft.PhaseFencing })
+		s.a.cutPower()
+		s.runFor(10 * time.Second)
+		s.filters = nil
+		s.runFor(observationPeriod)
+		s.expectWaitReason(s.c, raft.WaitReasonUnprovenDisk, s.a)
+	})
+}
