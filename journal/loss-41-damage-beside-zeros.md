@@ -7,6 +7,6 @@
   states that the record's own index is durable. Any damage in that write is then a known loss. The format already had that field, and earlier releases read it as before.
   Writing `DATA/synced` instead was rejected: each state write outdates it, and a full disk may refuse it.
 - **Cost:** A second write and sync for such a group. Compression removes long runs of zeros, so that takes an uncompressed batch, or a write whose last few bytes are zeros and start a sector.
-- **What remains:** If a truncation or a second power cut removes only the end of such a write, its earlier records have no such proof until the next write, or until the log has been idle for 1 s.
+- **What remains:** If a truncation or a second power cut removes only the end of such a write, its earlier records have no such proof until the next write, or until the log has been idle for 1 s; see [loss-75](loss-75-damage-in-interrupted-write.md).
 - **Tests:** `TestDamageToAWriteWithZerosIsNoTornWrite`, `TestInterruptedWriteWithZerosIsNoLoss`, `TestAttestationDoesNotCountADiskWithADamagedLastBatch`, a planted bug, and the case
   `attestation_loses_damaged_event_with_zero_padding`. The simulator's `damageBatch` no longer skips batches that end in zeros.
