@@ -61,6 +61,12 @@ func (s *Store) assessFreshness(recovery *segment.Recovery, isStateUnreadable bo
 	if err != nil {
 		return raft.FreshnessUnknown, err
 	}
+	earlierIndex, err := readSyncedIndex(s.config.FS, s.config.DataDirectory, &s.state.current)
+	if err != nil {
+		return raft.FreshnessUnknown, err
+	}
+	// A record from before the last state write may precede a completed recovery, so a marker overrules it as it overrules damage.
+	recovery.HasLostBatches = recovery.HasLostBatches || s.log.Tip().Index < earlierIndex
 	isShortened := s.log.Tip().Index < syncedIndex
 	s.hasLostBatches = recovery.HasLostBatches || isShortened
 	// Apply writes the state before the first batch, so a log without it has lost it, or was restored.
@@ -116,6 +122,7 @@ func (s *Store) discardLostBatches() error {
 		return nil
 	}
 	s.hasLostBatches = false
+	s.recordLastSegment() // The stored index may be that of a lost batch.
 	// On a full disk the next Append does it.
 	if err := s.log.DiscardLostBatches(); !errors.Is(err, syscall.ENOSPC) {
 		return err

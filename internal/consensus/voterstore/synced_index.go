@@ -19,7 +19,7 @@ const (
 // syncedIndexRecord states that the log was durable through index. No later record says so of the last batches of an idle log,
 // so after a reboot their loss would pass for a torn write.
 //
-// It holds only beside the state record that it names. Every truncation writes a state record, also in a release that ignores this file.
+// It holds beside the state record that it names, and beside later ones until a truncation, which raises logCounterBase also in a release that ignores this file.
 type syncedIndexRecord struct {
 	stateCounter, stateHash uint64
 	index                   event.Index

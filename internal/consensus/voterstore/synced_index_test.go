@@ -74,9 +74,18 @@ func TestLostLastSegmentIsFoundDirectlyAfterApply(t *testing.T) {
 		applyVerified(t, store, state, batches[i:i+1])
 		requireLoss(raft.FreshnessLost)
 	}
-	// After a state write without batches, only the offline commands use the record.
 	applyVerified(t, store, newState(99), nil)
-	requireLoss(raft.FreshnessUnknown)
+	requireLoss(raft.FreshnessLost)
+}
+
+func TestLossOfABatchFoundAtOpenIsNoTornWrite(t *testing.T) {
+	batches := ExtendLog(nil, 1, 3, 0)
+	host, _ := startVoter(t, batches)
+	host = host.cloneAfterPowerLoss(1)
+	store, _ := host.openStore(t, raft.FreshnessUnknown)
+	cloneWithRemovedLastBatch(t, host.cloneAfterPowerLoss(2), batches[2]).openStore(t, raft.FreshnessLost)
+	applyVerified(t, store, newState(4), nil)
+	cloneWithRemovedLastBatch(t, host.cloneAfterPowerLoss(2), batches[2]).openStore(t, raft.FreshnessLost)
 }
 
 func TestTruncatedLogPassesVerification(t *testing.T) {

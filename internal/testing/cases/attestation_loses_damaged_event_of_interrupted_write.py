@@ -37,7 +37,7 @@ def check_payment_survives():
     with concurrent.futures.ThreadPoolExecutor() as executor:
         executor.submit(leader.try_append, 1, "first", b"occupies-the-disk")
         wait_until(lambda: has_payload(segment, b"occupies-the-disk"), "the first write")
-        payment = executor.submit(leader.try_append, 8, "payment", PAYLOAD + (b" " if IS_CONTROL else b"\0") * 1024)
+        payment = executor.submit(leader.try_append, 40, "payment", PAYLOAD + (b" " if IS_CONTROL else b"\0") * 1024)
         time.sleep(0.15)
         executor.submit(leader.try_append, 1, "later", b"later" * 200)
         wait_until(lambda: has_payload(segment, PAYLOAD), "the write of the payment")
