@@ -74,7 +74,7 @@ func (c *Client) attemptAppend(ctx context.Context, call *appendCall) error {
 	return err
 }
 
-// runAttemptWithinLimit counts an attempt from before it needs a session until its copy's first result, also if ctx ends earlier.
+// runAttemptWithinLimit counts an attempt from the deadline of ctx until its copy's first result.
 func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) error {
 	deadline, _ := ctx.Deadline()
 	attempt := c.servers.counters.attempts.admitAttempt(time.Until(deadline))
@@ -83,7 +83,6 @@ func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) er
 	}
 	current, err := c.sessions.getAppendSession(ctx)
 	if err != nil {
-		attempt.releaseWeight()
 		return err
 	}
 	c.sendCopy(ctx, current, call, attempt)

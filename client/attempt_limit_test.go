@@ -5,31 +5,40 @@ import (
 	"time"
 )
 
-func admitAllAttempts(limit *attemptLimit, timeout time.Duration) (admitted []*admittedAttempt) {
-	for attempt := limit.admitAttempt(timeout); attempt != nil; attempt = limit.admitAttempt(timeout) {
-		admitted = append(admitted, attempt)
+func mustAdmitAttempts(t *testing.T, limit *attemptLimit, count int, timeout time.Duration) []*admittedAttempt {
+	t.Helper()
+	admitted := make([]*admittedAttempt, count)
+	for i := range admitted {
+		if admitted[i] = limit.admitAttempt(timeout); admitted[i] == nil {
+			t.Fatalf("attempt %d with a timeout of %v is refused", i, timeout)
+		}
 	}
 	return admitted
 }
 
+func TestAttemptsWithinTheirDeadlinesCauseNoRefusal(t *testing.T) {
+	var limit attemptLimit
+	mustAdmitAttempts(t, &limit, 20000, 30*time.Second)
+	mustAdmitAttempts(t, &limit, 20000, time.Second)
+}
+
 func TestAttemptLimitFollowsTheTimeoutAndTheExpiredAttempts(t *testing.T) {
 	var limit attemptLimit
-	short, long := admitAllAttempts(&limit, time.Millisecond), admitAllAttempts(&limit, 3*time.Second)
-	if len(short) != 4096 || len(long) != 8192 {
-		t.Fatalf("%d and %d attempts are admitted, expected 4096 and 8192", len(short), len(long))
-	}
-	expired := short[:4096/expiredAttemptWeight]
-	for _, attempt := range append(long, short[len(expired):]...) {
+	for _, attempt := range mustAdmitAttempts(t, &limit, 1000, time.Second) {
 		attempt.releaseWeight()
 		attempt.markExpired()
 	}
+	expired := mustAdmitAttempts(t, &limit, 128, time.Millisecond)
 	for _, attempt := range expired {
+		mustAdmitAttempts(t, &limit, 1, time.Millisecond)[0].releaseWeight()
 		attempt.markExpired()
 	}
 	if limit.admitAttempt(time.Second) != nil {
 		t.Fatalf("an attempt is admitted behind %d expired ones", len(expired))
 	}
-	for _, attempt := range short {
+	mustAdmitAttempts(t, &limit, 1, 2*time.Second)[0].releaseWeight()
+	for _, attempt := range expired {
+		attempt.releaseWeight()
 		attempt.releaseWeight()
 	}
 	if weight := limit.totalWeight.Load(); weight != 0 {
