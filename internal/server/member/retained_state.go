@@ -7,19 +7,21 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/net/transport"
 	"github.com/quorlog/quorlog/internal/security/credentials"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
 const (
-	resolvedAddressesFileName = "resolved-addresses"
-	resolvedAddressesVersion  = 1
+	resolvedAddressesSuffix  = ".addresses"
+	resolvedAddressesVersion = 1
 )
 
 // RetainedState is what a process keeps from one Open to the next, because DNS may be down or the credentials invalid by then.
@@ -31,9 +33,11 @@ type RetainedState struct {
 	listenAddresses map[string]netip.AddrPort
 }
 
-// resolvedAddresses is the payload of a checksummed file in a voter's data directory.
+// resolvedAddresses is the payload of a checksummed file in a voter's runtime directory.
 type resolvedAddresses struct {
-	Version int `json:"version"`
+	Version       int    `json:"version"`
+	BootID        string `json:"boot_id"`
+	DataDirectory string `json:"data_directory"`
 	// Hosts has the IP addresses of the voters' host names.
 	Hosts           map[string][]netip.Addr   `json:"hosts"`
 	ListenAddresses map[string]netip.AddrPort `json:"listen_addresses"`
@@ -55,39 +59,47 @@ func (c Config) getRetainedState() *RetainedState {
 	return state
 }
 
-// loadResolvedAddresses returns nothing unless the file has an IP address of this machine for the advertised host.
-// The directory may otherwise be a copy, whose voters must not contact the original's.
+// getResolvedAddressesPath is not in the data directory, because the voters of a copy must not contact the original's.
+func (c Config) getResolvedAddressesPath() string {
+	return filepath.Join(c.RuntimeDirectory, url.PathEscape(c.Name)+resolvedAddressesSuffix)
+}
+
+// loadResolvedAddresses returns nothing unless the file is from this boot and for this data directory, like a freshness marker.
 func (c Config) loadResolvedAddresses() (stored resolvedAddresses) {
 	if c.Role != service.RoleVoter {
 		return resolvedAddresses{}
 	}
-	payload, err := vfs.ReadChecksummedFile(vfs.OS, filepath.Join(c.DataDirectory, resolvedAddressesFileName))
+	payload, err := vfs.ReadChecksummedFile(vfs.OS, c.getResolvedAddressesPath())
 	if err == nil {
 		err = json.Unmarshal(payload, &stored)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.Logger.Warn("the stored IP addresses of the voters are unreadable, so this start needs DNS", "error", err)
 	}
-	ownHost, _, _ := net.SplitHostPort(c.getAdvertiseAddress(0))
-	if err != nil || !slices.ContainsFunc(stored.Hosts[ownHost], isLocalIP) {
+	if bootID, bootError := voterstore.ReadBootID(); err != nil || bootError != nil || stored.BootID != bootID || stored.DataDirectory != c.DataDirectory {
 		return resolvedAddresses{}
 	}
 	return stored
 }
 
-func isLocalIP(ip netip.Addr) bool {
-	addresses, _ := net.InterfaceAddrs() // After an error, only loopback addresses are local.
-	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, isIPNetwork := address.(*net.IPNet)
-		return isIPNetwork && network.IP.Equal(ip.AsSlice())
-	})
+// writeResolvedAddresses replaces the file. The voter's store creates the runtime directory.
+func (c Config) writeResolvedAddresses(payload []byte) error {
+	if c.PrepareRuntimeDirectory != nil {
+		if err := c.PrepareRuntimeDirectory(); err != nil {
+			return err
+		}
+	}
+	return vfs.WriteChecksummedFile(vfs.OS, c.getResolvedAddressesPath(), payload)
 }
 
 // storeResolvedAddresses keeps the file current until ctx ends. It writes none if no voter has a host name.
 func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[string]netip.AddrPort) {
-	var storedPayload []byte
+	bootID, _ := voterstore.ReadBootID() // A voter does not start without it.
 	for hasWarned := false; notify.Sleep(ctx, addressStoreInterval); {
-		current := resolvedAddresses{Version: resolvedAddressesVersion, Hosts: map[string][]netip.Addr{}, ListenAddresses: listenAddresses}
+		current := resolvedAddresses{
+			Version: resolvedAddressesVersion, BootID: bootID, DataDirectory: h.Config.DataDirectory,
+			Hosts: map[string][]netip.Addr{}, ListenAddresses: listenAddresses,
+		}
 		hasHostName := false
 		for _, voter := range slices.Concat(h.Config.Voters, h.Uplink.ListVoters(), []service.Endpoint{{Address: h.Config.AdvertiseAddress}}) {
 			host, _, _ := net.SplitHostPort(voter.Address)
@@ -100,16 +112,18 @@ func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[s
 				current.Hosts[host], hasHostName = ips, true
 			}
 		}
+		if !hasHostName {
+			continue
+		}
 		payload, err := json.Marshal(current)
-		if !hasHostName || slices.Equal(payload, storedPayload) {
+		// The file can be deleted while the voter runs, as systemd-logind does at a logout.
+		if storedPayload, _ := vfs.ReadChecksummedFile(vfs.OS, h.Config.getResolvedAddressesPath()); slices.Equal(payload, storedPayload) {
 			continue
 		}
 		if err == nil {
-			err = vfs.WriteChecksummedFile(vfs.OS, filepath.Join(h.Config.DataDirectory, resolvedAddressesFileName), payload)
+			err = h.Config.writeResolvedAddresses(payload)
 		}
-		if err == nil {
-			storedPayload = payload
-		} else if !hasWarned {
+		if err != nil && !hasWarned {
 			hasWarned = true
 			h.Config.Logger.Warn("cannot store the IP addresses of the voters, so the next start may need DNS", "error", err)
 		}

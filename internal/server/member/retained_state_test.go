@@ -5,35 +5,39 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"path/filepath"
 	"testing"
 
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/net/transport/dnstest"
-	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
-func TestStoredAddressesServeOnlyTheSameMachineWithoutDNS(t *testing.T) {
+func TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS(t *testing.T) {
 	const peerHost, storedIP, currentIP = "peer.quorlog.test", "127.0.0.2", "127.0.0.3"
+	bootID, err := voterstore.ReadBootID()
+	if err != nil {
+		t.Fatal(err)
+	}
 	for name, test := range map[string]struct {
-		ownIP, expectedIP string
-		isDNSFailing      bool
+		bootID, dataDirectory, expectedIP string
+		isDNSFailing                      bool
 	}{
-		"outage":                    {ownIP: "127.0.0.1", isDNSFailing: true, expectedIP: storedIP},
-		"changed record":            {ownIP: "127.0.0.1", expectedIP: currentIP},
-		"outage on another machine": {ownIP: "192.0.2.1", isDNSFailing: true},
+		"outage":                             {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, expectedIP: storedIP},
+		"changed record":                     {bootID: bootID, dataDirectory: "/data", expectedIP: currentIP},
+		"outage in another boot":             {bootID: "other", dataDirectory: "/data", isDNSFailing: true},
+		"outage with another data directory": {bootID: bootID, dataDirectory: "/original", isDNSFailing: true},
 	} {
 		var nameServer dnstest.Server
 		nameServer.SetRecord(peerHost, currentIP)
 		nameServer.SetFault(test.isDNSFailing, 0)
 		config := Config{
-			Role: service.RoleVoter, ListenAddress: "own.quorlog.test:1", DataDirectory: t.TempDir(),
+			Role: service.RoleVoter, Name: "voter", DataDirectory: "/data", RuntimeDirectory: t.TempDir(),
 			SystemResolver: nameServer.NewResolver(), Logger: slog.New(slog.DiscardHandler),
 		}
-		payload, err := json.Marshal(resolvedAddresses{Hosts: map[string][]netip.Addr{
-			"own.quorlog.test": {netip.MustParseAddr(test.ownIP)}, peerHost: {netip.MustParseAddr(storedIP)},
-		}})
-		if err = errors.Join(err, vfs.WriteChecksummedFile(vfs.OS, filepath.Join(config.DataDirectory, resolvedAddressesFileName), payload)); err != nil {
+		payload, err := json.Marshal(resolvedAddresses{
+			BootID: test.bootID, DataDirectory: test.dataDirectory, Hosts: map[string][]netip.Addr{peerHost: {netip.MustParseAddr(storedIP)}},
+		})
+		if err = errors.Join(err, config.writeResolvedAddresses(payload)); err != nil {
 			t.Fatal(err)
 		}
 		resolver, actualIP := config.getRetainedState().resolver, ""

@@ -44,5 +44,5 @@ const (
 	maxListedPeers = 5
 )
 
-// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its data directory.
+// addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its runtime directory.
 const addressStoreInterval = 500 * time.Millisecond
