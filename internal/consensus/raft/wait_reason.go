@@ -98,6 +98,16 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	return waitReason, missing
 }
 
+// ListContradictingPeers returns the peers whose commit positions show that their logs and this one have different histories.
+func (r *Replica) ListContradictingPeers() (peers []VoterID) {
+	for _, id := range r.peerIDs {
+		if r.isContradicted(id) {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
 func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing func(VoterID) bool) {
 	b := &r.bootstrap
 	isEstablished := func(id VoterID) bool { return !b.establishedIDs[id].IsZero() && !r.isForeignTo(b.establishedIDs[id]) }

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"strings"
+
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -10,12 +12,21 @@ import (
 // remedy tells an operator what a wait reason means and how to remove it.
 type remedy struct {
 	// text has MISSING in place of the names of the missing voters.
-	text        string
-	attestation service.Attestation
+	text string
+	// noneMissingText, unless empty, replaces text while no voter is missing.
+	noneMissingText string
+	attestation     service.Attestation
 }
 
 const unansweredFenceText = "these voters are down, or run but do not store this voter's recovery: MISSING; " +
 	"start them, free space on a full disk and repair a stalled one"
+
+const allAnswerText = "all other voters answer, but their disks do not yet let this voter recover. If that lasts, follow their warnings, " +
+	"and check whether a data directory comes from an image or a copy of the cluster"
+
+const contradictionText = "this voter's log conflicts with events that these voters have committed: PEERS. Its data directory or theirs comes from " +
+	"a copy of the cluster or an image, so an attestation would be false and can lose acknowledged events. Restart the voter that has such a directory " +
+	"with its own or an empty one. Empty a directory only if you know that it is such a copy"
 
 var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
@@ -26,16 +37,24 @@ var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonUnprovenDisk: {
 		text: "after a reboot this voter cannot prove that its disk is current; start MISSING, " +
 			"or attest with `quorlog recover` that no voter's disk was restored from an image",
-		attestation: service.AttestNotRestored,
+		noneMissingText: "after a reboot this voter cannot prove that its disk is current; " + allAnswerText,
+		attestation:     service.AttestNotRestored,
 	},
-	raft.WaitReasonLostDisk: {text: "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING"},
-	raft.WaitReasonPossibleReplacement: {text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
-		"may have acknowledged events that this disk lacks; start MISSING"},
+	raft.WaitReasonLostDisk: {
+		text:            "this voter's disk lost data, and too few intact voters are reachable to restore it; start MISSING",
+		noneMissingText: "this voter's disk lost data; " + allAnswerText,
+	},
+	raft.WaitReasonPossibleReplacement: {
+		text: "another voter last knew this voter's name at another address, so a replacement with an earlier release " +
+			"may have acknowledged events that this disk lacks; start MISSING",
+		noneMissingText: "another voter last knew this voter's name at another address; " + allAnswerText,
+	},
 	raft.WaitReasonInterruptedRecovery: {
 		text: "this voter's last recovery did not complete, which below feature level 3 can hide a replacement that acknowledged events; start MISSING, " +
 			"or repair their disks; only if you know that no other data directory has run under this voter's name since this one last served, " +
 			"attest a takeover with `quorlog recover`",
-		attestation: service.AttestTakeover,
+		noneMissingText: "this voter's last recovery did not complete; " + allAnswerText,
+		attestation:     service.AttestTakeover,
 	},
 	raft.WaitReasonUnansweredFence: {
 		text:        unansweredFenceText + ", or attest with `quorlog recover` that no voter's disk was restored from an image",
@@ -70,6 +89,21 @@ var remedies = map[raft.WaitReason]remedy{
 		"directory comes from a copy of the cluster, so restart it with its own directory or an empty one"},
 	raft.WaitReasonForeignDirectory: {text: "this data directory is the result of a `quorlog restore` from which the running cluster did not start; " +
 		"restart this voter with its own data directory, or with an empty one"},
+}
+
+// describeWaitLocked returns the warning for remedy. absentNames is empty only if no voter is missing.
+func (c *consensus) describeWaitLocked(remedy remedy, absentNames []string) string {
+	if len(absentNames) > 0 || remedy.noneMissingText == "" {
+		return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", "))
+	}
+	var peerNames []string
+	for _, id := range c.replica.ListContradictingPeers() {
+		peerNames = append(peerNames, c.names[id])
+	}
+	if len(peerNames) > 0 {
+		return strings.ReplaceAll(contradictionText, "PEERS", strings.Join(peerNames, ", "))
+	}
+	return remedy.noneMissingText
 }
 
 // Attest implements service.Recoverer.

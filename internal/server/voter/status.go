@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/api/metrics"
@@ -97,7 +96,7 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	if remedy, exists := remedies[waitReason]; exists && (len(absentNames) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
 		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
-			status.Warnings = append(status.Warnings, strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", ")))
+			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentNames))
 		}
 	}
 	c.addCommitBlockersLocked(status)
