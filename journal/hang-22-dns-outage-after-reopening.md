@@ -4,11 +4,10 @@ An independent model tester failed DNS, and then restarted voters or let one ins
 
 **Cause.** Resolved addresses lived only in a resolver that `member.Open` replaced, and a voter calls that again after a checkpoint.
 
-**Fix.** The process keeps its resolver and its resolved listen addresses (`member.RetainedState`). A voter also stores the voters' IP addresses in `DATA/resolved-addresses`.
-The next process uses one only after its own lookup has failed, so a changed record wins. It ignores the file unless its own stored IP address is on this machine:
-the directory may otherwise be a copy, whose voters must not reach the original's.
+**Fix.** The process keeps its resolver and its resolved listen addresses (`member.RetainedState`). A voter also stores the voters' IP addresses in `RUNTIME/NAME.addresses`.
+The next process uses one only after its own lookup has failed, so a changed record wins. It ignores a file from another boot or data directory (wrong-130).
 
-**Cost.** One small file where voters have host names, which earlier releases ignore. A voter with a new IP address, or behind address translation, still needs DNS to start, as do followers and gateways.
+**Cost.** One small file where voters have host names, which earlier releases ignore. A rebooted voter still needs DNS to start (hang-130), as do followers and gateways.
 If the name server is silent, a start waits for the system resolver's timeout.
 
-**Tests.** `TestStoredAddressesServeOnlyTheSameMachineWithoutDNS`, and the cases `checkpoint_during_dns_outage_drops_running_voter` and `restarted_voters_wait_for_dns`.
+**Tests.** `TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS`, and the cases `checkpoint_during_dns_outage_drops_running_voter` and `restarted_voters_wait_for_dns`.
