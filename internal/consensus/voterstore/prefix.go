@@ -1,6 +1,8 @@
 package voterstore
 
 import (
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
 )
@@ -28,18 +30,27 @@ func (s *Store) MeasureIndexBytes() (byteCount int64) {
 
 // FindRemovablePrefix returns the last batch, up to limit, that need not stay for the request ID index.
 // Batches stay until the durable index covers them, so that a restart does not depend on the archive.
-// Low disk space overrides that, because the index can read the archive, and cannot advance without space.
+// Low disk space overrides that during a rebuild, which can read the archive, and cannot advance without space.
 func (s *Store) FindRemovablePrefix(limit event.Index) event.Index {
 	indexedIndex := s.FindIndexedPrefix()
 	minFreeBytes := s.config.SegmentBytes
 	// An index that needs the archive anyway may do so for hours. The log then gets half of the space that it could use.
 	if indexedIndex < s.log.Base().Index {
 		minFreeBytes = max(int64(len(s.log.ListSegmentBases()))*s.config.SegmentBytes, s.getReservedBytes()+s.config.SegmentBytes)
+	} else if s.measureSealedBytesAfter(indexedIndex) <= s.getReservedBytes() {
+		// An intact index lags by one memory table, which covers at most the size of the reserve. So few segments have not filled the disk.
+		return min(limit, indexedIndex)
 	}
 	if freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory); err == nil && freeBytes < minFreeBytes {
 		return limit
 	}
 	return min(limit, indexedIndex)
+}
+
+// measureSealedBytesAfter returns the nominal size of the sealed segments whose batches all follow index.
+func (s *Store) measureSealedBytesAfter(index event.Index) int64 {
+	bases := slices.DeleteFunc(slices.Clone(s.log.ListSegmentBases()), func(base event.Tip) bool { return base.Index < index })
+	return int64(max(len(bases)-1, 0)) * s.config.SegmentBytes
 }
 
 // RemovePrefix deletes the sealed segments that end at or before FindRemovablePrefix(limit).

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -69,6 +70,18 @@ func (t *tieredLog) SelectPrefix(archivedIndex event.Index) event.Index {
 		limit = min(limit, missingIndex)
 	}
 	return window.SelectPrefix(min(t.store.FindRemovablePrefix(limit), recordedIndex))
+}
+
+// flushRebuiltIndex makes the request ID index durable once it has passed the log's base in memory.
+// Until then this voter serves no checkpoint, and needs the archive at a restart.
+func (s *storage) flushRebuiltIndex(ctx context.Context) error {
+	c := s.consensus
+	for notify.Sleep(ctx, planInterval) {
+		if base := c.tieredLog.Base().Index; base > 0 && s.store.FindIndexedPrefix() < base {
+			c.pipeline.FlushIndexBeyond(base)
+		}
+	}
+	return nil
 }
 
 // readDurableArchiveEnd returns the end of the archive according to the checkpoint of the

@@ -216,3 +216,11 @@ func (p *Pipeline) FlushIndex() {
 	p.index.SealTable()
 	p.indexer.requestMaintenanceIfDue()
 }
+
+// FlushIndexBeyond calls FlushIndex if the index has a batch after base. It does nothing while a flush is pending,
+// so that repeated calls do not use up the memory tables.
+func (p *Pipeline) FlushIndexBeyond(base event.Index) {
+	if p.index.Tip().Index > base && !p.index.IsMaintenanceDue() {
+		p.FlushIndex()
+	}
+}
