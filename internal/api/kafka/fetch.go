@@ -10,6 +10,7 @@ import (
 
 	kafkarecord "github.com/quorlog/quorlog/internal/api/kafka/record"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 )
 
@@ -142,12 +143,22 @@ func (c *connection) boundEndOffset(ctx context.Context, current *stream, positi
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxSearchDuration)
 	defer cancel()
+	defer time.AfterFunc(memoryPollInterval, func() { c.cancelOnMemoryWait(ctx, cancel) }).Stop()
 	endOffset, err := c.findEndOffset(ctx, current.partition, logEnd)
 	if err != nil {
 		c.fetcher.searchFailureTime = time.Now()
 		return logEnd
 	}
 	return endOffset
+}
+
+// cancelOnMemoryWait ends the search of a Fetch once any reader waits for memory. The Fetch holds its page meanwhile,
+// so the search could wait for that very memory, until the budget evicts the connection with its unsent records.
+func (s *server) cancelOnMemoryWait(ctx context.Context, cancel context.CancelFunc) {
+	for ctx.Err() == nil && !s.Backend.Resources.ClientMemory.HasWaiters() {
+		notify.Sleep(ctx, memoryPollInterval)
+	}
+	cancel()
 }
 
 // failFetch replaces a follower's transient error, after which franz-go would stay with that follower, with a redirect to the gateway.

@@ -2,12 +2,15 @@ package kafkaapi
 
 import (
 	"context"
+	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -84,5 +87,41 @@ func TestGatewayDoesNotRedirectKafkaJSToAFollower(t *testing.T) {
 		if result := conn.fetchFrom(5, 1000); result.ErrorCode != 0 || result.PreferredReadReplica != expected || (len(result.RecordBatches) > 0) != (expected < 0) {
 			t.Errorf("the software %q got %+v, expected the preferred replica %d", softwareName, result, expected)
 		}
+	}
+}
+
+// starvedSearchReader makes the first step of a search for end offsets wait for memory that is never granted.
+type starvedSearchReader struct {
+	service.Reader
+	memory       *budget.Budget
+	searchErrors chan error
+}
+
+func (r *starvedSearchReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if request.Limit != firstEndSearchEvents {
+		return r.Reader.Read(ctx, request)
+	}
+	waiter := r.memory.NewReservation(nil)
+	defer waiter.Release()
+	waiter.Enqueue(budget.ClassRead, r.memory.Limit)
+	<-ctx.Done()
+	r.searchErrors <- ctx.Err()
+	return service.Page{}, ctx.Err()
+}
+
+func TestFetchEndsItsSearchWhenAReaderWaitsForMemory(t *testing.T) {
+	const eventCount = 2000
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	commitEvents(t, log, "scans", 0, eventCount, 100)
+	reader := &starvedSearchReader{Reader: log, memory: config.Backend.Resources.ClientMemory, searchErrors: make(chan error, 1)}
+	config.Backend.Reader, reader.memory.EvictionAge = reader, time.Hour
+	position := &testPosition{topic: "scans"}
+	dialNewServer(t, config).fetchPartitions(1000, position)
+	if len(position.recordOffsets) == 0 || position.highWatermark != eventCount || len(reader.searchErrors) == 0 {
+		t.Fatalf("got %+v after %d searches, expected records and the high watermark %d after one", position, len(reader.searchErrors), eventCount)
+	}
+	if err := <-reader.searchErrors; !errors.Is(err, context.Canceled) {
+		t.Errorf("the search ended with %v, expected a cancellation before maxSearchDuration", err)
 	}
 }

@@ -80,6 +80,8 @@ const (
 	maxSearchBytes = 256 << 20
 	// maxSearchDuration bounds the scans of a request's searches by time, and the searches of a Fetch, whose records wait for them.
 	maxSearchDuration = 3 * time.Second
+	// memoryPollInterval bounds how long the search of a Fetch continues while a reader waits for memory.
+	memoryPollInterval = 20 * time.Millisecond
 	// offsetQueryTimeout bounds a ListOffsets or an OffsetFetch. It is below the 30 s after which most clients give up a request.
 	offsetQueryTimeout = 20 * time.Second
 	// maxSavedTimeSearches bounds the partitions whose interrupted search by time a member remembers.

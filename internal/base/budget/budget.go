@@ -101,6 +101,13 @@ func (b *Budget) CountHolders() int {
 	return b.entries.Len()
 }
 
+// HasWaiters reports whether a reservation waits for its grant.
+func (b *Budget) HasWaiters() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.waiters[ClassRequest].Len()+b.waiters[ClassPriorityRead].Len()+b.waiters[ClassRead].Len() > 0
+}
+
 // CountRefusals returns how often a reservation could not grow.
 func (b *Budget) CountRefusals() uint64 {
 	b.mutex.Lock()
