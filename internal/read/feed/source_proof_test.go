@@ -49,12 +49,22 @@ func requireWarningAbout(t *testing.T, m, source *testMember) {
 	}
 }
 
+// startReaderOfFork calls read on a new member, and again on another if a hedge to the leader ended the read before the fork had answered.
+func (c *testCluster) startReaderOfFork(role service.Role, name string, read func(*testMember)) (reader *testMember) {
+	c.tb.Helper()
+	c.waitUntil("a reader has a warning", func() bool {
+		reader = c.startMember(role, name)
+		read(reader)
+		return len(reader.ListSourceWarnings()) > 0
+	})
+	return reader
+}
+
 func TestReadThroughAvoidsFork(t *testing.T) {
 	runWithForks(t, func(t *testing.T, c *testCluster, fork *testMember) {
-		gateway := c.startMember(service.RoleGateway, "gateway-1")
 		request := newLeaderRead(sharedBatchCount + 5)
 		request.Limit = 1
-		c.requirePage(gateway, request, request.From, request.From+1)
+		gateway := c.startReaderOfFork(service.RoleGateway, "gateway-1", func(m *testMember) { c.requirePage(m, request, request.From, request.From+1) })
 		requireWarningAbout(t, gateway, fork)
 		if gateway.ObserveRestart(fork.Endpoint); len(gateway.ListSourceWarnings()) > 0 {
 			t.Error("the warning outlasts a restart of the source")
@@ -84,12 +94,13 @@ func TestForkServesNoRead(t *testing.T) {
 
 func TestForkCannotContaminateCatchUp(t *testing.T) {
 	runWithForks(t, func(t *testing.T, c *testCluster, fork *testMember) {
-		empty := c.startMember(service.RoleVoter, "voter-3")
-		empty.isCutOff.Store(true)
-		requireNoError(t, empty.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, empty.installBatches))
-		if empty.Tip() != c.getTip() {
-			t.Fatalf("the tip is %+v, expected %+v", empty.Tip(), c.getTip())
-		}
+		empty := c.startReaderOfFork(service.RoleVoter, "voter-3", func(empty *testMember) {
+			empty.isCutOff.Store(true)
+			requireNoError(t, empty.CatchUp(c.ctx, event.Tip{}, c.getTip, isNeverUrgent, empty.installBatches))
+			if empty.Tip() != c.getTip() {
+				t.Fatalf("the tip is %+v, expected %+v", empty.Tip(), c.getTip())
+			}
+		})
 		requireWarningAbout(t, empty, fork)
 	})
 }
