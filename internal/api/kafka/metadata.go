@@ -36,7 +36,7 @@ func (c *connection) serveMetadata(ctx context.Context, received *request, body 
 	var partitions []kmsg.MetadataResponseTopicPartition
 	for _, found := range topics {
 		result := kmsg.MetadataResponseTopic{Topic: &found.Name, TopicID: found.id, ErrorCode: received.reportError(metadataErrors, found.err)}
-		if len(body.Topics) > 0 && (found.err != nil || !c.metadataDelay.recordTopic(found.Name)) {
+		if len(body.Topics) > 0 && !c.metadataDelay.recordResult(found.Name, result.ErrorCode) {
 			received.namesNewTopic = true
 		}
 		operations := operationTable{}

@@ -34,15 +34,23 @@ type metadataDelay struct {
 	frames   []byte
 	deadline time.Time
 	// knownTopics has the topics that the connection has produced to, or got metadata for.
-	knownTopics map[topicID]bool
+	knownTopics map[topicResult]bool
+}
+
+type topicResult struct {
+	id        topicID
+	errorCode int16
 }
 
 // recordTopic reports whether the client knew the topic already.
-func (d *metadataDelay) recordTopic(name string) (wasKnown bool) {
-	id := getTopicID(name)
+func (d *metadataDelay) recordTopic(name string) (wasKnown bool) { return d.recordResult(name, 0) }
+
+// recordResult reports whether the client has had errorCode for the topic already. librdkafka names a failed topic in every later request.
+func (d *metadataDelay) recordResult(name string, errorCode int16) (wasKnown bool) {
+	id := topicResult{getTopicID(name), errorCode}
 	if wasKnown = d.knownTopics[id]; !wasKnown && len(d.knownTopics) < maxPartitionsPerConnection {
 		if d.knownTopics == nil {
-			d.knownTopics = map[topicID]bool{}
+			d.knownTopics = map[topicResult]bool{}
 		}
 		d.knownTopics[id] = true
 	}

@@ -63,7 +63,7 @@ func TestMetadataResponseInABacklogWaitsOnlyForKnownTopics(t *testing.T) {
 	for _, test := range []struct {
 		askedTopic, requestedTopic string
 		isDelayed                  bool
-	}{{"", "scans", true}, {"payments", "payments", true}, {"", "payments", false}, {"absent", "absent", false}} {
+	}{{"", "scans", true}, {"payments", "payments", true}, {"", "payments", false}, {"", "absent", false}, {"absent", "absent", true}} {
 		conn := dialNewServer(t, newConfig(servicetest.NewLog()))
 		if test.askedTopic != "" {
 			conn.roundTrip(&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &test.askedTopic}}})
