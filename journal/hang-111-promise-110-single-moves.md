@@ -8,7 +8,7 @@ If three voters then moved one at a time, a new gateway waited for their old add
 **Cause.** The former addresses kept those to which the voters had returned. A running member distrusted every lone `--join` address that `mayBeNamesake` selects, without asking for former addresses as a new member does.
 
 **Fix.** A voter that finds most voters at former addresses removes the addresses in use from that list. A running member accepts such a `--join` address
-if most of its voters follow its leader, and none states most of the member's voter addresses as former ones.
+if most of its voters follow its leader, and none states one of the member's voter addresses as a former one (see loss-77).
 
 **Cost.** One request to each voter in a search that meets such an address. A running member can again follow a copy at a voter's address if none of the copy's answering voters states former addresses,
 as when the copy first ran with v0.2.0 and was then upgraded. A new member already had that limit.

@@ -39,7 +39,7 @@ func (r seedReport) listVoterAddresses() (addresses []string) {
 	return addresses
 }
 
-// haveMovedSingly reports whether most of chosen's voters follow its leader, and none of those lists most of stated as former addresses.
+// haveMovedSingly reports whether most of chosen's voters follow its leader, and none of those lists any of stated as a former address.
 // The voters of a copy do, except for those that got an empty disk.
 func haveMovedSingly(chosen seedReport, voterReports []seedReport, stated service.VoterSet) bool {
 	voterCount, witnessCount := len(chosen.listVoters()), 0
@@ -47,8 +47,7 @@ func haveMovedSingly(chosen seedReport, voterReports []seedReport, stated servic
 		if report.origin == nil || !report.statesFormerAddresses || report.contradicts(chosen) {
 			continue
 		}
-		former := slices.DeleteFunc(slices.Clone(stated), func(voter service.Endpoint) bool { return !slices.Contains(report.formerAddresses, voter.Address) })
-		if 2*len(former) > voterCount {
+		if slices.ContainsFunc(stated, func(voter service.Endpoint) bool { return slices.Contains(report.formerAddresses, voter.Address) }) {
 			return false
 		}
 		witnessCount++

@@ -53,11 +53,12 @@ func TestVotersWithoutFormerAddressesHaveMovedSingly(t *testing.T) {
 		others   []seedReport
 		expected bool
 	}{
-		"single moves":           {[]seedReport{makeReport("c2", "")}, true},
-		"earlier relocation":     {[]seedReport{makeReport("c2", "p1 x2 x3")}, true},
-		"only the seed answers":  {nil, false},
-		"copy with empty voters": {[]seedReport{makeReport("c2", ""), makeReport("c3", "p1 p2 p3")}, false},
-		"previous release":       {[]seedReport{makeVoterReport("c2", "p1 c2 c3", "")}, false},
+		"single moves":              {[]seedReport{makeReport("c2", "")}, true},
+		"earlier relocation":        {[]seedReport{makeReport("c2", "x1 x2 x3")}, true},
+		"copy of an older snapshot": {[]seedReport{makeReport("c2", "p1 x2 x3")}, false},
+		"only the seed answers":     {nil, false},
+		"copy with empty voters":    {[]seedReport{makeReport("c2", ""), makeReport("c3", "p1 p2 p3")}, false},
+		"previous release":          {[]seedReport{makeVoterReport("c2", "p1 c2 c3", "")}, false},
 	} {
 		if result := haveMovedSingly(chosen, append([]seedReport{chosen}, test.others...), stated); result != test.expected {
 			t.Errorf("%s: haveMovedSingly returned %t, expected %t", name, result, test.expected)
