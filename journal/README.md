@@ -171,6 +171,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-23-prune-deletes-running-group](loss-23-prune-deletes-running-group.md): `cursors prune` deleted the cursors of a running Kafka group
 - [loss-24-copy-at-one-stated-address](loss-24-copy-at-one-stated-address.md): A new gateway followed a copy at one voter's address
 - [loss-25-wrong-31-provisional-selection](loss-25-wrong-31-provisional-selection.md): A member stayed in a copy that one `--join` address had led it to
+- [loss-26-newest-event-saved-on-read](loss-26-newest-event-saved-on-read.md): `--save-on-read` skipped the newest event
 - [loss-27-member-left-for-copy](loss-27-member-left-for-copy.md): A running gateway left production for a copy
 - [loss-28-review-ignored-other-cluster-id](loss-28-review-ignored-other-cluster-id.md): A gateway stayed in an unrelated cluster
 - [loss-29-kafka-clients-stay-in-copy](loss-29-kafka-clients-stay-in-copy.md): Kafka producers stay in a copy that their gateway has left
@@ -179,11 +180,24 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-32-move-recorded-too-early](loss-32-move-recorded-too-early.md): A lagging voter of a copy recorded the move too early
 - [loss-33-source-of-ancestor](loss-33-source-of-ancestor.md): Restore skipped a directory that had the events of a lost object
 - [loss-34-objects-of-ancestor](loss-34-objects-of-ancestor.md): Lost objects hid the intact objects of an ancestor
+- [loss-35-killed-voter-without-last-segment](loss-35-killed-voter-without-last-segment.md): A killed voter's directory passed for complete without its last segment
+- [loss-36-single-voter-on-empty-mount-points](loss-36-single-voter-on-empty-mount-points.md): A single voter forms a new log on empty mount points
 - [loss-37-running-gateway-follows-copy](loss-37-running-gateway-follows-copy.md): A running gateway follows a copy at one voter's address
 - [loss-38-two-voters-of-a-copy](loss-38-two-voters-of-a-copy.md): Two voters of a copy captured a new gateway
 - [loss-40-repair-overwrites-unreadable-blocks](loss-40-repair-overwrites-unreadable-blocks.md): A repair overwrote intact blocks that it could not read
+- [loss-41-damage-beside-zeros](loss-41-damage-beside-zeros.md): Damage to an event with zeros passed for a torn write
+- [loss-42-replacement-with-earlier-release](loss-42-replacement-with-earlier-release.md): Interrupted recoveries hid a replacement that ran v0.2.0
 - [loss-50-commit-of-no-offset](loss-50-commit-of-no-offset.md): A commit of -1 skipped records
+- [loss-51-reset-discards-upload-without-acks](loss-51-reset-discards-upload-without-acks.md): A reset discarded the end of an upload with `acks=0`
 - [loss-60-timeout-taken-for-archive-failure](loss-60-timeout-taken-for-archive-failure.md): The Go client took a timeout for an archive failure, and appended to a copy
+- [loss-70-prune-of-assigned-partitions](loss-70-prune-of-assigned-partitions.md): `cursors prune` deleted the cursor of a running consumer
+- [loss-71-http10-body](loss-71-http10-body.md): An HTTP/1.0 append lost its data
+- [loss-72-archive-symbolic-links](loss-72-archive-symbolic-links.md): Listings of the archive omitted linked subdirectories
+- [loss-73-replacement-at-same-address](loss-73-replacement-at-same-address.md): An interrupted recovery hides a replacement with v0.2.0 (partly fixed)
+- [loss-74-split-marker-after-rollback](loss-74-split-marker-after-rollback.md): A split marker hid restored images from v0.2.0
+- [loss-75-damage-in-interrupted-write](loss-75-damage-in-interrupted-write.md): Damage to an event of an interrupted write passed for a torn write
+- [loss-76-failed-topic-disables-delay](loss-76-failed-topic-disables-delay.md): One failed topic made a producer with `acks=0` lose its last records
+- [loss-77-older-copy-after-single-moves](loss-77-older-copy-after-single-moves.md): A running gateway followed an older copy
 - [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
 - [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
 - [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
@@ -214,9 +228,22 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-28-sarama-replays-topic](wrong-28-sarama-replays-topic.md): sarama replayed a topic after `cursors set` to the end
 - [wrong-29-import-repeats-resent-record](wrong-29-import-repeats-resent-record.md): An import repeated a Kafka record that its producer had resent
 - [wrong-30-live-group-listed-empty](wrong-30-live-group-listed-empty.md): A live Kafka group was `Empty` after its coordinator restarted
+- [wrong-31-follower-serves-copy](wrong-31-follower-serves-copy.md): A restarted follower serves a copy (open)
+- [wrong-32-exports-of-earlier-releases](wrong-32-exports-of-earlier-releases.md): Exports of earlier releases let an import split an append
+- [wrong-40-copy-at-equal-addresses](wrong-40-copy-at-equal-addresses.md): Restore returns the events of a copy that ran at the original's addresses
+- [wrong-41-cluster-without-a-trace](wrong-41-cluster-without-a-trace.md): A reader of a cluster that left no trace continues after a second restore
 - [wrong-42-restarted-voter-hides-move](wrong-42-restarted-voter-hides-move.md): A restart of a copy's lagging voter hid the move from restore
-- [wrong-43-restart-before-archive-hides-move](wrong-43-restart-before-archive-hides-move.md): A copy that restarts before it reaches the archive hides its first events from restore
+- [wrong-43-restart-before-archive-hides-move](wrong-43-restart-before-archive-hides-move.md): A copy that restarted before it reached the archive hid its first events from restore
+- [wrong-44-empty-voters-lower-move-term](wrong-44-empty-voters-lower-move-term.md): Empty voters of a copy made the archive record its move too early
 - [wrong-60-overlap-lookups-miss-deadline](wrong-60-overlap-lookups-miss-deadline.md): Overlap lookups made a large kafkajs send fail and repeat
+- [wrong-61-wrong-62-leader-refuses-overlaps](wrong-61-wrong-62-leader-refuses-overlaps.md): Overlapping kafkajs sends passed the gateway's lookups
+- [wrong-62-large-overlapping-sends](wrong-62-large-overlapping-sends.md): Large overlapping kafkajs sends were stored twice
+- [wrong-70-verify-of-lagging-voter](wrong-70-verify-of-lagging-voter.md): `verify` calls the directory of a lagging voter of v0.2.0 damaged (open)
+- [wrong-71-verify-retained-segments](wrong-71-verify-retained-segments.md): `verify` ignored retained segments
+- [wrong-80-list-groups-omits-groups](wrong-80-list-groups-omits-groups.md): ListGroups omitted the groups of a partitioned coordinator
+- [wrong-81-cursor-write-keeps-kafka-reset](wrong-81-cursor-write-keeps-kafka-reset.md): A cursor write that repeated the owner kept a Kafka reset
+- [wrong-110-verify-after-checkpoint-install](wrong-110-verify-after-checkpoint-install.md): `verify` reported damage after a kill during a voter's catch-up
+- [wrong-130-copy-uses-stored-addresses](wrong-130-copy-uses-stored-addresses.md): A copy of the cluster dialed the original's stored addresses
 - [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
 - [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
 - [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
@@ -224,11 +251,15 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-5-future-ticket](security-5-future-ticket.md): A ticket from the future undid `set-owner`
 - [security-6-token-channel-frames](security-6-token-channel-frames.md): The token channel bypassed the memory budget
 - [security-7-readiness-lists-cursors](security-7-readiness-lists-cursors.md): `/readyz` sorted all cursors
+- [security-8-colliding-content-hash](security-8-colliding-content-hash.md): Other events got a duplicate's receipt
 - [security-9-token-commands-beside-cut-off-voter](security-9-token-commands-beside-cut-off-voter.md): Token commands failed beside a cut-off voter
 - [security-10-rotation-between-intermediates](security-10-rotation-between-intermediates.md): A rotation between intermediates kept the old certificates valid
 - [security-20-revocation-waits-for-takeover](security-20-revocation-waits-for-takeover.md): A revocation waited for a dead uploader
+- [security-21-revocation-of-another-cluster](security-21-revocation-of-another-cluster.md): A restore of an older cluster revived a token that its successor had revoked
 - [security-22-offset-reset-removes-owner](security-22-offset-reset-removes-owner.md): A commit of -1 removed a group's owner
+- [security-30-rotation-to-former-ca](security-30-rotation-to-former-ca.md): A rotation back to a former CA revived its certificates
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
+- [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
 - [crash-4-held-append-aliases-read](crash-4-held-append-aliases-read.md): Held appends kept their whole socket reads in memory
 - [crash-5-uncharged-documents-and-joins](crash-5-uncharged-documents-and-joins.md): Unread cursor lists and padded JoinGroup requests exceeded the memory limit
@@ -237,16 +268,35 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [crash-8-wrong-12-empty-batches](crash-8-wrong-12-empty-batches.md): Empty batches broke librdkafka and kafka-go
 - [crash-9-describe-cluster-crashes-confluent-kafka](crash-9-describe-cluster-crashes-confluent-kafka.md): confluent-kafka crashes in `describe_cluster()`
 - [crash-10-read-error-after-repair](crash-10-read-error-after-repair.md): A read error after a repair stopped the voter
+- [crash-20-checkpoint-reloads-credentials](crash-20-checkpoint-reloads-credentials.md): A checkpoint made a voter exit on credentials that it had refused
+- [crash-21-outdated-group-fences-static-consumer](crash-21-outdated-group-fences-static-consumer.md): A former coordinator fenced a static consumer
 - [hang-1-leader-that-gets-no-appends](hang-1-leader-that-gets-no-appends.md): A leader that no append could reach kept leading
 - [hang-2-leader-that-drops-large-packets](hang-2-leader-that-drops-large-packets.md): A leader whose large packets were dropped blamed the others
+- [hang-3-expired-attempts-sustain-a-backlog](hang-3-expired-attempts-sustain-a-backlog.md): A backlog that was retried with short deadlines never drained
 - [hang-4-archived-predecessor](hang-4-archived-predecessor.md): An idle producer could not append while the archive was unreadable
 - [hang-5-client-check-reads-archive](hang-5-client-check-reads-archive.md): A Go client could not reconnect while the archive was unreadable
 - [hang-6-archived-anchor](hang-6-archived-anchor.md): A member could not return from a partition while the archive was unreadable
 - [hang-7-voters-dial-gossip-addresses](hang-7-voters-dial-gossip-addresses.md): Voters dialed the voters of a copy that gossip listed
+- [hang-8-fence-waits-for-full-disk](hang-8-fence-waits-for-full-disk.md): One full disk kept a rebooted voter from recovering
+- [hang-9-unanswered-fence](hang-9-unanswered-fence.md): One full disk kept the cluster down, and the status blamed other voters
+- [hang-10-restart-releases-preallocated-space](hang-10-restart-releases-preallocated-space.md): A restart released the preallocated space of the last segment
+- [hang-11-page-above-class-limit](hang-11-page-above-class-limit.md): A page above half of the budget waited for ever
+- [hang-12-client-stays-in-partitioned-zone](hang-12-client-stays-in-partitioned-zone.md): Go clients stayed among gateways that were cut off from the voters
+- [hang-13-tail-among-partitioned-followers](hang-13-tail-among-partitioned-followers.md): A tail cycled among followers that were cut off from the voters
 - [hang-14-only-the-leaders-address](hang-14-only-the-leaders-address.md): A new member knew only the leader's address
+- [hang-15-partitioned-kafka-coordinator](hang-15-partitioned-kafka-coordinator.md): A group hung at a coordinator that was partitioned from the voters
+- [hang-16-unfit-voter-blocks-election](hang-16-unfit-voter-blocks-election.md): A voter that rebuilt its index blocked the election of a bare majority
+- [hang-17-rebuild-fills-disk](hang-17-rebuild-fills-disk.md): An index rebuild under load filled the disk for good
 - [hang-18-unproven-origin](hang-18-unproven-origin.md): Intact voters can be taken for a copy's
 - [hang-19-unconfirmed-supersession](hang-19-unconfirmed-supersession.md): An unconfirmed supersession stops the cluster
+- [hang-20-marker-of-first-release](hang-20-marker-of-first-release.md): A return to v0.1.0 counted as a reboot
+- [hang-21-deleted-marker](hang-21-deleted-marker.md): A deleted marker turned a restart into a reboot
+- [hang-22-dns-outage-after-reopening](hang-22-dns-outage-after-reopening.md): A DNS outage kept a restarted voter out
+- [hang-23-page-slots-during-retries](hang-23-page-slots-during-retries.md): Readers of a lost object held all page slots
+- [hang-24-held-appends-fill-the-window](hang-24-held-appends-fill-the-window.md): Held appends closed a member's window to other clients
+- [hang-25-successors-of-an-unsent-append](hang-25-successors-of-an-unsent-append.md): A member sent the successors of an append that it had refused
 - [hang-26-full-cursor-quota](hang-26-full-cursor-quota.md): A full quota stopped existing cursors
+- [hang-27-distant-cursor-writer](hang-27-distant-cursor-writer.md): A distant writer of a cursor starves behind a nearer one
 - [hang-28-keyless-kafkajs-retries](hang-28-keyless-kafkajs-retries.md): Keyless kafkajs sends with request IDs failed after a reconnect
 - [hang-29-blocked-error-message](hang-29-blocked-error-message.md): A voter whose log pipe was full did not exit after a failed sync
 - [hang-30-slow-links](hang-30-slow-links.md): Timeouts covered a whole request on a slow link
@@ -257,36 +307,84 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-35-transient-index-read-error](hang-35-transient-index-read-error.md): One failed read deleted the request ID index
 - [hang-36-repair-of-archived-prefix](hang-36-repair-of-archived-prefix.md): A voter without state files copied the archive to its disk
 - [hang-37-librdkafka-fenced-after-restore](hang-37-librdkafka-fenced-after-restore.md): librdkafka could not fetch from a restored cluster
+- [hang-38-checkpoint-forgets-attestation](hang-38-checkpoint-forgets-attestation.md): The installation of a checkpoint forgot an attestation
+- [hang-39-damaged-checkpoint-source](hang-39-damaged-checkpoint-source.md): A replacement copied a damaged index again and again
 - [hang-40-moved-voters-called-a-copy](hang-40-moved-voters-called-a-copy.md): The commands took moved voters for a copy of the cluster
 - [hang-41-client-checks-of-last-append](hang-41-client-checks-of-last-append.md): The Go client's check of its last append failed tails and reads
+- [hang-42-copy-retires-original-voters](hang-42-copy-retires-original-voters.md): A copy's voter retires the voters of the original
 - [hang-43-cached-tip-in-unreadable-archive](hang-43-cached-tip-in-unreadable-archive.md): A restarted follower needed the archive to join
 - [hang-44-first-leader-after-move](hang-44-first-leader-after-move.md): A gateway rejected its first leader after most voters had moved
+- [hang-45-only-unmoved-voter](hang-45-only-unmoved-voter.md): A gateway rejected the only voter that had not moved
 - [hang-46-seeds-that-missed-a-move](hang-46-seeds-that-missed-a-move.md): Seeds that had missed a move stopped a healthy gateway
+- [hang-47-seeds-that-missed-a-restore](hang-47-seeds-that-missed-a-restore.md): Seeds that had missed a restore stopped a healthy gateway
 - [hang-50-lagging-voter-during-archive-outage](hang-50-lagging-voter-during-archive-outage.md): Rebooted voters waited for the archive beside a lagging voter
+- [hang-51-two-lagging-voters](hang-51-two-lagging-voters.md): Rebooted voters waited for the archive beside lagging voters
 - [hang-60-read-errors-stored-as-loss](hang-60-read-errors-stored-as-loss.md): Read errors at start-up were stored as a loss
 - [hang-61-damage-outlasts-read-errors](hang-61-damage-outlasts-read-errors.md): Damage stayed listed after its read errors had ended
+- [hang-62-unreadable-end-of-log](hang-62-unreadable-end-of-log.md): A bad sector under the newest batches stopped a voter at every start
 - [hang-63-damaged-batch-with-unknown-commit](hang-63-damaged-batch-with-unknown-commit.md): One damaged batch stopped the cluster when only its voter knew of the commit
 - [hang-64-voters-block-each-others-repairs](hang-64-voters-block-each-others-repairs.md): Voters blocked each other's repairs
 - [hang-70-kafkajs-seed-without-quorum](hang-70-kafkajs-seed-without-quorum.md): kafkajs could not start beside a partitioned gateway
 - [hang-71-unbounded-search-by-time](hang-71-unbounded-search-by-time.md): A search by time lost its bound
 - [hang-72-offset-fetch-scans](hang-72-offset-fetch-scans.md): OffsetFetch scanned the log for each topic
+- [hang-73-clients-cannot-start-through-partitioned-gateway](hang-73-clients-cannot-start-through-partitioned-gateway.md): sarama and kafka-python's admin client could not start through a partitioned gateway
+- [hang-74-kafkajs-seed-without-the-topic](hang-74-kafkajs-seed-without-the-topic.md): kafkajs stayed with a partitioned gateway that had not seen its topic
+- [hang-75-offset-reset-of-owned-group](hang-75-offset-reset-of-owned-group.md): kafkajs's `resetOffsets` hung for a group that has an owner
 - [hang-80-recover-ignores-key-in-credentials](hang-80-recover-ignores-key-in-credentials.md): `recover` ignored the signing key in `--credentials`
 - [hang-81-attestation-to-voter-with-fast-clock](hang-81-attestation-to-voter-with-fast-clock.md): A voter with a fast clock refused an attestation
 - [hang-90-anchor-never-requested-again](hang-90-anchor-never-requested-again.md): A member stayed without a leader after the archive had returned
+- [hang-91-filtered-read-in-unreadable-archive](hang-91-filtered-read-in-unreadable-archive.md): After a filtered read, a Go client could not reconnect during an archive outage
+- [hang-95-limited-token-in-unreadable-archive](hang-95-limited-token-in-unreadable-archive.md): A Go client with a token that is limited to topics waits for the archive
+- [hang-96-fast-lagging-server-wins-every-race](hang-96-fast-lagging-server-wins-every-race.md): A Go client never reached a slow server beside a fast one that lags
+- [hang-100-kafkajs-stays-with-failed-follower](hang-100-kafkajs-stays-with-failed-follower.md): A kafkajs consumer stayed with a failed follower
+- [hang-101-large-produce-on-small-gateway](hang-101-large-produce-on-small-gateway.md): A large Produce never succeeded on a small gateway
+- [hang-102-delayed-metadata-of-new-topic](hang-102-delayed-metadata-of-new-topic.md): The first record of a topic waited behind an upload with `acks=0`
+- [hang-103-delayed-metadata-exceeds-client-timeout](hang-103-delayed-metadata-exceeds-client-timeout.md): Delayed Metadata exceeds a short timeout of librdkafka
+- [hang-104-kafkajs-between-partitioned-gateways](hang-104-kafkajs-between-partitioned-gateways.md): kafkajs never left two partitioned gateways
+- [hang-110-duplicate-announced-after-move](hang-110-duplicate-announced-after-move.md): After a move of most voters, a duplicate's address replaced a running voter's
+- [hang-111-promise-110-single-moves](hang-111-promise-110-single-moves.md): Voters that moved one at a time, or moved back, were taken for a copy
+- [hang-120-abandoned-cursor-writers](hang-120-abandoned-cursor-writers.md): Abandoned writes kept a contended cursor blocked
+- [hang-121-tail-exits-without-a-leader](hang-121-tail-exits-without-a-leader.md): A tail exited while members answered that they had no leader
+- [hang-130-reboot-during-dns-outage](hang-130-reboot-during-dns-outage.md): A voter that reboots during a DNS outage waits for its end
+- [hang-140-unsynced-batch-after-restart](hang-140-unsynced-batch-after-restart.md): A restarted voter never received a batch again
+- [hang-141-backlog-refuses-short-deadlines](hang-141-backlog-refuses-short-deadlines.md): A backlog got a Go client's appends with short deadlines refused
+- [hang-142-compressed-produce-shares-one-deadline](hang-142-compressed-produce-shares-one-deadline.md): The parts of a compressed Produce share one deadline
+- [hang-143-fetch-waits-for-its-own-memory](hang-143-fetch-waits-for-its-own-memory.md): Consumers that started together on small gateways received nothing
+- [hang-150-unflushed-index-behind-the-log](hang-150-unflushed-index-behind-the-log.md): No voter served a checkpoint, because a rebuilt index was never flushed
+- [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends (open)
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
+- [promise-4-payload-limit](promise-4-payload-limit.md): An append whose topics alternate is too large (open)
+- [promise-5-fast-path-write-timeout](promise-5-fast-path-write-timeout.md): The HTTP fast path kept a client that did not read
 - [promise-6-expired-tokens](promise-6-expired-tokens.md): Expired tokens made no room
+- [promise-7-no-free-inodes](promise-7-no-free-inodes.md): Disks without free inodes were reported as stalled
 - [promise-8-examples-stop](promise-8-examples-stop.md): The Go uploader and the erasure example stopped on ordinary input
+- [promise-9-advice-to-start-running-voters](promise-9-advice-to-start-running-voters.md): `recover` and the dashboard advised starting voters that ran
+- [promise-10-dashboard-statements](promise-10-dashboard-statements.md): The dashboard misstated four things
+- [promise-11-bench-verification](promise-11-bench-verification.md): `bench` failed on a healthy cluster
+- [promise-12-dev-after-sigkill](promise-12-dev-after-sigkill.md): `dev` failed right after a SIGKILL
 - [promise-13-corrupt-inode](promise-13-corrupt-inode.md): A corrupt inode stopped the scrubber without a report
+- [promise-14-unbudgeted-bounds](promise-14-unbudgeted-bounds.md): The bounds of runs exceeded --index-memory
 - [promise-15-takeover-by-older-process](promise-15-takeover-by-older-process.md): `recover --take-over` could not reach an older process
 - [promise-20-blocked-replica-disqualifies-healthy-voters](promise-20-blocked-replica-disqualifies-healthy-voters.md): One replica with blocked paths disqualified the healthy voters
 - [promise-60-small-lists-wait-for-large-slots](promise-60-small-lists-wait-for-large-slots.md): Small lists of cursors failed on a distant gateway
 - [promise-61-large-cursor-lists](promise-61-large-cursor-lists.md): Large lists of cursors fail on a distant gateway
+- [promise-70-rolling-switch-to-host-names](promise-70-rolling-switch-to-host-names.md): A rolling switch to host names was recorded as a move
+- [promise-71-false-mismatch-of-voter](promise-71-false-mismatch-of-voter.md): A voter called a healthy peer foreign for good
+- [promise-72-empty-prune-pattern](promise-72-empty-prune-pattern.md): An empty `--pattern` pruned cursors of every name
+- [promise-110-returning-voter](promise-110-returning-voter.md): A replaced voter did not retire after a move and a return
+- [promise-111-denied-object-of-another-cluster](promise-111-denied-object-of-another-cluster.md): One unreadable object of another cluster stopped a restore
+- [promise-112-denied-newest-object](promise-112-denied-newest-object.md): A denied newest object of another cluster stops `restore` (open)
+- [promise-120-prune-of-running-pipe-consumer](promise-120-prune-of-running-pipe-consumer.md): `cursors prune` deleted the cursor of a running pipe consumer
+- [promise-130-advice-to-start-no-voter](promise-130-advice-to-start-no-voter.md): The status advised starting an empty list of voters, or attesting
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one
 - [limit-3-restore-keeps-conflicting-append](limit-3-restore-keeps-conflicting-append.md): Restore keeps an append whose retry got a conflict
+- [limit-4-dependent-in-separate-request](limit-4-dependent-in-separate-request.md): A dependent in a separate request is stored after a conflict
+- [limit-5-slow-clock-in-bare-majority](limit-5-slow-clock-in-bare-majority.md): One slow clock froze timestamps while two voters were down
 - [limit-6-kafkajs-repartitioned-retry](limit-6-kafkajs-repartitioned-retry.md): kafkajs stores a keyless record twice, and one partition then fails
+- [limit-7-clock-step-of-single-voter](limit-7-clock-step-of-single-voter.md): A single voter's clock step put timestamps in the future
 - [limit-10-outdated-archive](limit-10-outdated-archive.md): Restore accepts an outdated copy of the archive
 - [checkpoint-file-lost-in-rename](checkpoint-file-lost-in-rename.md): A checkpoint was installed without one of its files
 - [cost-of-fixes](cost-of-fixes.md): What the fixes after v0.2.0 cost at peak load
@@ -297,5 +395,6 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [restore-damaged-tail](restore-damaged-tail.md): restore dropped the damaged last batches of a source
 - [restore-of-older-cluster](restore-of-older-cluster.md): Restoring an older cluster forgot those in between
 - [s3-listing-and-region](s3-listing-and-region.md): Any XML passed for an empty bucket
+- [stale-missed-fence](stale-missed-fence.md): The status blamed healthy voters for a missed fence
 - [token-expiry-after-clock-step](token-expiry-after-clock-step.md): A cached grant outlived its expiry after a clock step
 - [unreadable-batch-passes-for-equal-history](unreadable-batch-passes-for-equal-history.md): An unreadable archived batch passed for an equal history

@@ -11,3 +11,23 @@ Every run was verified, no append failed, and each killed leader caused one elec
 
 The ranges overlap, so these runs show no cost. The gap was longer in each pair, which three runs cannot separate from noise.
 They have no archive and no Kafka client, so they measure neither the verifying reads of all five voters nor the changes to the Kafka API.
+
+## Failover and overload after the fixes of admission
+
+The same method, with `scripts/measure-waits`. Every run passed its checks of the promises. No killed or paused leader failed an append.
+
+| Figure | Scenario | v0.2.0 | `d87d23e` |
+|---|---|---|---|
+| Worst wait, ms | `leader-killed` | 128, 157, 142 | 128, 132, 98 |
+| Longest gap between acknowledgements, ms | The same | 30, 41, 40 | 38, 55, 39 |
+| Worst wait, ms | `leader-pauses-once` | 1,103, 1,115, 1,020 | 1,077, 1,180, 1,174 |
+
+In that series, `overload-burst` exceeded a limit of 80 s in all runs but one of v0.2.0. Two later series allowed more time, and counted its failed appends, whose target is 0:
+
+| Series | v0.2.0 | With the fixes | With the fixes, except the probes and marks of [hang-24](hang-24-held-appends-fill-the-window.md) |
+|---|---|---|---|
+| `27174aa` | 0, 3,760, 0 | 0, 3, 221,633 | |
+| `935987e`, on a host that withheld CPU time | 0, 354,436, 0, 0 | 191,610, 0, 0, 0 | 130,985, 116,628, 0, 0 |
+
+The first series suggested that the fix of hang-24 had weakened the control of overload. The second has the same collapse without that fix, and in v0.2.0. Its cause was not traced.
+The best goodput in the first series was 73,000 to 86,000 appends a second, against 78,000 to 98,000 in v0.2.0.

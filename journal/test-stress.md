@@ -49,3 +49,7 @@ lagging server first. It has no case yet. `TestRotationOfEveryKeyUnderLoadFailsN
 | `TestProvenWatchBecomesFeedWithoutNewConnection` | 18 of 400, in 40 copies | A hedge had replaced the watch shortly before the test made new connections impossible, so no watch was proven. | The test counts confirmations and batches from the last new connection. |
 
 Both then passed 400 of 400 runs in 40 copies.
+
+With a load average near 400, the second still failed once, in its last wait.
+`TestReadThroughAvoidsFork` failed when a hedge to the leader ended the read before the fork had answered; it now repeats the read on a new member until the fork has been met.
+`TestPipelinedAppendsKeepTheirOrder` failed when the first route led through another voter, and now establishes the route first. On starved CPUs its 20 MB can still be refused as overload.
