@@ -353,6 +353,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-150-unflushed-index-behind-the-log](hang-150-unflushed-index-behind-the-log.md): No voter served a checkpoint, because a rebuilt index was never flushed
 - [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends (open)
 - [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama can use up its retries after a broken connection (open)
+- [hang-162-single-moves-after-a-relocation](hang-162-single-moves-after-a-relocation.md): A gateway rejects single moves after one voter has seen a relocation (open)
+- [hang-163-cancelled-backlog](hang-163-cancelled-backlog.md): A backlog of cancelled calls does not drain on a slow link (open)
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
