@@ -106,7 +106,7 @@ var plantedBugs = []plantedBug{
 	{"damaged-last-batch-is-a-torn-write", "storage/segment/recover.go",
 		"|| isTipDamaged", "|| isTipDamaged && false"},
 	{"synced-index-is-ignored", "consensus/voterstore/synced_index.go",
-		"return index, nil", "return index - index, nil"},
+		"return record, nil", "record = syncedIndexRecord{}; return record, nil"},
 	{"marker-covers-any-later-state", "consensus/voterstore/freshness.go",
 		"stored.stateHash != 0", "false"},
 	{"cluster-id-ignores-nonces", "consensus/raft/bootstrap.go",
