@@ -12,7 +12,7 @@ type earlierReplacement struct {
 	isOwnFenceComplete bool
 	// isReported is true from a peer's statement of such an incarnation of this voter until it is verified.
 	isReported bool
-	// mayHaveOutranked is true, until this voter is verified, if an earlier process or an untrusted attempt of this one has stored an incarnation.
+	// mayHaveOutranked is true, until this voter is verified, if it started with DiskImage.IsIncarnationUnverified, or has stored an incarnation while untrusted.
 	mayHaveOutranked bool
 }
 
@@ -37,7 +37,6 @@ func (r *Replica) findReplacementWaitReason() WaitReason {
 
 // recordIncompleteRecovery precedes the write of a new incarnation. That of a trusted process outranks no replacement; see chooseIncarnation.
 func (r *Replica) recordIncompleteRecovery() {
-	r.state.IsRecoveryIncomplete, r.state.VotedFor = true, NoVoter
 	if !r.isTrusted() {
 		r.earlierReplacement.mayHaveOutranked, r.recovery.isIntact = true, false
 	}

@@ -22,13 +22,7 @@ type HardState struct {
 	// IsSuperseded is true from the discovery that another data directory, or a later state of this one, has
 	// a higher incarnation and may have acknowledged batches, until recovery completes.
 	IsSuperseded bool
-	// IsRecoveryIncomplete is true from the choice of an incarnation until recovery completes. VotedFor is then NoVoter.
-	IsRecoveryIncomplete bool
 }
-
-// incompleteRecoveryVote stores IsRecoveryIncomplete in place of VotedFor, so that every release reads the file.
-// Such a state has no marker, so an earlier release recovers, and overwrites the vote without using it.
-const incompleteRecoveryVote VoterID = -2
 
 // Encode writes the fields in declaration order. The file that holds them has the format version.
 func (s *HardState) Encode(encoder *wire.Encoder) {
@@ -36,11 +30,7 @@ func (s *HardState) Encode(encoder *wire.Encoder) {
 	encoder.PutBool(s.IsEstablished)
 	encoder.PutUvarint(uint64(s.Term))
 	encoder.PutBool(s.HasVoted)
-	votedFor := s.VotedFor
-	if s.IsRecoveryIncomplete {
-		votedFor = incompleteRecoveryVote
-	}
-	encoder.PutUint8(uint8(votedFor))
+	encoder.PutUint8(uint8(s.VotedFor))
 	s.Vector.encode(encoder)
 	encoder.PutBool(s.HasLostData)
 	encoder.PutBool(s.IsSuperseded)
@@ -48,7 +38,7 @@ func (s *HardState) Encode(encoder *wire.Encoder) {
 
 // DecodeHardState reads what HardState.Encode wrote.
 func DecodeHardState(decoder *wire.Decoder) HardState {
-	state := HardState{
+	return HardState{
 		ClusterID:     event.DecodeClusterID(decoder),
 		IsEstablished: decoder.ReadBool(),
 		Term:          event.Term(decoder.ReadUvarint()),
@@ -58,8 +48,4 @@ func DecodeHardState(decoder *wire.Decoder) HardState {
 		HasLostData:   decoder.ReadBool(),
 		IsSuperseded:  decoder.ReadBool(),
 	}
-	if state.VotedFor == incompleteRecoveryVote {
-		state.VotedFor, state.IsRecoveryIncomplete = NoVoter, true
-	}
-	return state
 }

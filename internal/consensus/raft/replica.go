@@ -132,7 +132,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
 		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
 		r.takeover.isNoReplacementAttested = attested.isNoReplacementAttested
-		r.earlierReplacement.mayHaveOutranked = r.state.IsRecoveryIncomplete && !attested.isIntact
+		r.earlierReplacement.mayHaveOutranked = image.IsIncarnationUnverified && !attested.isIntact
 		r.startAsking()
 	}
 	return r

@@ -19,7 +19,7 @@ func (r *Replica) finishRestore() {
 	s := &r.recovery.restore
 	if r.isPassed(s.termWritten) && !r.log.getTip(r.log.durableIndex).IsBehind(s.target) {
 		r.phase, r.state.HasLostData, r.state.IsSuperseded, r.takeover = PhaseVerified, false, false, takeover{}
-		r.recovery.isAttested, r.state.IsRecoveryIncomplete, r.earlierReplacement.mayHaveOutranked = false, false, false
+		r.recovery.isAttested, r.earlierReplacement.mayHaveOutranked = false, false
 		r.earlierReplacement.isOwnFenceComplete, r.earlierReplacement.isReported = true, false
 		r.persistState()
 		r.awaitLeader(resendInterval)

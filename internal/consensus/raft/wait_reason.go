@@ -40,7 +40,7 @@ const (
 	WaitReasonUnansweredFence
 	// WaitReasonUnansweredFenceAfterLoss is the same for a voter that AttestIntact does not help.
 	WaitReasonUnansweredFenceAfterLoss
-	// WaitReasonInterruptedRecovery means that this directory's incomplete recovery may hide a replacement of an earlier release.
+	// WaitReasonInterruptedRecovery means that this directory's last recovery is not known to be complete, and may hide a replacement of an earlier release.
 	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
 	WaitReasonInterruptedRecovery
 )

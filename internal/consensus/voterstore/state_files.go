@@ -2,6 +2,7 @@ package voterstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,9 @@ import (
 
 // stateFileBytes is allocated for each copy at the first open, so that later writes need no space.
 const stateFileBytes = 4096
+
+// stateTrailerBytes at the end of a state file hold stateRecord.verifiedIdentity.
+const stateTrailerBytes = 8
 
 var stateFileNames = [2]string{"state-1", "state-2"}
 
@@ -31,9 +35,12 @@ type stateCopies [len(stateFileNames)]stateCopy
 
 // encodeStateFile pads the record with zeros. For a write of part of a page the kernel first reads
 // that page, so such a write could never replace an unreadable sector.
+//
+// Earlier releases ignore the trailer, and may erase it. It needs no checksum: a damaged or outdated one matches no stored incarnation.
 func encodeStateFile(record *stateRecord) []byte {
 	contents := vfs.EncodeChecksummed(record.encode())
-	return append(contents, make([]byte, max(stateFileBytes-len(contents), 0))...)
+	contents = append(contents, make([]byte, max(stateFileBytes-stateTrailerBytes-len(contents), 0))...)
+	return binary.LittleEndian.AppendUint64(contents, record.verifiedIdentity)
 }
 
 func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopies, err error) {
@@ -51,6 +58,8 @@ func readStateCopies(fileSystem vfs.FS, dataDirectory string) (copies stateCopie
 			current.isDamaged = isUnreadable || bytes.Count(contents, []byte{0}) < len(contents)
 		} else if current.record, err = decodeStateRecord(payload); err != nil {
 			return stateCopies{}, fmt.Errorf("read %s: %w", current.path, err)
+		} else {
+			current.record.verifiedIdentity = binary.LittleEndian.Uint64(contents[len(contents)-stateTrailerBytes:])
 		}
 	}
 	return copies, nil
@@ -114,7 +123,7 @@ func (s *stateFiles) open(config *Config) (isUnreadable bool, err error) {
 // restoreCopies overwrites each copy that does not hold the current record.
 func (s *stateFiles) restoreCopies(copies *stateCopies) error {
 	for i := range copies {
-		if copies[i].record.stateCounter != s.current.stateCounter {
+		if stored := &copies[i].record; stored.stateCounter != s.current.stateCounter || stored.verifiedIdentity != s.current.verifiedIdentity {
 			if err := vfs.WriteAndSync(s.files[i], encodeStateFile(&s.current), 0); err != nil {
 				return vfs.WrapWriteFailure(err)
 			}

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quorlog/quorlog/internal/consensus/raft"
 	. "github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
@@ -53,4 +54,33 @@ func TestUnreadableStateFileIsOverwritten(t *testing.T) {
 	if _, _, err := Open(config); err != nil || disk.badPath != "" {
 		t.Errorf("Open returned %v, and left %q unreadable", err, disk.badPath)
 	}
+}
+
+func TestOnlyAVerifiedWriteOrAMarkerVerifiesAnIncarnation(t *testing.T) {
+	requireAfterReboot := func(host machine, step string, expected bool) {
+		t.Helper()
+		if _, image := host.cloneAfterPowerLoss(1).openStore(t, raft.FreshnessUnknown); image.IsIncarnationUnverified != expected {
+			t.Errorf("after %s, IsIncarnationUnverified is %t", step, !expected)
+		}
+	}
+	host, store := startVoter(t, ExtendLog(nil, 1, 3, 1))
+	requireAfterReboot(host, "a verified write", false)
+
+	record := store.state.current
+	record.verifiedIdentity = 0
+	RequireNoError(t, store.state.write(record))
+	requireAfterReboot(host, "a write of an earlier release", true)
+	host = host.clone()
+	store, _ = host.openStore(t, raft.FreshnessProven)
+	requireAfterReboot(host, "a start with a marker", false)
+	host.clone().openStore(t, raft.FreshnessProven)
+
+	state := newState(4)
+	RequireNoError(t, store.Apply([]raft.DiskWrite{{State: state}}))
+	requireAfterReboot(host, "an unverified write of the same incarnation", false)
+	state.Vector[1].Number++
+	RequireNoError(t, store.Apply([]raft.DiskWrite{{State: state}}))
+	requireAfterReboot(host, "an unverified write of a new incarnation", true)
+	applyVerified(t, store, state, nil)
+	requireAfterReboot(host, "a verified write of the same state", false)
 }

@@ -23,6 +23,8 @@ type stateRecord struct {
 	// logBase is the committed tip through which the log needs no batch, or zero.
 	logBase   event.Tip
 	hardState raft.HardState
+	// verifiedIdentity is Store.hashIdentity of the last state in which this voter was verified, or 0. It is not part of the payload; see encodeStateFile.
+	verifiedIdentity uint64
 }
 
 // encode returns the payload of a state file, which vfs.EncodeChecksummed frames:

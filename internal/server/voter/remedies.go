@@ -28,6 +28,12 @@ const contradictionText = "this voter's log conflicts with events that these vot
 	"a copy of the cluster or an image, so an attestation would be false and can lose acknowledged events. Restart the voter that has such a directory " +
 	"with its own or an empty one. Empty a directory only if you know that it is such a copy"
 
+const interruptedRecoveryText = "this voter's last recovery did not complete, or an earlier release used its data directory last, " +
+	"which below feature level 3 can hide a replacement that acknowledged events"
+
+const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
+	"attest a takeover with `quorlog recover`"
+
 var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
 	raft.WaitReasonFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
@@ -50,10 +56,8 @@ var remedies = map[raft.WaitReason]remedy{
 		noneMissingText: "another voter last knew this voter's name at another address; " + allAnswerText,
 	},
 	raft.WaitReasonInterruptedRecovery: {
-		text: "this voter's last recovery did not complete, which below feature level 3 can hide a replacement that acknowledged events; start MISSING, " +
-			"or repair their disks; only if you know that no other data directory has run under this voter's name since this one last served, " +
-			"attest a takeover with `quorlog recover`",
-		noneMissingText: "this voter's last recovery did not complete; " + allAnswerText,
+		text:            interruptedRecoveryText + "; start MISSING, or repair their disks; " + noReplacementText,
+		noneMissingText: interruptedRecoveryText + "; " + allAnswerText + "; " + noReplacementText,
 		attestation:     service.AttestTakeover,
 	},
 	raft.WaitReasonUnansweredFence: {

@@ -23,14 +23,13 @@ func (s *script) translateNumbers(original *voter, baseNumber uint64) {
 	})
 }
 
-// clearIncompleteRecovery gives the stopped voter the state that a recovery of v0.2.0 leaves.
+// clearIncompleteRecovery records the stopped voter's incarnation as verified, so that only the peers' evidence can prevent an attestation.
 func (v *voter) clearIncompleteRecovery() {
 	config := v.getStoreConfig()
 	config.RuntimeFS = vfs.NewMemory()
 	store, image, err := voterstore.Open(config)
 	v.cluster.checker.requireSuccess(err)
-	image.State.IsRecoveryIncomplete = false
-	v.cluster.checker.requireSuccess(errors.Join(store.Apply([]raft.DiskWrite{{Sequence: 1, State: &image.State}}), store.Close()))
+	v.cluster.checker.requireSuccess(errors.Join(store.Apply([]raft.DiskWrite{{Sequence: 1, IsVerified: true, State: &image.State}}), store.Close()))
 }
 
 func TestAttestedVoterDoesNotOutrankAReplacementOfAnEarlierRelease(t *testing.T) {
