@@ -94,7 +94,7 @@ func TestReadsByKeyAndTimeEqualAScan(t *testing.T) {
 		expected := slices.DeleteFunc(slices.Concat(matchesByBatch[:batchCount]...), func(offset event.Offset) bool { return offset < request.From })
 		memory := newMemory(rapid.SampledFrom([]int{0, 10_000, 3 * maxKeyedPageBytes, budget.DefaultClientBytes}).Draw(draws, "memory limit"))
 		var offsets []event.Offset
-		last := service.Page{NextOffset: request.From}
+		firstOffset, last := request.From, service.Page{NextOffset: request.From}
 		collectPage := func(page service.Page) error {
 			if page.From != last.NextOffset || last.IsUntilReached {
 				return fmt.Errorf("a page from %d follows one that ends at %d with IsUntilReached %t", page.From, last.NextOffset, last.IsUntilReached)
@@ -115,6 +115,10 @@ func TestReadsByKeyAndTimeEqualAScan(t *testing.T) {
 		}
 		if err != nil || !last.IsUntilReached || !slices.Equal(offsets, expected) {
 			draws.Fatalf("offsets are %v, expected %v; IsUntilReached is %t and the error is %v", offsets, expected, last.IsUntilReached, err)
+		}
+		boundary, err := log.Read(t.Context(), service.ReadRequest{Since: request.Until, Limit: 1})
+		if expectedOffset := max(boundary.From, firstOffset); err != nil || last.NextOffset != expectedOffset {
+			draws.Fatalf("the last NextOffset is %d, expected %d; error %v", last.NextOffset, expectedOffset, err)
 		}
 	})
 }
@@ -248,5 +252,23 @@ func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
 	}
 	if err := Tail(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request, checkPage); !errors.Is(err, io.EOF) {
 		t.Error(err)
+	}
+}
+
+func TestPeriodBeforeATopicEndsAtItsOwnLastEvent(t *testing.T) {
+	const firstOffset, untilOffset = 100, 40
+	for _, hasEvent := range []bool{false, true} {
+		log, support := servicetest.FillLog(t, firstOffset, 1, 1), &service.ReadSupport{Topics: oneTopicRegistry{firstOffset: firstOffset}}
+		if hasEvent {
+			scan, err := event.NewAppend("scan", "", event.Event{Topic: "scans"})
+			if log.CommitBatch(scan); err != nil {
+				t.Fatal(err)
+			}
+		}
+		request := service.ReadRequest{Limit: 10, Until: servicetest.StartTime.Add(untilOffset * time.Second), Filter: event.Filter{Topic: "scans"}}
+		page, err := Read(t.Context(), NewSource(log, support, newMemory(budget.DefaultClientBytes), request), request)
+		if err != nil || page.NextOffset != untilOffset || !page.IsUntilReached {
+			t.Errorf("with hasEvent %t, NextOffset is %d and IsUntilReached %t, expected %d and true; error %v", hasEvent, page.NextOffset, page.IsUntilReached, untilOffset, err)
+		}
 	}
 }

@@ -31,10 +31,13 @@ func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (ser
 		remaining := max(time.Until(waitEnd), 0)
 		request.Wait = min(remaining, max(time.Until(r.until), minWait))
 		page, err := r.source.Read(ctx, request)
-		if err != nil {
-			return page, err
+		if err == nil {
+			page, err = r.limitPage(ctx, page)
 		}
-		if page = r.limitPage(ctx, page); page.IsUntilReached || page.From < page.NextOffset || request.Wait == remaining {
+		if err != nil {
+			return service.Page{}, err
+		}
+		if page.IsUntilReached || page.From < page.NextOffset || request.Wait == remaining {
 			return page, nil
 		}
 	}
@@ -43,8 +46,11 @@ func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (ser
 // Tail returns nil after it has delivered a page without events that has IsUntilReached.
 func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(service.Page) error) error {
 	var last service.Page
-	err := r.source.Tail(ctx, from, func(page service.Page) error {
-		if last = r.limitPage(ctx, page); !last.IsUntilReached {
+	err := r.source.Tail(ctx, from, func(page service.Page) (err error) {
+		if last, err = r.limitPage(ctx, page); err != nil {
+			return err
+		}
+		if !last.IsUntilReached {
 			return deliver(page)
 		}
 		if page.NextOffset = last.NextOffset; page.From < page.NextOffset {
@@ -60,11 +66,39 @@ func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(s
 	return deliver(service.Page{From: last.NextOffset, NextOffset: last.NextOffset, EndOffset: last.EndOffset, IsUntilReached: true})
 }
 
-func (r untilReader) limitPage(ctx context.Context, page service.Page) service.Page {
-	if page = r.truncatePage(page); !page.IsUntilReached && page.NextOffset >= page.EndOffset && !time.Now().Before(r.until) {
+func (r untilReader) limitPage(ctx context.Context, page service.Page) (service.Page, error) {
+	page, err := r.truncateOmittedRange(ctx, r.truncatePage(page))
+	if err == nil && !page.IsUntilReached && page.NextOffset >= page.EndOffset && !time.Now().Before(r.until) {
 		page.IsUntilReached = r.confirmEnd(ctx, page.NextOffset)
 	}
-	return page
+	return page, err
+}
+
+// truncateOmittedRange lowers the NextOffset of a result of truncatePage if until is among the batches that
+// source has omitted. They have no match, but the reader of the next period may have another filter.
+func (r untilReader) truncateOmittedRange(ctx context.Context, page service.Page) (service.Page, error) {
+	if r.isBeforeUntil(page) {
+		return page, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, service.DefaultTimeout)
+	defer cancel()
+	// A search by time that finds no event would need a leader, so the page's last event is read first.
+	request := service.ReadRequest{From: page.NextOffset - 1, Limit: 1, Consistency: service.ConsistencyFollower, MinEndOffset: page.NextOffset}
+	last, err := r.log.Read(ctx, request)
+	if err != nil || r.isBeforeUntil(last) {
+		return page, err
+	}
+	request.From, request.Since, request.OmitsEvents = 0, r.until, true
+	first, err := r.log.Read(ctx, request)
+	page.NextOffset, page.IsUntilReached = max(first.From, page.From), true
+	return page, err
+}
+
+// isBeforeUntil reports whether page itself proves that all offsets that it covers are before until.
+func (r untilReader) isBeforeUntil(page service.Page) bool {
+	until := event.Timestamp(r.until.UnixNano())
+	return page.From == page.NextOffset || page.NextOffset <= page.EndOffset && page.EndTimestamp > 0 && page.EndTimestamp < until ||
+		slices.ContainsFunc(page.Batches, func(batch event.Batch) bool { return batch.EndOffset() >= page.NextOffset && batch.Timestamp() < until })
 }
 
 // truncatePage keeps all batches, because they stay in memory and must be charged.
