@@ -49,3 +49,27 @@ func TestTailOutlastsItsTimeoutWhileAMemberHasNoLeader(t *testing.T) {
 		})
 	}
 }
+
+// archiveFailureReader ends each tail with a failure of the archive.
+type archiveFailureReader struct{ service.Reader }
+
+func (archiveFailureReader) Tail(context.Context, client.Offset, func(service.Page) error) error {
+	return problem.NewArchiveFailure("the archive is down")
+}
+
+func TestMemberWithoutALeaderDoesNotHideAnArchiveFailure(t *testing.T) {
+	t.Parallel()
+	log := servicetest.FillLog(t, 1, 1, 1)
+	partitioned, connected := log.NewBackend(), log.NewBackend()
+	partitioned.Reader = &partitionedReader{Reader: log, sendsIdlePage: true, outageDuration: time.Hour}
+	connected.Reader = archiveFailureReader{log}
+	cluster := newClient(t, client.Config{Timeout: 3 * time.Second},
+		startServerWithOrigin(t, partitioned, nil).address, startServerWithOrigin(t, connected, &service.Origin{}).address)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, err := range cluster.Tail(ctx, 0) {
+		if err == nil || ctx.Err() != nil {
+			t.Fatalf("the tail yielded error %v with context error %v, expected it to end after Config.Timeout", err, ctx.Err())
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -17,7 +18,8 @@ var errIterationStopped = errors.New("the iteration has ended")
 //
 // The iteration ends only with a break or after yielding one error: that of ctx, [ErrClosed],
 // [ErrHistoryMismatch], or the last failure once, for Config.Timeout, no server has sent a page
-// or stated that it has no leader. An idle server sends empty pages, which are not yielded.
+// or stated that it has no leader, or the archive has failed to supply the next event.
+// An idle server sends empty pages, which are not yielded.
 func (c *Client) Tail(ctx context.Context, from Offset) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		err := c.runTail(ctx, TailRequest{From: from}, func(received tailPage) error {
@@ -85,6 +87,8 @@ type tail struct {
 	// deadline is when retries stop. It counts from the end of the last attempt that got a page or reached a member without a leader.
 	deadline time.Time
 	delays   retrySchedule
+	// archiveDeadline counts from the first failure of the archive since the last page of a server that had reached request.From. It may be zero.
+	archiveDeadline time.Time
 }
 
 // runTail returns nil if deliver returns errIterationStopped, and at the end time.
@@ -122,6 +126,8 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 		// The tail outlasts a loss of the quorum and a search among partitioned members, also restarted ones, which send no page.
 		if c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
 			t.deadline = time.Now().Add(c.timeout)
+		} else if problem.IsArchiveFailure(err) {
+			t.recordArchiveFailure()
 		}
 		retryTime, err := t.delays.scheduleRetry(t.deadline, err)
 		if err != nil {
@@ -130,6 +136,17 @@ func (c *Client) runTail(ctx context.Context, selected TailRequest, deliver func
 		c.sleepUntil(ctx, retryTime)
 	}
 	return c.getStopReason(ctx)
+}
+
+// recordArchiveFailure undoes the renewals of t.deadline since the first such failure, so that a member
+// without a leader does not hide that those with one cannot read the archive.
+func (t *tail) recordArchiveFailure() {
+	if t.archiveDeadline.IsZero() {
+		t.archiveDeadline = time.Now().Add(t.client.timeout)
+	}
+	if t.archiveDeadline.Before(t.deadline) {
+		t.deadline = t.archiveDeadline
+	}
 }
 
 // streamPages delivers the pages of one connection, and always returns an error.
@@ -167,6 +184,10 @@ func (t *tail) streamPages(ctx context.Context, current *session) error {
 }
 
 func (t *tail) deliverPage(current *session, received tailPage) error {
+	// A gateway that has never had a reader may know no offset, and then sends idle pages also at offset 0.
+	if received.NextOffset > 0 && received.NextOffset <= received.EndOffset {
+		t.archiveDeadline = time.Time{}
+	}
 	if received.From == received.NextOffset && !received.IsUntilReached {
 		return nil
 	}
