@@ -29,9 +29,10 @@ type Config struct {
 	// It reads from a follower instead of a voter, unless DisableDiscovery is set.
 	Servers []string
 	// Timeout bounds a call whose context has no deadline, retries included. It also bounds how
-	// long a Producer or a tail goes without progress. A Read still completes a page that is
-	// arriving on a slow link. Zero selects DefaultTimeout.
+	// long a Producer or a tail goes without progress. Zero selects DefaultTimeout.
 	Timeout time.Duration
+	// CompletesArrivingPages lets a read outlast Timeout, but not its context, while its page arrives on a slow link.
+	CompletesArrivingPages bool
 	// SilenceTimeout is how long a server may stay silent, with requests and a ping outstanding,
 	// before the client closes the connection. If another server answers, the client moves much
 	// sooner, by the round trips that it has measured. Zero selects DefaultSilenceTimeout.
@@ -78,7 +79,8 @@ type Client struct {
 	appendRetries, queryRetries *retryBudget
 
 	// trustsOffsets is true if Config has a ClusterID or AllowUnpinnedReads.
-	trustsOffsets bool
+	trustsOffsets          bool
+	completesArrivingPages bool
 
 	sharedTimeout sharedTimeout
 }
@@ -106,6 +108,7 @@ func New(config Config) (*Client, error) {
 	client.servers = newServerSet(client.ctx, config)
 	client.servers.identity.Client = loaded
 	client.trustsOffsets = config.ClusterID != "" || config.AllowUnpinnedReads
+	client.completesArrivingPages = config.CompletesArrivingPages
 	client.sessions = newSessionPool(client.servers, &client.view)
 	if err := client.pinCluster(config.ClusterID); err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ type Page struct {
 // page, or NextOffset reaching the EndOffset of a leader read, marks the end of the log.
 // With request.Filter, an empty page marks the end only if its NextOffset has not advanced.
 // request.Wait is shortened to fit the deadline of ctx. It must not end before request.Since;
-// [Client.WaitForOffset] waits for a later time. Only ctx, and not Config.Timeout, interrupts a page that is arriving.
+// [Client.WaitForOffset] waits for a later time.
 func (c *Client) Read(ctx context.Context, request ReadRequest) (Page, error) {
 	request.Limit = cmp.Or(request.Limit, DefaultReadLimit)
 	request, err := request.Normalize()
@@ -118,9 +118,12 @@ func checkReadVersion(current *session, request ReadRequest) error {
 // readPage requires a normalized request.
 func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
-	callerCtx := ctx
+	transferCtx := ctx
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
 	defer cancel()
+	if !c.completesArrivingPages {
+		transferCtx = ctx
+	}
 	deadline, _ := ctx.Deadline()
 	var received service.Page
 	budget := c.queryRetries
@@ -139,7 +142,7 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Pag
 		endOffset, _ := c.view.getPosition()
 		request.MinEndOffset = max(request.MinEndOffset, endOffset)
 		request.Wait = max(min(time.Until(waitEnd), time.Until(deadline)-2*maxReplyMargin), 0)
-		reply, err := current.roundTripWithTransfer(ctx, callerCtx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
+		reply, err := current.roundTripWithTransfer(ctx, transferCtx, clientproto.Request{Kind: clientproto.KindRead, Read: request})
 		if err != nil {
 			return err
 		}

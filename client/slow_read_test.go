@@ -24,7 +24,7 @@ func TestOnlyTheContextInterruptsAPageThatIsArriving(t *testing.T) {
 	}
 	_, err := newClient(t, client.Config{}, server.address).Append(t.Context(), "large", events...)
 	expectError(t, err, nil)
-	cluster := newClient(t, client.Config{Timeout: timeout, SilenceTimeout: time.Minute}, startProxy(t, server.address, chunkDelay).address)
+	cluster := newClient(t, client.Config{Timeout: timeout, CompletesArrivingPages: true, SilenceTimeout: time.Minute}, startProxy(t, server.address, chunkDelay).address)
 	// On busy CPUs the timeout may expire before the page starts to arrive. No attempt can receive all of it within timeout.
 	page, err := cluster.Read(t.Context(), client.ReadRequest{})
 	for deadline := time.Now().Add(time.Minute); errors.Is(err, context.DeadlineExceeded) && time.Now().Before(deadline); {
@@ -36,5 +36,17 @@ func TestOnlyTheContextInterruptsAPageThatIsArriving(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_, err = cluster.Read(ctx, client.ReadRequest{})
+	expectError(t, err, context.DeadlineExceeded)
+}
+
+func TestTimeoutInterruptsAnArrivingPageByDefault(t *testing.T) {
+	t.Parallel()
+	server, data := startServer(t, servicetest.NewLog().NewBackend()), make([]byte, 1000<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It never fails.
+	_, err := newClient(t, client.Config{}, server.address).Append(t.Context(), "large", client.Event{Data: data})
+	expectError(t, err, nil)
+	// The page of 63 chunks takes over 5 s.
+	cluster := newClient(t, client.Config{Timeout: 2 * time.Second, SilenceTimeout: time.Minute}, startProxy(t, server.address, 80*time.Millisecond).address)
+	_, err = cluster.Read(t.Context(), client.ReadRequest{})
 	expectError(t, err, context.DeadlineExceeded)
 }

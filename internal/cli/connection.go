@@ -79,7 +79,7 @@ func (f *connectionFlags) newClient(preferredRole service.Role) (*client.Client,
 		return nil, err
 	}
 	// checkOffsetArgument examines each offset that a command does not get from the cluster.
-	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, ClusterID: f.clusterID.String(), AllowUnpinnedReads: true, Credentials: source})
+	cluster, err := client.New(client.Config{Servers: servers, Timeout: f.timeout, CompletesArrivingPages: true, ClusterID: f.clusterID.String(), AllowUnpinnedReads: true, Credentials: source})
 	if errors.Is(err, os.ErrNotExist) && f.caFile == "" && f.tokenFile == "" {
 		err = fmt.Errorf("%w; set --credentials to a directory with ca.pem and token, such as quorlog-credentials/admin", err)
 	}
