@@ -12,7 +12,7 @@ import (
 
 func TestImportRebuildsAppends(t *testing.T) {
 	for name, test := range map[string]struct {
-		// lines has an offset, a request ID and an optional INDEX/COUNT for each line, whose data is the offset.
+		// lines has an offset, a request ID and an optional INDEX/COUNT or ? for each line, whose data is the offset.
 		lines, expected []string
 		expectedError   string
 	}{
@@ -25,13 +25,16 @@ func TestImportRebuildsAppends(t *testing.T) {
 		"cut at the start":      {[]string{"2 b 1/2", "3 c"}, nil, `line 1: request ID "b" lacks its events before offset 2`},
 		"filtered last event":   {[]string{"0 a 0/2", "2 b"}, nil, `line 1: request ID "a" lacks its events after offset 0`},
 		"part of a Kafka batch": {[]string{"5 ~kafka/7 1/3"}, []string{"kafka/7@5 5"}, ""},
+		"unknown position":      {[]string{"0 ~kafka/7 ?", "1 a", "2 b ?"}, []string{"kafka/7@0 0"}, `line 3: request ID "b" may lack events`},
 		"invalid later line":    {[]string{"0 a", "1 b", "x b"}, []string{"a 0"}, "line 3: "},
 	} {
 		var input strings.Builder
 		for _, line := range test.lines {
 			offset, requestID, _ := strings.Cut(line, " ")
 			requestID, position, hasPosition := strings.Cut(requestID, " ")
-			if hasPosition {
+			if position == "?" {
+				position = `,"append_position_unknown":true`
+			} else if hasPosition {
 				position = `,"append_index":` + strings.Replace(position, "/", `,"append_count":`, 1)
 			}
 			fmt.Fprintf(&input, `{"offset":%s,"request_id":%q,"data_text":%[1]q%[3]s}`+"\n", offset, requestID, position)

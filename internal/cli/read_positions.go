@@ -10,8 +10,9 @@ import (
 )
 
 // addAppendPositions completes a filtered page from a member of an earlier release by unfiltered reads,
-// so that an import of the output recognizes a part of an append.
+// so that an import of the output recognizes a part of an append. If the token forbids those, the lines state that.
 func (p *recordPrinter) addAppendPositions(ctx context.Context, cluster *client.Client, page client.Page) error {
+	p.encoder.IsAppendPositionUnknown = page.LacksAppendPositions && p.isUnfilteredReadForbidden
 	if p.format != formatJSONLines || !page.LacksAppendPositions || p.isUnfilteredReadForbidden {
 		return nil
 	}
@@ -22,7 +23,7 @@ func (p *recordPrinter) addAppendPositions(ctx context.Context, cluster *client.
 		switch {
 		case errors.Is(err, client.ErrForbidden):
 			// A token that is limited to topics can still export them.
-			p.isUnfilteredReadForbidden = true
+			p.isUnfilteredReadForbidden, p.encoder.IsAppendPositionUnknown = true, true
 			return nil
 		case err != nil:
 			return err

@@ -80,21 +80,25 @@ func (a *eventArray) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // RecordDecoder decodes what an Encoder wrote. The zero value is ready to use.
 type RecordDecoder struct {
 	object struct {
-		Offset      event.Offset `json:"offset"`
-		RequestID   string       `json:"request_id"`
-		Timestamp   textField    `json:"timestamp"`
-		Writer      textField    `json:"writer"`
-		AppendIndex uint32       `json:"append_index"`
-		AppendCount uint32       `json:"append_count"`
+		Offset                  event.Offset `json:"offset"`
+		RequestID               string       `json:"request_id"`
+		Timestamp               textField    `json:"timestamp"`
+		Writer                  textField    `json:"writer"`
+		AppendIndex             uint32       `json:"append_index"`
+		AppendCount             uint32       `json:"append_count"`
+		IsAppendPositionUnknown bool         `json:"append_position_unknown"`
 		eventObject
 	}
 }
+
+// IsAppendPositionUnknown reports whether the last decoded line was written with Encoder.IsAppendPositionUnknown.
+func (d *RecordDecoder) IsAppendPositionUnknown() bool { return d.object.IsAppendPositionUnknown }
 
 // DecodeRecord returns a record without Timestamp and Writer, which is valid until the next call.
 // Its errors are *problem.Error.
 func (d *RecordDecoder) DecodeRecord(line []byte) (event.Record, error) {
 	object := &d.object
-	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount = 0, "", 0, 0
+	object.Offset, object.RequestID, object.AppendIndex, object.AppendCount, object.IsAppendPositionUnknown = 0, "", 0, 0, false
 	object.reset()
 	if err := unmarshalLine(line, object, recordSyntax); err != nil {
 		return event.Record{}, err
