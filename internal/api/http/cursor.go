@@ -24,8 +24,9 @@ func (h *handler) serveCursors(response http.ResponseWriter, request *http.Reque
 	ctx, cancel := newBackendContext(request)
 	defer cancel()
 	return writeEncodedDocument(response, request, func(memory *budget.Reservation) ([]byte, error) {
-		return h.backend.EncodeStateList(ctx, memory, func(ctx context.Context) (any, error) {
-			cursors, err := h.backend.ListCursors(ctx, query.Get("prefix"))
+		prefix := query.Get("prefix")
+		return h.backend.EncodeStateList(ctx, "http "+prefix, memory, func(ctx context.Context) (any, error) {
+			cursors, err := h.backend.ListCursors(ctx, prefix)
 			return map[string][]service.CursorStatus{"cursors": cursors}, err
 		})
 	})

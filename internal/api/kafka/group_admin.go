@@ -28,20 +28,19 @@ func (c *connection) serveListGroups(ctx context.Context, received *request, bod
 	if c.Role == service.RoleGateway && !c.topology.confirmCoordinators(c.Name) {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, kerr.CoordinatorNotAvailable)}
 	}
-	var statesByName map[string]string
-	err := c.Backend.RunList(ctx, func(ctx context.Context) error {
+	list, err := c.Backend.RunList(ctx, "kafka groups", func(ctx context.Context) (any, error) {
 		cursors, err := c.Backend.ListCursors(ctx, "")
-		if err == nil {
-			statesByName, err = c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
-				return kafkastate.ParseCursorName(current.Name).Group
-			}))
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return c.coordinator.ListGroupStates(ctx, mapSlice(cursors, func(current service.CursorStatus) string {
+			return kafkastate.ParseCursorName(current.Name).Group
+		}))
 	})
 	if err != nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: received.reportError(groupErrors, err)}
 	}
-	response := &kmsg.ListGroupsResponse{}
+	statesByName, response := list.(map[string]string), &kmsg.ListGroupsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(statesByName)) {
 		if state := statesByName[name]; received.grant.PermitsCursorName(name) && passesFilter(state, body.StatesFilter) && passesFilter(classicGroupType, body.TypesFilter) {
 			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: name, ProtocolType: kafkagroup.ConsumerProtocolType, GroupState: state, GroupType: classicGroupType})

@@ -12,12 +12,12 @@ import (
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
 
-// largeCursorList takes the slot of a large list, as the state's client does.
+// largeCursorList needs the slot of a large list, as the state's client does.
 type largeCursorList struct{ service.CursorStore }
 
 func (largeCursorList) ListCursors(ctx context.Context, _ string) ([]service.CursorStatus, error) {
-	if slots := service.GetListSlots(ctx); slots.IsSmall() {
-		return nil, slots.AcquireLarge(ctx)
+	if service.IsSmallList(ctx) {
+		return nil, service.ErrLargeList
 	}
 	return nil, nil
 }
@@ -35,8 +35,11 @@ func (s slotCountingState) countUsedSlots() [2]int {
 
 func (s slotCountingState) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
 	// The expiry of claims lists them too, without slots.
-	if service.GetListSlots(ctx) != nil {
-		s.usedCounts <- s.countUsedSlots()
+	if counts := s.countUsedSlots(); counts != [2]int{} {
+		select {
+		case s.usedCounts <- counts:
+		default:
+		}
 	}
 	return s.State.ListState(ctx, prefix)
 }
@@ -49,7 +52,7 @@ func TestListGroupsHoldsAListSlot(t *testing.T) {
 	if len(state.usedCounts) == 0 {
 		t.Fatal("the claims were listed without slots")
 	}
-	if during, after := <-state.usedCounts, state.countUsedSlots(); during != [2]int{1, 1} || after != [2]int{} {
-		t.Errorf("%v small and large slots were in use during the request and %v afterwards, expected [1 1] and [0 0]", during, after)
+	if during, after := <-state.usedCounts, state.countUsedSlots(); during != [2]int{0, 1} || after != [2]int{} {
+		t.Errorf("%v small and large slots were in use during the request and %v afterwards, expected [0 1] and [0 0]", during, after)
 	}
 }

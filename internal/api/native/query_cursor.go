@@ -18,7 +18,8 @@ func (r *queryRunner) serveCursorRequest(request *clientproto.Request) (err erro
 		document, err = cursors.GetCursor(ctx, request.Cursor.Name)
 	case clientproto.KindListCursors:
 		r.sendEncodedDocument(request.ID, func(memory *budget.Reservation) ([]byte, error) {
-			return r.server.backend.EncodeStateList(ctx, memory, func(ctx context.Context) (any, error) { return cursors.ListCursors(ctx, request.Cursor.Name) })
+			prefix := request.Cursor.Name
+			return r.server.backend.EncodeStateList(ctx, "native "+prefix, memory, func(ctx context.Context) (any, error) { return cursors.ListCursors(ctx, prefix) })
 		})
 		return nil
 	case clientproto.KindWriteCursor:

@@ -100,6 +100,14 @@ func (g *Grant) AuthorizeAppend(request *event.Append) error {
 	return g.AuthorizeRequestID(request.RequestID)
 }
 
+// GetCursorPrefix returns the prefix of the names for which PermitsCursorName is true.
+func (g *Grant) GetCursorPrefix() string {
+	if g == nil {
+		return ""
+	}
+	return g.claims.CursorPrefix
+}
+
 // PermitsCursorName is AuthorizeCursorName without the error, for filtering a list.
 func (g *Grant) PermitsCursorName(name string) bool {
 	return g == nil || strings.HasPrefix(name, g.claims.CursorPrefix)

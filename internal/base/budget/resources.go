@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // Limits are the parameters of NewResources. A zero field selects the limit on a large machine.
@@ -25,8 +27,10 @@ type Resources struct {
 	// ListSlots bound the lists, and StatusSlots the statuses with cursors, that are being built and are not
 	// yet charged to ClientMemory. They are separate because a list may wait for the leader.
 	ListSlots, StatusSlots DecoderSlots
-	// SmallListSlots bound all lists. Only one above SmallListBytes also takes one of ListSlots.
+	// SmallListSlots bound the first attempt of all lists. Only one above SmallListBytes then takes one of ListSlots.
 	SmallListSlots DecoderSlots
+	// WaitingLists merges equal requests while they wait for one of ListSlots.
+	WaitingLists singleflight.Group
 	// CPURefusalCount counts the appends that were refused because they had waited too long for the CPU.
 	CPURefusalCount atomic.Uint64
 }

@@ -48,11 +48,18 @@ func encodeJSON(value any) ([]byte, error) {
 // EncodeDocument returns value as JSON, and charges it to memory, a reservation of Resources.ClientMemory.
 func (b *Backend) EncodeDocument(memory *budget.Reservation, value any) ([]byte, error) {
 	document, err := encodeJSON(value)
+	if err != nil {
+		return nil, err
+	}
+	return b.chargeDocument(memory, document)
+}
+
+func (b *Backend) chargeDocument(memory *budget.Reservation, document []byte) ([]byte, error) {
 	// The upper bound lets a document of any size be sent while no other client uses the budget.
-	if err == nil && !memory.Resize(min(len(document), b.Resources.ClientMemory.Limit)) {
+	if !memory.Resize(min(len(document), b.Resources.ClientMemory.Limit)) {
 		return nil, budget.ErrMemoryExhausted
 	}
-	return document, err
+	return document, nil
 }
 
 // EncodeList is EncodeDocument for a value that takes megabytes to build. It calls buildList in one of slots.

@@ -115,17 +115,15 @@ func (c *Client) GetEntry(ctx context.Context, key string) (service.StateEntry, 
 
 // ListState returns the entries whose keys start with prefix, sorted by key.
 func (c *Client) ListState(ctx context.Context, prefix string) ([]service.StateEntry, error) {
-	if slots := service.GetListSlots(ctx); slots.IsSmall() {
-		// A leader before wire version 3 refuses the operation as invalid.
-		entries, err := c.readEntries(ctx, operationListSmall, prefix)
-		if !errors.Is(err, problem.TooLarge) && !errors.Is(err, problem.InvalidRequest) {
-			return entries, err
-		}
-		if err := slots.AcquireLarge(ctx); err != nil {
-			return nil, err
-		}
+	if !service.IsSmallList(ctx) {
+		return c.readEntries(ctx, operationList, prefix)
 	}
-	return c.readEntries(ctx, operationList, prefix)
+	// A leader before wire version 3 refuses the operation as invalid.
+	entries, err := c.readEntries(ctx, operationListSmall, prefix)
+	if errors.Is(err, problem.TooLarge) || errors.Is(err, problem.InvalidRequest) {
+		return nil, service.ErrLargeList
+	}
+	return entries, err
 }
 
 // FetchSnapshot returns a copy of the leader's whole state.

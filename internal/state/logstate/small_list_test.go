@@ -43,12 +43,15 @@ func TestOnlyALargeListHoldsALargeSlot(t *testing.T) {
 		{client, "cursor/large", largeCount, 1},
 		{NewClient(previousReleaseUplink{client.uplink}), "cursor/small", 1, 1},
 	} {
-		err := backend.RunList(t.Context(), func(ctx context.Context) error {
+		_, err := backend.RunList(t.Context(), test.prefix, func(ctx context.Context) (any, error) {
 			entries, err := test.client.ListState(ctx, test.prefix)
+			if err != nil {
+				return nil, err
+			}
 			if slotCount := len(backend.Resources.ListSlots); len(entries) != test.expectedCount || slotCount != test.expectedSlotCount {
 				t.Errorf("%q has %d entries in %d large slots, expected %d in %d", test.prefix, len(entries), slotCount, test.expectedCount, test.expectedSlotCount)
 			}
-			return err
+			return entries, nil
 		})
 		if heldCount := len(backend.Resources.ListSlots) + len(backend.Resources.SmallListSlots); err != nil || heldCount != 0 {
 			t.Errorf("the list of %q ended with error %v and %d held slots", test.prefix, err, heldCount)

@@ -3,40 +3,20 @@
 GET /v1/cursors?prefix=billing at the same time.
 Expected: all requests succeed.
 With CONTROL=1, the packets are not delayed. CURSOR_COUNT and VOTER_EXECUTABLE show the same with one cursor and voters of the previous release."""
-import collections
 import os
 
-from harness import IS_CONTROL, are_ready, expect, require, run_case, start_members, wait_until
-from lib_delay import delay_connections
-from lib_guards import run_in_threads
-from lib_kafka import create_cluster
-from lib_reads import send_timed_request
-
-CLIENT_COUNT = 60
-ONE_WAY_DELAY_SECONDS = 0.05
+from harness import IS_CONTROL, QUORLOG, require, run_case
+from lib_cursor_lists import expect_lists_succeed, start_cluster
 
 
 def check_all_lists_succeed():
-    cluster = create_cluster(gateway_count=1)
-    gateway = cluster.gateways[0]
-    gateway.flags += ["--memory-limit", "128MiB"]
-    for voter in cluster.voters:
-        voter.executable = os.environ.get("VOTER_EXECUTABLE", voter.executable)
-    start_members(cluster.voters)
-    wait_until(lambda: are_ready(cluster.voters), "the voters to be ready")
-    if not IS_CONTROL:
-        delay_connections(gateway, cluster.voters, ONE_WAY_DELAY_SECONDS)
-    gateway.start_process()
-    wait_until(gateway.is_ready, "the gateway to be ready")
+    cluster = start_cluster(not IS_CONTROL, os.environ.get("VOTER_EXECUTABLE", QUORLOG))
     for index in range(int(os.environ.get("CURSOR_COUNT", 1200))):
         connection = cluster.voters[0].create_connection()
         connection.request("PUT", f"/v1/cursors/billing-depot-{index:05}", b'{"next_offset": 0}')
         require(connection.getresponse().status < 300, "a cursor write failed")
         connection.close()
-    results = run_in_threads(lambda _: send_timed_request(gateway, "/v1/cursors?prefix=billing", 15), range(CLIENT_COUNT))
-    failures = collections.Counter((status_code, body[:220]) for status_code, body, _ in results if status_code != 200)
-    expect(not failures, f"{failures.total()} of {CLIENT_COUNT} requests failed: {dict(failures)}")
-    return f"all requests succeeded within {max(duration for _, _, duration in results):.2f} s"
+    return expect_lists_succeed(cluster.gateways[0], lambda _: "billing")
 
 
 run_case(check_all_lists_succeed)

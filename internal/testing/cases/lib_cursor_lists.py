@@ -1,0 +1,34 @@
+"""Concurrent lists of cursors on a small gateway that is far from the voters."""
+import collections
+
+from harness import QUORLOG, are_ready, expect, start_members, wait_until
+from lib_delay import delay_connections
+from lib_guards import run_in_threads
+from lib_kafka import create_cluster
+from lib_reads import send_timed_request
+
+CLIENT_COUNT = 60
+ONE_WAY_DELAY_SECONDS = 0.05
+
+
+def start_cluster(is_delayed, voter_executable=QUORLOG):
+    cluster = create_cluster(gateway_count=1)
+    gateway = cluster.gateways[0]
+    gateway.flags += ["--memory-limit", "128MiB"]
+    for voter in cluster.voters:
+        voter.executable = voter_executable
+    start_members(cluster.voters)
+    wait_until(lambda: are_ready(cluster.voters), "the voters to be ready")
+    if is_delayed:
+        delay_connections(gateway, cluster.voters, ONE_WAY_DELAY_SECONDS)
+    gateway.start_process()
+    wait_until(gateway.is_ready, "the gateway to be ready")
+    return cluster
+
+
+def expect_lists_succeed(gateway, get_prefix):
+    """get_prefix takes the index of a client. Return a summary."""
+    results = run_in_threads(lambda index: send_timed_request(gateway, f"/v1/cursors?prefix={get_prefix(index)}", 15), range(CLIENT_COUNT))
+    failures = collections.Counter((status_code, body[:220]) for status_code, body, _ in results if status_code != 200)
+    expect(not failures, f"{failures.total()} of {CLIENT_COUNT} requests failed: {dict(failures)}")
+    return f"all requests succeeded within {max(duration for _, _, duration in results):.2f} s"
