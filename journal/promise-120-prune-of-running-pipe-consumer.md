@@ -7,4 +7,5 @@
   Only a conflict in such a save ends the tail. After a save with an unknown outcome, it accepts a new version with its own offset.
 - **Cost:** One write a second for each idle pipe consumer, and 3 s for a `prune` that selects a cursor, unless its position is `end`.
   The cursor's lag still counts from the last match. A tail that is stopped or cannot save during those 3 s looks abandoned.
+  A pause of its gateway, follower, voter or leader is no such case while it can reach another member: none of 20 cursors was deleted.
 - **Tests:** The cases `prune_deletes_cursor_of_running_pipe_consumer` and `tail_exits_during_loss_of_quorum`, and `TestOnlyAnotherClientsWriteConflictsAfterARenewal`.
