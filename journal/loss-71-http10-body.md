@@ -5,4 +5,4 @@
 - **Cause:** `net/http` reads no body of such a request.
 - **Fix:** `POST /v1/events` refuses HTTP/1.0 without `Content-Length`, which that version requires.
 - **Cost:** An empty event needs `Content-Length: 0` there.
-- **Tests:** `TestHTTP10BodyNeedsALength`.
+- **Tests:** `TestHTTP10BodyNeedsALength`, which gets 201 without the fix.

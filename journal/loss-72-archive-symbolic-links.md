@@ -5,4 +5,4 @@
 - **Cause:** `fs.WalkDir` follows no link below its root.
 - **Fix:** A listing follows links to directories, and fails if a link's target is missing.
 - **Cost:** None.
-- **Tests:** `TestDirectoryListingFollowsSymbolicLinks`. The effect on `restore` is from reading.
+- **Tests:** `TestDirectoryListingFollowsSymbolicLinks`, both of whose checks fail without the fix. The effect on `restore` is from reading.

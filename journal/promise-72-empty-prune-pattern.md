@@ -5,4 +5,4 @@
 - **Cause:** The empty string stood for an absent flag.
 - **Fix:** It is refused.
 - **Cost:** None.
-- **Tests:** `cursors_prune.txtar`.
+- **Tests:** `cursors_prune.txtar`, in which the command deletes four cursors without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** `prepare` compared the new CA only with the current one, and `finish` forgot the retired one.
 - **Fix:** `authority.json` keeps the certificates of retired CAs, and `prepare` checks against them too. A CA that an earlier release retired is not recorded.
 - **Cost:** A new field, which earlier releases ignore and drop. A former CA stays refused after its members' certificates have expired.
-- **Tests:** `TestRotationRefusesAFormerCA`.
+- **Tests:** `TestRotationRefusesAFormerCA`, in which `prepare` accepts the former CA without the fix.
