@@ -154,5 +154,8 @@ type AppendCounts struct {
 // ReducedStatusWarning marks a Status that has only Name, Role, State and WaitingFor.
 const ReducedStatusWarning = "this member has reached no voter with data and cannot check the token for revocation, so only name, role, state and waiting_for are set; run `quorlog status` with the admin directory for the rest"
 
+// DamageWarningPart occurs in Status.Warnings of a voter that knows of damage in its log, in every release.
+const DamageWarningPart = "are damaged"
+
 // WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index.
 const WarmUpWarning = "this voter is prefaulting its heap, or loading or rebuilding its request ID index; wait until it is ready before you stop another"

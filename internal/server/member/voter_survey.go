@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,12 +39,13 @@ func (h *Host) IsServedByOtherVoters(ctx context.Context, clusterID event.Cluste
 }
 
 // hasServingMajority takes one status for each voter, which is zero if that voter did not answer.
-// It requires a leader, and a majority of verified voters in its term.
+// It requires a leader, and a majority of verified voters in its term. A voter with known damage does not count, because it may lack the unreadable batch.
 func hasServingMajority(statuses []service.Status, clusterID event.ClusterID) bool {
 	servingCounts, hasLeader := map[event.Term]int{}, map[event.Term]bool{}
 	for _, status := range statuses {
 		isLeader := status.State == service.StateLeader
-		if status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
+		isDamaged := slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, service.DamageWarningPart) })
+		if isDamaged || status.ClusterID != clusterID.String() || !status.HasQuorum || !isLeader && status.State != service.StateReplica {
 			continue
 		}
 		servingCounts[status.Term]++

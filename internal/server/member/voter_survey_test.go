@@ -16,7 +16,10 @@ func TestServingMajorityNeedsALeaderAndVerifiedVotersOfItsTerm(t *testing.T) {
 		"other cluster": func(statuses []service.Status) { statuses[0].ClusterID = event.ClusterID{2}.String() },
 		"other term":    func(statuses []service.Status) { statuses[0].Term++ },
 		"no quorum":     func(statuses []service.Status) { statuses[1].HasQuorum = false },
-		"no leader":     func(statuses []service.Status) { statuses[1].State = service.StateReplica },
+		"damaged log": func(statuses []service.Status) {
+			statuses[2].Warnings = []string{"1 ranges of stored batches are damaged, first 7-7"}
+		},
+		"no leader": func(statuses []service.Status) { statuses[1].State = service.StateReplica },
 	} {
 		statuses := make([]service.Status, 5)
 		for i, state := range []service.State{service.StateReplica, service.StateLeader, service.StateReplica} {
