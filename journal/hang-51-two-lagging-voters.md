@@ -16,6 +16,8 @@ Recognition is mutual, because a lagging directory of a copy knows the incarnati
 The status of voters that still wait names the unreadable batch, both explanations and the attestation.
 
 **What remains.** If every current voter, or the lagging one alone, took a new incarnation while they were apart, their disks are those of a copy and its original. They wait for the archive or an attestation.
+The steps of `status_explains_wait_for_archive_beside_lagging_voters` are also those that start a copy from three directories. The only difference is whether the lagging voters' last batch is in the current voters' log, and only the archive has that part of it.
+In that state all five voters accept `--attest-not-restored`, and the cluster then resumes without the archive.
 
 **Cost.** From wire version 3, the commit position in the handshake is followed by about 20 bytes. Voters of v0.2.0 recognize nobody. The simulator does not run this rule, which belongs to the driver.
 

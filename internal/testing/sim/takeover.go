@@ -53,15 +53,22 @@ func (v *voter) selectRoute(id raft.VoterID) *voter {
 	return configured
 }
 
+// mayLackProvenance is false if no disk was ever lost, and this one has the incarnation that each peer has stored as its own. That proves its origin.
+func (v *voter) mayLackProvenance() bool {
+	return slices.ContainsFunc(v.cluster.voters, func(peer *voter) bool {
+		return v.cluster.hasHadLostDisk[peer.id] || peer.disk.state.Vector[peer.id] != v.disk.state.Vector[peer.id]
+	})
+}
+
 // completeTakeovers is an operator who leaves one machine for each name, restarts it if it has
 // retired, and attests that the other is gone. No other directory can have had a name that never lost a disk,
-// so a voter that waits for such a takeover gets none, and fails the progress check.
+// so a voter that waits for such a takeover gets none, and fails the progress check. So does one that doubts a proven origin.
 func (c *cluster) completeTakeovers() {
 	for _, v := range c.voters {
 		if v.isContested() {
 			v.removeRival()
 		}
-		if waitReason := v.getWaitReason(); waitReason == raft.WaitReasonTakeover && c.hasHadLostDisk[v.id] || waitReason == raft.WaitReasonUnprovenOrigin {
+		if waitReason := v.getWaitReason(); waitReason == raft.WaitReasonTakeover && c.hasHadLostDisk[v.id] || waitReason == raft.WaitReasonUnprovenOrigin && v.mayLackProvenance() {
 			v.applyReplicaInput(func(clock.Instant) { v.replica.AttestTakeover() })
 		} else if waitReason == raft.WaitReasonRetired {
 			v.kill()
