@@ -6,6 +6,6 @@ An independent model tester rebooted all voters during an archive outage, one wi
 
 **Fix.** While no voter is missing, the warning names the contradicting peers and says that an attestation would be false. Without such peers, it says that all voters answer and what to check.
 
-**Cost.** None. Only the text changed: the voter accepts the same attestations, and `quorlog recover` still lists them with their risks.
+**Cost.** None. Only the text changed. The voter has refused that attestation since [promise-200](promise-200-contradicted-voter-accepts-attestation.md).
 
 **Test.** The case `directory_of_copy_asks_to_start_no_voter`.

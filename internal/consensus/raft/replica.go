@@ -73,6 +73,8 @@ type Replica struct {
 
 	contacts   [MaxVoters]contact
 	presenceAt clock.Instant
+	// heardUntil is PauseTimeout after each peer's last message, also one that was dropped. Only IsHeard reads it.
+	heardUntil [MaxVoters]clock.Instant
 
 	bootstrap  bootstrap
 	recovery   recovery
@@ -183,6 +185,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	if message.Kind == KindForwardedAppend && !r.isFromCurrentLeader(message) {
 		return
 	}
+	r.heardUntil[message.From] = now.Add(PauseTimeout)
 	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
 		return
 	}

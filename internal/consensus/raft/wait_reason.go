@@ -98,6 +98,9 @@ func (r *Replica) FindWaitReason() (waitReason WaitReason, missing []VoterID) {
 	return waitReason, missing
 }
 
+// IsHeard reports whether a process with the name of voter id runs, even if this voter drops its messages.
+func (r *Replica) IsHeard(id VoterID) bool { return r.now < r.heardUntil[id] }
+
 // ListContradictingPeers returns the peers whose commit positions show that their logs and this one have different histories.
 func (r *Replica) ListContradictingPeers() (peers []VoterID) {
 	for _, id := range r.peerIDs {

@@ -95,19 +95,30 @@ var remedies = map[raft.WaitReason]remedy{
 		"restart this voter with its own data directory, or with an empty one"},
 }
 
-// describeWaitLocked returns the warning for remedy. absentNames is empty only if no voter is missing.
-func (c *consensus) describeWaitLocked(remedy remedy, absentNames []string) string {
-	if len(absentNames) > 0 || remedy.noneMissingText == "" {
-		return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(absentNames, ", "))
-	}
+// findRemedyLocked offers no attestation while a peer's commits contradict this log, because one of the two directories is then not the voter's own.
+func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, exists bool) {
 	var peerNames []string
 	for _, id := range c.replica.ListContradictingPeers() {
 		peerNames = append(peerNames, c.names[id])
 	}
-	if len(peerNames) > 0 {
-		return strings.ReplaceAll(contradictionText, "PEERS", strings.Join(peerNames, ", "))
+	if found, exists = remedies[waitReason]; found.noneMissingText != "" && len(peerNames) > 0 {
+		found = remedy{text: strings.ReplaceAll(contradictionText, "PEERS", strings.Join(peerNames, ", "))}
 	}
-	return remedy.noneMissingText
+	return found, exists
+}
+
+// describeWaitLocked returns the warning for remedy. One that has a noneMissingText does not advise starting a voter that runs.
+func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) string {
+	var names []string
+	for _, id := range absentIDs {
+		if remedy.noneMissingText == "" || !c.replica.IsHeard(id) {
+			names = append(names, c.names[id])
+		}
+	}
+	if len(names) == 0 && remedy.noneMissingText != "" {
+		return remedy.noneMissingText
+	}
+	return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(names, ", "))
 }
 
 // Attest implements service.Recoverer.
@@ -115,8 +126,8 @@ func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
 	c.applyInput(func(clock.Instant) {
 		waitReason, _ := c.replica.FindWaitReason()
-		switch {
-		case attestation == "" || attestation != remedies[waitReason].attestation:
+		switch remedy, _ := c.findRemedyLocked(waitReason); {
+		case attestation == "" || attestation != remedy.attestation:
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
 			return
 		case attestation == service.AttestTakeover:

@@ -42,10 +42,10 @@ func (r *statusReporter) getStatus() service.Status {
 		status.Warnings = append(status.Warnings, service.WarmUpWarning)
 	}
 	if damage := r.storage.store.ListDamage(); len(damage) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches are damaged, first %s; they are repaired once a member that has them is reachable", len(damage), damage[0]))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d ranges of stored batches %s, first %s; they are repaired once a member that has them is reachable", len(damage), service.DamageWarningPart, damage[0]))
 	}
 	if failures := r.storage.store.Log().ListOpenFailures(); len(failures) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments are damaged and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), failures[0]))
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d segments %s and cannot be opened or repaired, first: %v; stop this voter and repair its file system, or replace its disk", len(failures), service.DamageWarningPart, failures[0]))
 	}
 	if err := c.log.CheckDivergence(); err != nil {
 		status.Warnings = append(status.Warnings, problem.Convert(err, problem.Lagging).Detail)
@@ -85,18 +85,21 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 		status.State = service.StateReplica
 	}
 	waitReason, missing := c.replica.FindWaitReason()
-	var absentNames []string
+	var absentIDs []raft.VoterID
 	for _, id := range missing {
 		status.WaitingFor = append(status.WaitingFor, c.names[id])
 		if mismatch := c.mesh.peers[id][laneControl].mismatch; mismatch == nil || errors.Is(mismatch, errPeerHistoryUnknown) {
-			absentNames = append(absentNames, c.names[id])
+			absentIDs = append(absentIDs, id)
 		}
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
-	if remedy, exists := remedies[waitReason]; exists && (len(absentNames) > 0 || len(missing) == 0) {
+	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
 		status.AcceptedAttestation = remedy.attestation
 		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
-			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentNames))
+			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
+		} else if remedy.attestation == service.AttestTakeover {
+			// What a takeover states depends on this warning.
+			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, nil))
 		}
 	}
 	c.addCommitBlockersLocked(status)

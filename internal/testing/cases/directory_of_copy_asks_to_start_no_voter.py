@@ -2,7 +2,8 @@
 """Steps: all five directories are copied. Three copies resume after an attestation and append. The fifth copy starts, and is killed while it catches up,
 before its fence. Production appends until its windows have passed that position. All its hosts then reboot during an outage of the archive,
 voter-5 with the copy's directory.
-Expected: voter-5 names no missing voters, as all run, and points to a copy of the cluster. Once its directory is emptied, the cluster resumes with every event."""
+Expected: voter-5 names no missing voters, as all run, points to a copy of the cluster, and refuses the attestation. Its peers do not advise starting it.
+Once its directory is emptied, the cluster resumes with every event."""
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ import time
 from harness import (QUORLOG, Cluster, are_ready, create_archive_flags, drop_packets, expect, list_states, list_warnings, poll_until, require, run_case,
                      run_command, start_members, stop_dropping_packets, stop_members, wait_until)
 from lib_design import append_random_events, get_local_start_offset
+from lib_known import get_requested_attestation
 
 
 def check_warning():
@@ -59,6 +61,8 @@ def check_warning():
     warnings = list_warnings([foreign])
     summary = f"{foreign.name} warns {warnings}"
     expect(is_explained and not any("start ," in warning for warning in warnings), summary)
+    expect(not get_requested_attestation(foreign), f"{foreign.name} accepts the attestation that it calls false; {summary}")
+    expect(poll_until(lambda: not any("start voter-" in warning for warning in list_warnings(current)), 5), f"all voters run, but the peers warn {list_warnings(current)}")
     os.rename("archive.unreachable", "archive")
     stop_members([foreign])
     shutil.rmtree(foreign.data_directory)
