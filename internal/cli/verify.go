@@ -59,6 +59,8 @@ func printVerifyReport(output io.Writer, report voterstore.Report) error {
 	result := "intact"
 	if len(report.Damage) > 0 {
 		result = "damaged"
+	} else if report.UnstoredBatchCount > 0 {
+		result = fmt.Sprintf("intact, but lacks at least %d committed batches; the voter fetches them at its next start, and a restore needs another copy of them", report.UnstoredBatchCount)
 	} else if report.HasTornTail {
 		result = "intact; the next start removes an incomplete last write"
 	}

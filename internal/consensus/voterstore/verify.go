@@ -30,6 +30,8 @@ type Report struct {
 	EndOffset event.Offset `json:"end_offset"`
 	// HasTornTail is true if the log ends with an incomplete write. The voter removes it.
 	HasTornTail bool `json:"has_torn_tail"`
+	// UnstoredBatchCount counts the committed batches after LastIndex that the voter had not stored when it stopped. It fetches them at its next start.
+	UnstoredBatchCount uint64 `json:"unstored_batch_count,omitempty"`
 	// Damage is empty if the directory is intact.
 	Damage []segment.Damage `json:"damage"`
 }
@@ -110,9 +112,10 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	// The next start replaces the checkpoints with the staged ones, of which some files may have moved already.
 	_, err = vfs.ReadChecksummedFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, completeName))
 	isInstalling := err == nil
-	// A voter that stops under load can checkpoint committed batches that it has not stored. It then records where its log ends.
 	if !isNewlyRestored && (expectedIndex == 0 || expectedIndex != segments.Tip.Index) {
-		if expectedIndex = max(expectedIndex, restored.tip.Index); !isInstalling {
+		// One of several voters can checkpoint committed batches that it has not stored. The synced index, if any, covers the start of each segment.
+		hasWholeLog := len(state.voterNames) > 1 && (segments.HasOpenSegment || expectedIndex > 0 && !segments.MayLackEnd)
+		if expectedIndex = max(expectedIndex, restored.tip.Index); !isInstalling && !hasWholeLog {
 			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
 		}
 	}
@@ -152,6 +155,9 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 	}
 	report := newReport(service.RoleVoter, &segments)
 	report.Name = state.name
+	if index := findCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip); index > segments.Tip.Index && len(report.Damage) == 0 {
+		report.UnstoredBatchCount = uint64(index - segments.Tip.Index)
+	}
 	return report, nil
 }
 

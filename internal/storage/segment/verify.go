@@ -29,6 +29,9 @@ type Report struct {
 	// HasTornTail is true if a log ends with bytes that no record shows to have been synced and
 	// that fail verification, as a crash leaves them.
 	HasTornTail bool
+	// MayLackEnd is true if a log has no segment, or its last one was sealed or ends within a record.
+	// HasOpenSegment is true if, without those signs, the last segment has room for any batch, or the sparse index files look complete.
+	MayLackEnd, HasOpenSegment bool
 }
 
 // Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
@@ -52,13 +55,15 @@ func Verify(fileSystem vfs.FS, path string, base event.Tip, truncateFrom event.I
 			return checker.report, err
 		}
 	}
-	return Report{Tip: base}, nil
+	return Report{Tip: base, MayLackEnd: true}, nil
 }
 
 type verifier struct {
 	directory
 	endIndex event.Index
 	report   Report
+	// segments are those of verifySegments.
+	segments []descriptor
 }
 
 func (v *verifier) addDamage(segment descriptor, damaged Range, detail string) {
@@ -72,7 +77,7 @@ func (v *verifier) addMissingSegment(segment, next descriptor) {
 }
 
 func (v *verifier) verifySegments(base event.Tip, segments []descriptor) error {
-	v.report = Report{IsCache: v.isCache(), SegmentCount: len(segments)}
+	v.report, v.segments = Report{IsCache: v.isCache(), SegmentCount: len(segments)}, segments
 	if segments[0].previous.Index > base.Index {
 		v.addMissingSegment(descriptor{previous: base}, segments[0])
 	}
@@ -107,6 +112,9 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		result.checkEnd(segment, later[0].previous)
 	case !v.isCache():
 		v.separateTornTail(segment, &result)
+		if err := v.inspectLogEnd(reader, result.index.end.position); err != nil {
+			return err
+		}
 	}
 	for _, gap := range result.gaps {
 		detail := "the batches fail verification or are missing"
@@ -128,6 +136,31 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		return err
 	}
 	return v.checkTail(segment, reader, result.index.end)
+}
+
+// inspectLogEnd sets MayLackEnd and HasOpenSegment. The intact records of the last segment end at position.
+func (v *verifier) inspectLogEnd(reader *fileReader, position int64) error {
+	header, err := reader.readRange(position, minRecordBytes)
+	if err != nil {
+		return err
+	}
+	// length is 0 unless the header is intact.
+	length, _ := parseRecordLength(header, position)
+	unusedBytes, last := reader.size-position, len(v.segments)-1
+	isTruncated := unusedBytes < int64(length) || len(header) < minRecordBytes && (len(header) == 0 || countNonZeroBytes(header) > 0)
+	v.report.MayLackEnd = isTruncated || v.hasIndexFile(v.segments[last])
+	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor, if any, was copied.
+	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last == 0 || v.hasIndexFile(v.segments[last-1]))
+	return nil
+}
+
+// hasIndexFile reports whether segment has a sparse index file, which is written when it is sealed.
+func (v *verifier) hasIndexFile(segment descriptor) bool {
+	file, err := v.fileSystem.Open(v.getIndexPath(segment))
+	if err == nil {
+		file.Close()
+	}
+	return err == nil
 }
 
 // checkTail reports the damage to a log's last segment that its contents, after end, would show as a torn write or as unused space.
