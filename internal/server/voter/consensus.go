@@ -243,6 +243,7 @@ func (c *consensus) handleMessage(conn *transport.Conn, message *raft.Message) {
 			c.elections.RecordHeartbeat(now, message.Term, c.names[message.From])
 		}
 		c.node.Step(now, message)
+		c.mesh.detectVerifiedPeerLocked(message)
 	})
 }
 

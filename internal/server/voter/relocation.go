@@ -34,6 +34,11 @@ type relocation struct {
 	isUnmoved [raft.MaxVoters]bool
 	// hasReturned is true once this process has found most voters at former addresses.
 	hasReturned bool
+	// storedVector and loadedAddresses are the data directory's incarnations and former addresses at the start of this process.
+	storedVector    raft.Vector
+	loadedAddresses []string
+	// hasVerifiedPeer is true once a peer has shown that it has stayed verified since storedVector. The relocation was then no copy.
+	hasVerifiedPeer bool
 	// fileMutex orders the writes of formerAddresses. It precedes the consensus mutex.
 	fileMutex sync.Mutex
 }
@@ -49,6 +54,21 @@ func (m *mesh) loadRelocation(image raft.DiskImage) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		m.host.Config.Logger.Warn("the voters' former addresses are unreadable, so a new member cannot tell whether this cluster may be a copy", "error", err)
 	}
+	m.relocation.storedVector, m.relocation.loadedAddresses = image.State.Vector, m.relocation.formerAddresses
+}
+
+// detectVerifiedPeerLocked follows each message from a peer.
+func (m *mesh) detectVerifiedPeerLocked(message *raft.Message) {
+	if r := &m.relocation; r.isDetected && !r.hasVerifiedPeer && r.hasStayedVerified(message) && m.consensus.replica.GetVerifiedNonce() != 0 {
+		r.hasVerifiedPeer = true
+		m.detectRelocationLocked()
+	}
+}
+
+// hasStayedVerified reports whether the sender of message is verified with its incarnation in storedVector, which no voter of a copy is.
+// raft.FlagTrusted would not do, because an attested voter has it before it takes a new incarnation.
+func (r *relocation) hasStayedVerified(message *raft.Message) bool {
+	return message.Flags.Has(raft.FlagCanLead) && uint(message.From) < raft.MaxVoters && message.Vector[message.From] == r.storedVector[message.From]
 }
 
 func (m *mesh) getFormerVotersPath() string {
@@ -72,10 +92,15 @@ func (m *mesh) detectRelocationLocked() {
 }
 
 // removeReusedAddresses removes current from formerAddresses once most of voterCount voters run at former addresses. No original can run there then.
+// With hasVerifiedPeer, it removes those of current that this process has added.
 func (r *relocation) removeReusedAddresses(current []string, voterCount int) {
 	remaining := slices.DeleteFunc(slices.Clone(r.formerAddresses), func(address string) bool { return slices.Contains(current, address) })
 	if r.hasReturned = r.hasReturned || 2*(len(r.formerAddresses)-len(remaining)) > voterCount; r.hasReturned {
 		r.formerAddresses = remaining
+	} else if r.hasVerifiedPeer {
+		r.formerAddresses = slices.DeleteFunc(slices.Clone(r.formerAddresses), func(address string) bool {
+			return slices.Contains(current, address) && !slices.Contains(r.loadedAddresses, address)
+		})
 	}
 }
 

@@ -3,6 +3,8 @@ package voter
 import (
 	"strings"
 	"testing"
+
+	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
 func TestFormerAddressesAreRemovedOnceMostVotersReturn(t *testing.T) {
@@ -15,6 +17,26 @@ func TestFormerAddressesAreRemovedOnceMostVotersReturn(t *testing.T) {
 		state.removeReusedAddresses(strings.Fields(step.current), 5)
 		if result := strings.Join(state.formerAddresses, " "); result != step.expected {
 			t.Errorf("with voters at %s, formerAddresses is %s, expected %s", step.current, result, step.expected)
+		}
+	}
+}
+
+func TestPeerThatStayedVerifiedRemovesOnlyAddedAddressesInUse(t *testing.T) {
+	stored := raft.Vector{1: {Number: 1, Nonce: 7, Address: "a4"}}
+	for name, test := range map[string]struct {
+		message  raft.Message
+		expected string
+	}{
+		"stayed verified":  {raft.Message{From: 1, Flags: raft.FlagTrusted | raft.FlagCanLead, Vector: stored}, "a5 a1 a2 a3"},
+		"attested copy":    {raft.Message{From: 1, Flags: raft.FlagTrusted, Vector: stored}, "a5 a1 a2 a3 a4"},
+		"recovered copy":   {raft.Message{From: 1, Flags: raft.FlagTrusted | raft.FlagCanLead, Vector: raft.Vector{1: {Number: 2, Nonce: 8, Address: "a4"}}}, "a5 a1 a2 a3 a4"},
+		"sender not known": {raft.Message{From: raft.NoVoter, Flags: raft.FlagCanLead, Vector: stored}, "a5 a1 a2 a3 a4"},
+	} {
+		state := relocation{storedVector: stored, loadedAddresses: []string{"a5"}, formerAddresses: strings.Fields("a5 a1 a2 a3 a4")}
+		state.hasVerifiedPeer = state.hasStayedVerified(&test.message)
+		state.removeReusedAddresses(strings.Fields("b1 b2 b3 a4 a5"), 5)
+		if result := strings.Join(state.formerAddresses, " "); result != test.expected {
+			t.Errorf("%s: formerAddresses is %s, expected %s", name, result, test.expected)
 		}
 	}
 }
