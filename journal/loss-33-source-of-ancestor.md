@@ -6,6 +6,6 @@ An independent model tester restored cluster B with a `--source` of its ancestor
 
 **Fix.** At a gap, `restore` follows each such directory from the end of the merged log. It uses those batches only if the checksum chain then reaches the next batch of one of the selected cluster's copies.
 
-**Cost.** Up to two reads of that directory for each gap. One directory must cover the whole gap, because nothing proves a part of it.
+**Cost.** Up to two reads of that directory for each gap. One directory had to cover the whole gap, until [loss-221](loss-221-gap-of-two-ancestors.md).
 
 **Tests.** `TestDirectoryOfAnAncestorFillsAGap`, and the case `restore_ignores_source_of_ancestor_cluster`.

@@ -9,7 +9,7 @@ with each probe, because that peer may connect later. The [rule for the move's t
 
 A copy in another network could keep the original's `--advertise` and change only `--voters`. A voter whose own two addresses differ therefore counts its peers only at the start that changes `--voters`, and only with a marker.
 
-**What remains.** If the archive is down during the whole switch, and the last voter to restart uploads before another has registered, the move is still recorded. The printed `--prefer` keeps all events.
+**What remains.** If the archive is down during the whole switch, and the last voter to restart uploads before another has registered, the move is still recorded ([promise-220](promise-220-switch-during-archive-outage.md)). The printed `--prefer` keeps all events.
 
 **Cost.** Between a real move and its first upload, each voter reads the registrations and writes its start term every 5 s.
 

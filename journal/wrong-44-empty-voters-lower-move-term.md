@@ -7,6 +7,6 @@ An independent model tester ran a copy of three directories, one of them lagging
 **Fix.** An empty voter's term 0 does not count. A voter that reaches the archive only after the move was recorded stores its start term then, and raises the move if the
 [rule](wrong-43-restart-before-archive-hides-move.md) gives a higher term.
 
-**Cost.** One listing of `moves/` for each start of a voter that has moved or was upgraded. The term is still too low until a voter with the original's last term has checked the archive, which each does every 5 s.
+**Cost.** One listing of `moves/` for each start of a voter that has moved or was upgraded. The term is still too low until a voter with the original's last term has checked the archive, which each does every 5 s; see [wrong-220](wrong-220-directory-passes-for-moved.md).
 
 **Tests.** `TestRestartAtTheNewAddressesDoesNotRaiseTheMoveTerm`, `TestVoterThatReachesTheArchiveLateRaisesTheMoveTerm`, and the case `empty_voters_of_copy_lower_move_term`.

@@ -59,7 +59,9 @@ func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (m
 		if name := path.Base(key); key == getRegistrationKey(id, name) {
 			listing.voterNames = append(listing.voterNames, name)
 		} else if err == nil && object.GetKey() == key {
-			listing.objects = append(listing.objects, object)
+			if listing.objects = append(listing.objects, object); r.serverErrorTimeout > 0 {
+				r.listedKeys.Store(key, true)
+			}
 		} else if term, err := strconv.ParseUint(name, 10, 64); err == nil && key == getMoveKey(id, event.Term(term)) {
 			listing.moveTerms = append(listing.moveTerms, event.Term(term))
 		} else {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,10 @@ type rangeReader struct {
 	// unreadableKeys has the objects whose errors have lasted that long.
 	serverErrorTimeout time.Duration
 	unreadableKeys     sync.Map
+	// listedKeys has the objects that ListClusters has seen, unless serverErrorTimeout is 0.
+	listedKeys sync.Map
+	// notFoundDeadline, unless nil, ends the wait for those of listedKeys that the store does not find.
+	notFoundDeadline atomic.Pointer[time.Time]
 }
 
 func newRangeReader(store objectstore.Store, timeout time.Duration) *rangeReader {
@@ -111,7 +116,7 @@ func runUntilDone(ctx context.Context, run func() error) error {
 // runRead calls read, which reads the object key, and classifies its error. A store reports damage that
 // it detects with the errors of an outage. They count as damage if they repeat while another object is readable.
 func (r *rangeReader) runRead(key string, read func() error) error {
-	err := read()
+	err := r.retryListedObject(key, read)
 	deadline := time.Now().Add(r.serverErrorTimeout)
 	for attempt := 1; objectstore.IsUnreadable(err) && r.canReadOtherObject(key); attempt++ {
 		_, hasTimedOut := r.unreadableKeys.Load(key)
@@ -125,9 +130,33 @@ func (r *rangeReader) runRead(key string, read func() error) error {
 		default:
 			time.Sleep(serverErrorRetryDelay)
 		}
-		err = read()
+		err = r.retryListedObject(key, read)
 	}
 	return classifyReadError(r.store, key, err)
+}
+
+// retryListedObject repeats read for serverErrorTimeout while the store does not find an object that it has listed.
+// All objects share that wait until one of them returns, so that many lost objects delay the caller only once.
+func (r *rangeReader) retryListedObject(key string, read func() error) error {
+	err := read()
+	if _, isListed := r.listedKeys.Load(key); !isListed || !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	deadline := time.Now().Add(r.serverErrorTimeout)
+	if !r.notFoundDeadline.CompareAndSwap(nil, &deadline) {
+		deadline = *cmp.Or(r.notFoundDeadline.Load(), &deadline)
+	}
+	for time.Now().Before(deadline) {
+		time.Sleep(serverErrorRetryDelay)
+		if err = read(); !errors.Is(err, objectstore.ErrNotFound) {
+			r.notFoundDeadline.Store(nil)
+			return err
+		}
+	}
+	if !r.canReadOtherObject(key) {
+		return fmt.Errorf("it listed %s, and finds neither that object nor others", key)
+	}
+	return fmt.Errorf("the store listed it and does not find it, so repeat the command if that is an outage: %w", err)
 }
 
 // canReadOtherObject tries the registrations of the cluster of key, and then the objects beside key.

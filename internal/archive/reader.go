@@ -146,7 +146,7 @@ func (r *Reader) fetchIndex(ctx context.Context, object Reference) (*objectIndex
 }
 
 // NewRestoreReader is NewReader for a caller that would discard the events of a damaged object, where a voter writes it again.
-// It retries the server errors for an object for restoreServerErrorTimeout before it reports damage.
+// It retries the server errors for an object, and the absence of a listed one, for restoreServerErrorTimeout before it reports damage.
 func NewRestoreReader(store objectstore.Store, timeout time.Duration) *Reader {
 	reader := NewReader(store, timeout)
 	reader.serverErrorTimeout = restoreServerErrorTimeout

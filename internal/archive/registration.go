@@ -114,6 +114,16 @@ func newUnsharedStoreError(store objectstore.Store, missingNames []string) error
 	return fmt.Errorf("%s have not written to the archive %s; give every voter the same --archive, and mount a directory on every host", strings.Join(missingNames, ", "), store)
 }
 
+// IsAnyRegistered reports whether one of addresses, whose keys are voters' names, is registered for cluster clusterID. An unreadable registration matches none.
+func (r *Reader) IsAnyRegistered(ctx context.Context, clusterID event.ClusterID, addresses map[string]string) bool {
+	for name, address := range addresses {
+		if registered, err := r.readRegisteredAddress(ctx, clusterID, name); err == nil && registered == address {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Reader) readRegisteredAddress(ctx context.Context, clusterID event.ClusterID, name string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()

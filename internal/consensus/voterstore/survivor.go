@@ -21,6 +21,8 @@ type Survivor struct {
 	Name       string
 	VoterCount int
 	Term       event.Term
+	// Addresses has each voter's address that the state file states.
+	Addresses map[string]string
 }
 
 // OpenSurvivor tolerates damage to any file. A restored directory that has not joined a cluster
@@ -54,5 +56,11 @@ func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err err
 	syncedIndex, _ := readSyncedIndex(fileSystem, dataDirectory, &state) // An unreadable file proves nothing.
 	// These files outlast a lost end of the log.
 	log.SyncedIndex = max(log.SyncedIndex, syncedIndex, restored.tip.Index, findCheckpointIndex(fileSystem, dataDirectory, log.ClusterID, log.Last))
-	return &Survivor{Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term}, nil
+	addresses := map[string]string{}
+	for id, incarnation := range state.hardState.Vector {
+		if id < len(state.voterNames) && incarnation.Address != "" {
+			addresses[state.voterNames[id]] = incarnation.Address
+		}
+	}
+	return &Survivor{Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term, Addresses: addresses}, nil
 }

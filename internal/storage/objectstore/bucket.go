@@ -41,7 +41,9 @@ func (b bucketStore) OpenRange(ctx context.Context, key string, offset, length i
 	}
 	body, _, header, err := b.client.GetObject(ctx, b.bucket, b.prefix+key, options)
 	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey, response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+	case response.Code == minio.NoSuchKey:
+		return nil, ErrNotFound
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return nil, ErrMissing
 	case response.Code == "InvalidObjectState":
 		return nil, fmt.Errorf("%w: its storage class is offline", ErrMissing)

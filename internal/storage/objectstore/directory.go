@@ -70,7 +70,7 @@ func (d directoryStore) openObject(key string) (vfs.File, error) {
 	file, err := vfs.OS.Open(filepath.Join(d.root, key))
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = d.checkRoot(); err == nil {
-			err = ErrMissing
+			err = ErrNotFound
 		}
 	}
 	return file, err

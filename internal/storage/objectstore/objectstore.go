@@ -4,6 +4,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -15,6 +16,9 @@ import (
 
 // ErrMissing is wrapped when the store answers and lacks an object, or the requested part of it.
 var ErrMissing = errors.New("the object is missing or truncated")
+
+// ErrNotFound is the ErrMissing of a whole object.
+var ErrNotFound = fmt.Errorf("%w", ErrMissing)
 
 // unreadableError marks a bucket's reply for IsUnreadable.
 type unreadableError struct{ error }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -8,21 +9,21 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 )
 
-// fillGap adds to merged a skipped directory that has all batches between the merged log and the head of a source, as
-// that of an ancestor may. The checksum of that head proves that those batches are the selected cluster's.
+// fillGap adds to merged a skipped directory that has the batches before the head of a source, as that of an ancestor may. The checksum of
+// that head proves that those batches are the selected cluster's. Each call shortens the gap from its end, so several directories can share it.
 func (s *selection) fillGap(ctx context.Context, merged *merger) (isFilled bool) {
 	for _, directory := range s.opened {
 		if directory.survivor == nil || directory.survivor.ClusterID.IsZero() || directory.survivor.ClusterID == s.clusterID {
 			continue
 		}
-		last, isFound := findGapEnd(ctx, directory, merged)
+		firstIndex, last, isFound := findGapEnd(ctx, directory, merged)
 		if !isFound {
 			continue
 		}
 		added := &source{name: directory.name, last: last, revocations: s.revocations}
 		added.readNext, added.stop = iter.Pull2(func(yield func(event.Batch, error) bool) {
 			for batch, err := range directory.survivor.ListBatches() {
-				if err == nil && batch.Index() > last.Index || !yield(batch, err) {
+				if err == nil && batch.Index() > last.Index || (err != nil || batch.Index() >= firstIndex) && !yield(batch, err) {
 					return
 				}
 			}
@@ -34,23 +35,35 @@ func (s *selection) fillGap(ctx context.Context, merged *merger) (isFilled bool)
 	return false
 }
 
-// findGapEnd follows directory from the end of the merged log to the batch that the head of a source follows.
-func findGapEnd(ctx context.Context, directory *source, merged *merger) (tip event.Tip, isFound bool) {
-	if !slices.ContainsFunc(merged.sources, func(current *source) bool { return current.head != nil }) {
-		return event.Tip{}, false
+// findGapEnd returns the consecutive batches of directory that start within the gap, and end with one that the head of a source follows.
+func findGapEnd(ctx context.Context, directory *source, merged *merger) (firstIndex event.Index, tip event.Tip, isFound bool) {
+	var gapEndIndex event.Index
+	for _, current := range merged.sources {
+		if current.head != nil {
+			gapEndIndex = min(cmp.Or(gapEndIndex, current.head.Index()), current.head.Index())
+		}
 	}
-	tip = merged.tip
+	if gapEndIndex == 0 {
+		return 0, event.Tip{}, false
+	}
+	firstIndex, tip = merged.tip.Index+1, merged.tip
 	for batch, err := range directory.survivor.ListBatches() {
-		if err != nil || ctx.Err() != nil || batch.Index() > tip.Index && !batch.Follows(tip) {
+		if err != nil || ctx.Err() != nil {
 			break
 		}
 		if batch.Index() <= tip.Index {
 			continue
 		}
+		if !batch.Follows(tip) {
+			// Such batches would fork from the merged log, or leave the gap as it is.
+			if firstIndex = batch.Index(); firstIndex == merged.tip.Index+1 || firstIndex >= gapEndIndex {
+				break
+			}
+		}
 		tip = batch.Tip()
 		if slices.ContainsFunc(merged.sources, func(current *source) bool { return current.head != nil && current.head.Follows(tip) }) {
-			return tip, true
+			return firstIndex, tip, true
 		}
 	}
-	return event.Tip{}, false
+	return 0, event.Tip{}, false
 }

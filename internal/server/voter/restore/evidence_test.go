@@ -1,16 +1,22 @@
 package restore
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/auth"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
+	"github.com/quorlog/quorlog/internal/consensus/raft"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/state/logstate"
 	"github.com/quorlog/quorlog/internal/storage/dedup"
@@ -157,6 +163,46 @@ func TestDirectoryOfAnAncestorFillsAGap(t *testing.T) {
 	requireRestoredLog(t, Config{Store: store, ClusterID: successorID, SourceDirectories: []string{writeVoter(t, "a", extendLog(log, 3, 9, 99, "later"))}}, extended)
 }
 
+func TestDirectoriesOfTwoAncestorsShareAGap(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(20), newStore(t)
+	parentID := deriveSuccessorID(2, testClusterID, log[:14])
+	extended, successorID := extendLog(log, 2, 5, 99, "successor"), deriveSuccessorID(3, parentID, log)
+	uploadCluster(t, store, successorID, "x", uploadLog(t, store, log, 20), extended[len(log):])
+	segmenttest.RequireNoError(t, os.Remove(findObjectPath(t, store, 1)))
+	// The first cluster continued with other events after batch 14, and its successor's directory lacks the start of the log.
+	first, parent := writeVoter(t, "a", extendLog(log[:14], 1, 9, 99, "later")), writeVoterInState(t, "a", log, raft.HardState{ClusterID: parentID, Term: 1})
+	removeFirstSegments(t, parent, 1)
+	for _, directories := range [][]string{{first}, {parent}, {writeVoter(t, "a", extendLog(log[:2], 1, 20, 99, "fork")), parent}} {
+		requireFailure(t, Config{Store: store, ClusterID: successorID, SourceDirectories: directories}, "--end-offset 0")
+	}
+	for _, directories := range [][]string{{first, parent}, {parent, first}} {
+		requireRestoredLog(t, Config{Store: store, ClusterID: successorID, SourceDirectories: directories}, extended)
+	}
+}
+
+// outageStore returns objectstore.ErrNotFound for key until endTime, which its first read sets.
+type outageStore struct {
+	objectstore.Store
+	key        string
+	getEndTime func() time.Time
+}
+
+func (s outageStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if key == s.key && time.Now().Before(s.getEndTime()) {
+		return nil, objectstore.ErrNotFound
+	}
+	return s.Store.OpenRange(ctx, key, offset, length)
+}
+
+func TestListedObjectThatIsBrieflyMissingIsNoGap(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(6), newStore(t)
+	catalog := uploadLog(t, store, log, 2)
+	getEndTime := sync.OnceValue(func() time.Time { return time.Now().Add(1500 * time.Millisecond) })
+	requireRestoredLog(t, Config{Store: outageStore{Store: store, key: catalog.GetLast().GetKey(), getEndTime: getEndTime}}, log)
+}
+
 func TestLostObjectsHideNoObjectOfAnAncestor(t *testing.T) {
 	t.Parallel()
 	log, store := buildLog(50), newStore(t)
@@ -171,4 +217,19 @@ func TestLostObjectsHideNoObjectOfAnAncestor(t *testing.T) {
 		segmenttest.RequireNoError(t, os.Remove(filepath.Join(store.String(), key)))
 	}
 	requireFailure(t, Config{Store: store, ClusterID: successorID}, "--end-offset 15")
+}
+
+func TestDirectoryAtFormerAddressesProvesNoMove(t *testing.T) {
+	t.Parallel()
+	original, store := extendLog(buildLog(2), 2, 3, 99, "original"), newStore(t)
+	extended := extendLog(original, 3, 4, 99, "copy")
+	uploadLog(t, store, extended, 2)
+	segmenttest.RequireNoError(t, archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}.RecordMove(t.Context(), 1))
+	makeConfig := func(address string) Config {
+		state := raft.HardState{ClusterID: testClusterID, Term: 2}
+		state.Vector[0].Address = address
+		return Config{Store: store, SourceDirectories: []string{writeVoterInState(t, "a", original, state)}}
+	}
+	requireFailure(t, makeConfig("former:1"), "--end-offset 5")
+	requireRestoredLog(t, makeConfig("a:1"), extended)
 }

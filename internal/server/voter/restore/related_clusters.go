@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // inspectOtherClusters returns the other restored clusters that may share the start of the selected log. Without
@@ -32,6 +33,10 @@ func (s *selection) inspectOtherClusters(ctx context.Context, reader *archive.Re
 		}
 		if err == nil {
 			isContained, err = reader.ContainsHistories(ctx, s.catalog, histories)
+		}
+		// The operator has chosen, so a denial hides no choice. As with damage, that cluster may be related.
+		if objectstore.IsAccessDenied(err) && !config.ClusterID.IsZero() {
+			isRelated, err = isRestored, nil
 		}
 		if err != nil {
 			return nil, err

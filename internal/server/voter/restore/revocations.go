@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorlog/quorlog/internal/archive"
 	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 )
 
 // readRemainder reads the batches that the restored log omits, for their revocations. A token that another
@@ -25,7 +26,8 @@ func (s *selection) readRemainder(ctx context.Context, reader *archive.Reader) e
 	}
 	for clusterID, listing := range s.listings {
 		isRelated, err := s.maySharePrefix(ctx, reader, clusterID)
-		if err == nil && isRelated {
+		// ScanListedObjects reads the other objects, and reports the denied ones.
+		if err == nil && isRelated || objectstore.IsAccessDenied(err) {
 			var deniedKeys []string
 			deniedKeys, err = reader.ScanListedObjects(ctx, listing, scannedKeys, s.revocations.AddBatch)
 			s.deniedKeys = append(s.deniedKeys, deniedKeys...)

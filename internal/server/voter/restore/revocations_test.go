@@ -91,3 +91,17 @@ func TestDeniedObjectOfAnotherClusterIsReported(t *testing.T) {
 		t.Errorf("Run returned %+v and %v, expected one revocation and the denied object %s", result, err, store.deniedKey)
 	}
 }
+
+func TestDeniedNewestObjectOfAnotherClusterIsReported(t *testing.T) {
+	t.Parallel()
+	shared, store := appendStateWrite(buildLog(2), buildTokenWrite(1, false)), denyingStore{Store: newStore(t)}
+	revoked := appendStateWrite(shared, buildTokenWrite(1, true))
+	successorID := deriveSuccessorID(2, testClusterID, shared)
+	catalog := uploadCluster(t, store.Store, successorID, "x", uploadLog(t, store.Store, shared, 2), revoked[len(shared):])
+	store.deniedKey = uploadCluster(t, store.Store, successorID, "x", catalog, extendLog(revoked, 1, 1, 99, "other")[len(revoked):]).GetLast().GetKey()
+	result, _, err := runRestore(t, Config{Store: store, ClusterID: testClusterID})
+	if err != nil || result.LaterRevocationCount != 1 || !slices.Equal(result.DeniedObjects, []string{store.deniedKey}) {
+		t.Errorf("Run returned %+v and %v, expected one revocation and the denied object %s", result, err, store.deniedKey)
+	}
+	requireFailure(t, Config{Store: store, SourceDirectories: []string{writeVoter(t, "a", shared)}}, "permission denied")
+}

@@ -121,8 +121,8 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 		newer, end.Term = histories.DamagedObjects, math.MaxUint64
 	}
 	archived := newArchiveSource(ctx, reader, catalog, newer, s.revocations)
-	// A directory that reaches beyond the move either has the same history, or forks from it.
-	if term, hasMoved := listing.FindLastMove(end); hasMoved && branch(s.sources).getLast().Term <= term {
+	if term, hasMoved := listing.FindLastMove(end); hasMoved && !s.hasMovedDirectory(ctx, reader, term) {
+		term = max(term, branch(s.sources).getLast().Term)
 		archived.moveTerm = &term
 	}
 	if histories.Damage != nil {
@@ -130,6 +130,20 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	}
 	s.opened, s.sources = append(s.opened, archived), append(s.sources, archived)
 	return nil
+}
+
+// hasMovedDirectory reports whether a directory reaches beyond the move after term. It then either has the same history, or forks from it.
+// One that knows none of the registered addresses does not count: term is too low if only lagging voters of a copy reached the archive.
+func (s *selection) hasMovedDirectory(ctx context.Context, reader *archive.Reader, term event.Term) bool {
+	later := slices.DeleteFunc(slices.Clone(s.sources), func(current *source) bool { return current.last.Term <= term })
+	hasAddresses := false
+	for _, current := range later {
+		if reader.IsAnyRegistered(ctx, s.clusterID, current.survivor.Addresses) {
+			return true
+		}
+		hasAddresses = hasAddresses || len(current.survivor.Addresses) > 0
+	}
+	return len(later) > 0 && !hasAddresses
 }
 
 // checkStoreIdentity verifies that a store without objects of the selected cluster is that cluster's archive. It then has
