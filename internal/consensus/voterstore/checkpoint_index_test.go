@@ -126,16 +126,16 @@ func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
 			host := newMachine()
 			host.segmentBytes = test.segmentBytes
 			store, _ := host.openStore(t, raft.FreshnessUnknown)
-			applyVerified(t, store, newState(1), batches[:29])
-			applyVerified(t, store, nil, batches[29:30])
+			applyVerified(t, store, newState(1), batches[:35])
+			applyVerified(t, store, nil, batches[35:36])
 			writeStateCheckpoint(t, host, GetTip(batches))
 			RequireNoError(t, store.Close())
 			if test.modify(host); !test.hasSyncedIndex {
 				removeFiles(host, "/data/"+syncedIndexFileName)
 			}
 			report, err := Verify(host.disk, "/data")
-			if err != nil || len(report.Damage) > 0 != test.isDamaged || report.UnstoredBatchCount == 10 == test.isDamaged {
-				t.Errorf("Verify returned %+v and %v, expected isDamaged to be %t, and otherwise 10 unstored batches", report, err, test.isDamaged)
+			if err != nil || len(report.Damage) > 0 != test.isDamaged || report.UnstoredBatchCount == 4 == test.isDamaged {
+				t.Errorf("Verify returned %+v and %v, expected isDamaged to be %t, and otherwise 4 unstored batches", report, err, test.isDamaged)
 			}
 			if survivor, err := OpenSurvivor(host.disk, "/data"); err != nil || survivor.SyncedIndex != 40 {
 				t.Errorf("OpenSurvivor returned %+v and %v, expected SyncedIndex 40", survivor, err)
