@@ -45,9 +45,11 @@ type Entry[Value any] struct {
 	requestID, after string
 	// queuedAt is the start of stageBlocked, and then that of stageWaiting.
 	queuedAt, sentAt clock.Instant
-	loadAtSend       load
-	priority         uint8
-	stage            stage
+	// overdueFrom is when a reply becomes overdue. It is 0 until RetainExpired, after which the entry has no sender.
+	overdueFrom clock.Instant
+	loadAtSend  load
+	priority    uint8
+	stage       stage
 	// isSurplus is true for an append that was sent from stageBlocked, because no other was waiting.
 	isSurplus bool
 	// isProbe is true for an append that was sent although a window was full.

@@ -74,7 +74,7 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 	if e.stage != stageInFlight {
 		return
 	}
-	if reply.IsMarked {
+	if q.observeOverdueReplies(now, e, reply); reply.IsMarked {
 		q.window.markedUntil = now.Add(holdDuration)
 	}
 	// A duplicate or a problem needs no commit. It shows that earlier appends are held only if it
@@ -89,6 +89,9 @@ func (q *Queue[Value]) ObserveReply(now clock.Instant, e *Entry[Value], reply Re
 		oldestQueuedAt = q.waiting.first.queuedAt
 	}
 	q.shedder.observeReply(now, e.queuedAt, oldestQueuedAt, q.window.isCongested(now))
+	if q.window.overdueAt != 0 && now.Sub(oldestQueuedAt) >= maxWait {
+		q.shedder.prolongOverload(now) // No stall excuses a backlog behind overdue replies: its appends would expire too.
+	}
 	if reply.IsNewlyStored {
 		q.lastProgressAt = now
 		// The latency of an append that was sent before the end of a stall measures neither the path nor a rate.
@@ -129,8 +132,9 @@ func (q *Queue[Value]) countDuplicates(s *sender[Value], isDuplicate bool) {
 }
 
 // isResending is false for a flood, which could otherwise put any number of new appends behind a few duplicates.
+// It is also false after an overdue reply: the retries of expired appends are duplicates, and fill the path like any other append.
 func (q *Queue[Value]) isResending(s *sender[Value]) bool {
-	return s != nil && s.duplicateCount >= minResendCount && s.byteCount <= 2*q.getSenderWindowBytes()
+	return s != nil && s.duplicateCount >= minResendCount && s.byteCount <= 2*q.getSenderWindowBytes() && q.window.overdueAt == 0
 }
 
 // Dispatch passes every append whose wait ends at now to apply, which may call Remove. It must follow

@@ -10,6 +10,8 @@ import (
 type window struct {
 	load
 	markedUntil clock.Instant
+	// overdueAt is the last overdue reply of the current congestion, or 0.
+	overdueAt clock.Instant
 	// baseLatency is the minimum of the last unmarked replies, or a lower latency since. A single sample would
 	// differ between members, and so would their shares.
 	minLatency               clock.RecentMinimum
@@ -46,6 +48,10 @@ func (w *window) observeLatency(now clock.Instant, latency, backlogDelay time.Du
 		w.baseLatency = w.minLatency.ObserveSample(now, latency, stallTimeout)
 	}
 	w.baseLatency = min(w.baseLatency, latency)
+	if w.overdueAt != 0 {
+		// The unmarked replies have measured the queue. The bound rises, because the path may really have become slower.
+		w.baseLatency = min(w.baseLatency, targetDelay+now.Sub(w.overdueAt)/baseRecoveryDivisor)
+	}
 	answeredBytes := float64(atSend.inFlightBytes)
 	offeredBytes := min(float64(w.offeredBytes-atSend.offeredBytes), maxOverloadFactor*answeredBytes)
 	w.limitBytes = int((answeredBytes*float64(max(w.baseLatency, min(backlogDelay, maxWait))+targetDelay) + offeredBytes*float64(targetDelay)) / float64(max(latency, time.Microsecond)))

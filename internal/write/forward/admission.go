@@ -80,8 +80,21 @@ func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
 		// A healthy leader also sends no reply while all appends in flight wait for their predecessors.
 		f.recordChainGap(a)
 		f.abandonAttempt(a, errQueuedUntilDeadline)
+	case a.isLatestUnanswered && !a.isRelayed && f.route.exists() && a.sentAt >= f.routeStart && f.pending.queue.RetainExpired(now, a.sentAt, &a.entry):
+		f.pending.addExpired(a)
+		f.abandonAttempt(a, errNoLeaderByDeadline)
+		var noToken Token
+		a.operation, a.token = Operation{}, noToken // Its payload is no longer charged.
 	default:
 		f.abandonAttempt(a, errNoLeaderByDeadline)
+	}
+}
+
+// observeLateReply passes the reply to an expired append to the queue.
+func (f *Forwarder[Token]) observeLateReply(now clock.Instant, reply *Reply) {
+	if a := f.pending.expired[reply.ID.Attempt]; a != nil && reply.ID.Number == a.copyCount {
+		f.observeProgress(now, a, reply)
+		f.pending.removeExpired(a)
 	}
 }
 

@@ -81,6 +81,8 @@ type attemptTable[Token any] struct {
 	// relayedCount counts the attempts with isRelayed.
 	relayedCount int
 	queue        admission.Queue[*attempt[Token]]
+	// expired holds by ID the appends that have a result, but whose latest copy is still unanswered on the route. Only queue counts them.
+	expired map[uint64]*attempt[Token]
 }
 
 func (t *attemptTable[Token]) add(a *attempt[Token]) {
@@ -92,10 +94,26 @@ func (t *attemptTable[Token]) add(a *attempt[Token]) {
 
 func (t *attemptTable[Token]) remove(a *attempt[Token]) {
 	t.setRelayed(a, false)
-	t.queue.Remove(&a.entry)
+	if t.expired[a.id] == nil {
+		t.queue.Remove(&a.entry)
+	}
 	delete(t.byID, a.id)
 	t.byteCount -= a.getSize()
 	heap.Remove(&t.byDueTime, a.heapIndex)
+}
+
+func (t *attemptTable[Token]) removeExpired(a *attempt[Token]) {
+	t.queue.Remove(&a.entry)
+	if delete(t.expired, a.id); len(t.expired) == 0 {
+		t.expired = nil // A map never shrinks.
+	}
+}
+
+func (t *attemptTable[Token]) addExpired(a *attempt[Token]) {
+	if t.expired == nil {
+		t.expired = map[uint64]*attempt[Token]{}
+	}
+	t.expired[a.id] = a
 }
 
 func (t *attemptTable[Token]) setRelayed(a *attempt[Token], isRelayed bool) {

@@ -72,6 +72,9 @@ func (f *Forwarder[Token]) updateRoute(now, failedAt clock.Instant) {
 	}
 	f.route, f.routeStart, f.previousRouteFailedAt = selected, now, failedAt
 	f.pingAt, f.searchDelay = min(f.pingAt, now.Add(busyPingDelay)), 0
+	for _, a := range f.pending.expired {
+		f.pending.removeExpired(a)
+	}
 	if !selected.exists() {
 		f.refusalStart = failedAt.Add(NoQuorumTimeout)
 		return

@@ -61,6 +61,8 @@ func (f *Forwarder[Token]) ReceiveReply(now clock.Instant, voter string, reply R
 		default:
 			f.handleProblem(now, a, reply)
 		}
+	} else {
+		f.observeLateReply(now, &reply)
 	}
 	f.dispatchAppends(now)
 	f.recordContact(now, voter)
