@@ -29,9 +29,9 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 	if err != nil {
 		return Receipt{}, newAppendError(requestID, false, err)
 	}
+	call := &appendCall{request: request, changed: notify.NewSignal(), isCancellable: ctx.Done() != nil}
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	call := &appendCall{request: request, changed: notify.NewSignal()}
 	err = c.runAttempts(ctx, c.appendRetries, func() error { return c.attemptAppend(ctx, call) })
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
@@ -44,6 +44,8 @@ func (c *Client) AppendAfter(ctx context.Context, requestID, after string, event
 type appendCall struct {
 	request event.Append
 	changed notify.Signal
+	// isCancellable is false if only Config.Timeout can end the call.
+	isCancellable bool
 
 	mutex  sync.Mutex
 	copies appendCopies
@@ -54,6 +56,15 @@ func (a *appendCall) recordResult(number int, receipt Receipt, err error, isSent
 	defer a.mutex.Unlock()
 	a.copies.recordResult(number, receipt, err, isSent)
 	a.changed.Notify()
+}
+
+// adoptReceipt takes the receipt of an earlier call.
+func (a *appendCall) adoptReceipt(receipt Receipt) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.copies.isStored {
+		a.copies.isStored, a.copies.receipt = true, receipt
+	}
 }
 
 func (a *appendCall) getCopies() appendCopies {
@@ -67,6 +78,10 @@ func (c *Client) attemptAppend(ctx context.Context, call *appendCall) error {
 	if call.getCopies().isStored {
 		return nil
 	}
+	if receipt, isFound := c.servers.counters.attempts.lateReceipts.takeReceipt(&call.request); isFound {
+		call.adoptReceipt(receipt)
+		return nil
+	}
 	err := c.runAttemptWithinLimit(ctx, call)
 	if copies := call.getCopies(); c.failFast && copies.isFinalRefusal(err) {
 		return finalError{err}
@@ -74,11 +89,12 @@ func (c *Client) attemptAppend(ctx context.Context, call *appendCall) error {
 	return err
 }
 
-// runAttemptWithinLimit counts an attempt from the deadline of ctx until its copy's first result.
+// runAttemptWithinLimit counts an attempt from the end of ctx until its copy's first result.
 func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) error {
 	deadline, _ := ctx.Deadline()
-	attempt := c.servers.counters.attempts.admitAttempt(time.Until(deadline))
-	if attempt == nil {
+	limit, timeout := &c.servers.counters.attempts, time.Until(deadline)
+	attempt := limit.admitAttempt(timeout)
+	if attempt == nil || call.isCancellable && limit.hasTooManyCancelled() {
 		return errTooManyAttempts
 	}
 	current, err := c.sessions.getAppendSession(ctx)
@@ -88,6 +104,9 @@ func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) er
 	c.sendCopy(ctx, current, call, attempt)
 	if err = call.waitForResult(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		attempt.markExpired()
+	} else if errors.Is(err, context.Canceled) {
+		age := timeout - time.Until(deadline)
+		time.AfterFunc(minCancelledAttemptAge-age, attempt.markCancelled)
 	}
 	return err
 }
@@ -103,6 +122,9 @@ func (c *Client) sendCopy(ctx context.Context, current *session, call *appendCal
 	request.Kind, request.Timeout, request.SendTime = clientproto.KindAppend, getAttemptTimeout(deadline), clock.Now()
 	request.Append = call.request
 	handleResult := func(receipt Receipt, err error, isSent bool) {
+		if err == nil && attempt.isInBacklog() {
+			attempt.limit.lateReceipts.storeReceipt(&call.request, receipt)
+		}
 		attempt.releaseWeight()
 		c.sessions.reportError(current, err)
 		call.recordResult(number, receipt, err, isSent)

@@ -45,3 +45,25 @@ func TestAttemptLimitFollowsTheTimeoutAndTheExpiredAttempts(t *testing.T) {
 		t.Errorf("totalWeight is %d without attempts, expected 0", weight)
 	}
 }
+
+func TestCancelledAttemptsCountUntilTheirResults(t *testing.T) {
+	var limit attemptLimit
+	attempts := mustAdmitAttempts(t, &limit, 129, 30*time.Second)
+	attempts[128].releaseWeight()
+	attempts[128].markCancelled()
+	for i, attempt := range attempts[:128] {
+		if limit.hasTooManyCancelled() {
+			t.Fatalf("%d cancelled attempts are too many", i)
+		}
+		attempt.markCancelled()
+	}
+	if !limit.hasTooManyCancelled() {
+		t.Fatal("128 cancelled attempts are not too many")
+	}
+	for _, attempt := range attempts {
+		attempt.releaseWeight()
+	}
+	if count := limit.cancelledCount.Load(); count != 0 {
+		t.Errorf("cancelledCount is %d without attempts, expected 0", count)
+	}
+}
