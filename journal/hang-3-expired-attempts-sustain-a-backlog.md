@@ -6,8 +6,9 @@
   They expired there and were sent anyway, which filled the send queue of 32 MiB with expired attempts. A slow link caused the same with 5,000 calls.
 - **Fix:** An attempt starts only if fewer than 128 are unanswered after their deadlines, for each second until its own and with at least 128. Counting the other unanswered attempts too caused hang-141.
   The limit is an atomic counter. An attempt beyond it is not sent, and waits for the retry budget like any other that is `overloaded`.
-- **Cost:** Expired attempts delay or refuse the other calls of their `Client`. With `FailFast`, those return `ErrOverloaded`. `Producer` is unaffected.
-- **What remains:** The bug stays open for a client that lacks CPU. On busy CPUs, `retried_backlog_never_drains` still had 179,000 calls pending, and 30,338 were acknowledged in a minute.
-  In a profile of a draft of this fix, no mutex was contended: the calls' timers, errors and garbage collection took all of the client's 0.85 CPUs. Replies then probably wait for a CPU beyond the deadline. No run on idle CPUs was made.
-  A next attempt could keep a late receipt for the retry of the same append.
-- **Tests:** `TestAttemptLimitFollowsTheTimeoutAndTheExpiredAttempts`, and the case `retried_backlog_drains_on_slow_link`, which needs little CPU.
+  A client that lacks CPU reads no reply within the deadline, whatever it sends. So while 128 attempts are unanswered without a caller, their receipts are kept for up to 30 s.
+  The next call with the same request ID, predecessor and events takes its receipt as a duplicate, and sends nothing.
+- **Cost:** Expired attempts delay or refuse the other calls of their `Client`. With `FailFast`, those return `ErrOverloaded`. `Producer` is unaffected. At most 131,072 receipts are kept, of about 200 bytes and a request ID each.
+- **What remains:** The bug stays open for a client that is far short of CPU. With one thread and 80,000 calls, 560 were acknowledged in 35 s without the late receipts. With them, 17,000 were in one run, and all within 18 s in another.
+  On a machine with eight times as many runnable threads as CPUs, `retried_backlog_never_drains` still had 123,000 calls pending after a minute. The calls' timers, errors and garbage collection take the client's CPU.
+- **Tests:** `TestAttemptLimitFollowsTheTimeoutAndTheExpiredAttempts`, `TestLateReceiptAnswersOnlyOneIdenticalRetry`, and the case `retried_backlog_drains_on_slow_link`, which needs little CPU.
