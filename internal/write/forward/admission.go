@@ -80,7 +80,7 @@ func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
 		// A healthy leader also sends no reply while all appends in flight wait for their predecessors.
 		f.recordChainGap(a)
 		f.abandonAttempt(a, errQueuedUntilDeadline)
-	case a.isLatestUnanswered && !a.isRelayed && f.route.exists() && a.sentAt >= f.routeStart && f.pending.queue.RetainExpired(now, a.sentAt, &a.entry):
+	case f.isAwaitedOnRoute(a) && f.pending.queue.RetainExpired(now, a.sentAt, &a.entry):
 		f.pending.addExpired(a)
 		f.abandonAttempt(a, errNoLeaderByDeadline)
 		var noToken Token
@@ -88,6 +88,11 @@ func (f *Forwarder[Token]) expireAttempt(now clock.Instant, a *attempt[Token]) {
 	default:
 		f.abandonAttempt(a, errNoLeaderByDeadline)
 	}
+}
+
+// isAwaitedOnRoute reports whether the latest copy of a is unanswered, and went to the current route's voter.
+func (f *Forwarder[Token]) isAwaitedOnRoute(a *attempt[Token]) bool {
+	return a.isLatestUnanswered && (!a.wasRelayed || a.copyCount > 1) && f.route.exists() && a.sentAt >= f.routeStart
 }
 
 // observeLateReply passes the reply to an expired append to the queue.
