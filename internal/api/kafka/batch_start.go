@@ -29,6 +29,8 @@ type pendingBatch struct {
 	omitsAnswer bool
 	// hasAwaitedMemory means that the memory of the appends was reserved before their conversion.
 	hasAwaitedMemory bool
+	// refusedBytes is the memory for the appends that prepareAppends could not reserve, unless omitsAnswer.
+	refusedBytes int
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
@@ -81,6 +83,17 @@ func (c *connection) getDeclaredRecordCount(pending *pendingBatch) int {
 	return pending.recordCount
 }
 
+// locateBatches must follow the start of the appends' deadline at received.arrivalTime, so that a pause after the check of the epoch expires them.
+func (c *connection) locateBatches(ctx context.Context, received *request, batches []*pendingBatch) {
+	var unlocated []*pendingBatch
+	for _, pending := range batches {
+		if pending.err == nil && pending.run.needsEntry(received.arrivalTime, c.getDeclaredRecordCount(pending)) {
+			unlocated = append(unlocated, pending)
+		}
+	}
+	callConcurrently(unlocated, func(pending *pendingBatch) { pending.err = c.locateBatch(ctx, pending) })
+}
+
 // locateBatch may run concurrently for batches of different runs.
 func (c *connection) locateBatch(ctx context.Context, pending *pendingBatch) error {
 	run := pending.run
@@ -103,9 +116,6 @@ func newEntryError(cause error) error {
 
 func (c *connection) startBatch(ctx context.Context, received *request, pending *pendingBatch) {
 	run := pending.run
-	if pending.err == nil {
-		pending.err = c.prepareAppends(ctx, received, pending)
-	}
 	run.nextSequence, run.recordCount = run.nextSequence+kafkastate.Sequence(pending.recordCount), run.recordCount+int64(pending.recordCount)
 	if pending.endSequence = run.nextSequence; pending.err != nil {
 		pending.appends = nil
@@ -191,7 +201,7 @@ func (c *connection) prepareAppends(ctx context.Context, received *request, pend
 		}
 		appendBytes += len(current.Payload) + appendOverheadBytes
 	}
-	if err = run.checkOrder(); !c.hasSoftwareName {
+	if err = run.checkOrder(c.acknowledgedEnds); !c.hasSoftwareName {
 		err = c.repartitions.filterRefusal(pending, err)
 	}
 	if err != nil {

@@ -95,7 +95,7 @@ func (s *server) probeEndOffset(ctx context.Context, selected partition, nextOff
 
 // raiseEndOffsets includes the records in [from, end) in ends.endOffsets. The caller holds ends.lock.
 func (s *server) raiseEndOffsets(ctx context.Context, topic service.Topic, ends *topicEnds, from, end event.Offset) error {
-	return s.scanRecords(ctx, from, end, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
+	return s.scanRecords(ctx, s.Backend.Resources.ClientMemory, from, end, event.Filter{Topic: topic.Name}, func(record *event.RecordView) {
 		index := record.GetPartition(topic.PartitionCount)
 		ends.endOffsets[index] = max(ends.endOffsets[index], record.Offset+1)
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -44,6 +45,8 @@ type pendingProduce struct {
 	// batches is the current part. Its appends take addedBytes of received.reservedBytes beyond its encodedBytes.
 	batches                  []*pendingBatch
 	encodedBytes, addedBytes int
+	// memoryDeadline ends all waits for memory of a request that isInParts.
+	memoryDeadline time.Time
 }
 
 // batchResult refers to no record of its batch.
@@ -57,6 +60,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	produce := &pendingProduce{received: received, body: received.produce, filter: c.newPartitionFilter(received)}
 	received.produce = nil
 	acks := produce.body.acks
+	produce.memoryDeadline = received.arrivalTime.Add(min(produce.body.timeout, transferTimeout))
 	if acks == 0 {
 		c.memory.pin()
 		defer c.memory.unpin()
@@ -69,7 +73,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		return nil, err
 	}
 	return func(ctx context.Context) (kmsg.Response, error) {
-		if acks == 0 {
+		if acks == 0 || produce.isInParts() {
 			c.memory.pin()
 			defer c.memory.unpin()
 		}
@@ -95,7 +99,6 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 	}
 	batches := make([]*pendingBatch, len(body.batches))
 	received.overlapBudget = lookupBudget{batchCount: len(batches)}
-	var unlocated []*pendingBatch
 	for i, produced := range body.batches {
 		pending := &pendingBatch{producedBatch: produced, omitsAnswer: body.acks == 0}
 		_, err := produce.filter.admitPartition(ctx, produced.topic, produced.partition)
@@ -103,26 +106,29 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 		if batches[i], pending.err = pending, cmp.Or(err, c.checkProduce(body)); !errors.Is(err, errRepeatedPartition) {
 			pending.err = cmp.Or(pending.err, c.joinRun(pending))
 		}
-		if pending.err == nil && pending.run.needsEntry(received.arrivalTime, c.getDeclaredRecordCount(pending)) {
-			unlocated = append(unlocated, pending)
-		}
 	}
 	body.batches = nil
-	// The appends' deadline starts before the epoch is checked, so that a pause after the check expires them.
-	callConcurrently(unlocated, func(pending *pendingBatch) { pending.err = c.locateBatch(ctx, pending) })
-	clear(unlocated)
+	c.locateBatches(ctx, received, batches)
 	for i, pending := range batches {
 		if body.acks != 0 && produce.estimateAddedBytes(pending) > c.memory.headroomBytes {
 			if err := c.finishPart(ctx, produce); err != nil {
 				return err
 			}
+			if err := c.renewDeadline(ctx, received, batches[i:]); err != nil {
+				return err
+			}
 		}
-		previousBytes := received.reservedBytes
+		addedBytes, err := c.prepareFirstBatch(ctx, produce, batches[i:])
+		if err != nil {
+			return err
+		}
 		if pending.run != nil {
+			unpin := c.pinIfInParts(produce)
 			c.startBatch(ctx, received, pending)
+			unpin()
 		}
 		produce.batches, batches[i] = append(produce.batches, pending), nil
-		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+received.reservedBytes-previousBytes
+		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+addedBytes
 		pending.encoded, pending.batch = nil, nil
 	}
 	return nil
@@ -163,6 +169,9 @@ func (s *server) finishBatches(ctx context.Context, batches []*pendingBatch) []b
 		}
 		if err == nil {
 			s.metrics.CountProducedRecords(pending.topic, pending.recordCount)
+			if pending.isSplit && pending.run.isIdempotent() && !pending.run.hasConflictAnswer {
+				s.acknowledgedEnds.Add(pending.run.idPrefix, pending.endSequence)
+			}
 		}
 		return batchResult{runKey{pending.topic, pending.partition}, baseOffset, err}
 	})

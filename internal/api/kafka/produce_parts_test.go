@@ -3,12 +3,17 @@ package kafkaapi
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -17,11 +22,15 @@ const smallClientBytes, widePartitionCount = 1 << 20, 12
 
 // dialSmallServer connects to a member with smallClientBytes and the topic wide.
 func dialSmallServer(t *testing.T, log *servicetest.Log) *testConn {
+	return dialNewServer(t, newSmallConfig(t, log))
+}
+
+func newSmallConfig(t *testing.T, log *servicetest.Log) Config {
 	config := newConfig(log)
 	config.Backend.Resources = budget.NewResources(budget.Limits{ClientBytes: smallClientBytes})
 	_, _, err := config.Backend.CreateTopic(t.Context(), service.Topic{Name: "wide", PartitionCount: widePartitionCount})
 	requireNoError(t, err)
-	return dialNewServer(t, config)
+	return config
 }
 
 func buildRecordsWithIDs(prefix string, recordCount, valueBytes int) (records []string) {
@@ -62,4 +71,82 @@ func TestBatchThatExceedsTheMemoryGetsAFinalError(t *testing.T) {
 	conn.sendBatch(testBatch{}, buildRecordsWithIDs("", smallClientBytes/appendOverheadBytes, 1)...).expectProduceError(kerr.MessageTooLarge)
 	requireValues(t, log)
 	conn.sendBatch(testBatch{}, buildRecordsWithIDs("", smallClientBytes/appendOverheadBytes/2, 1)...).expectOffset(0)
+}
+
+// buildWideRequest has recordCount records with request IDs for each partition of the topic wide.
+func buildWideRequest(recordCount, valueBytes int) *kmsg.ProduceRequest {
+	body := &kmsg.ProduceRequest{Acks: -1, TimeoutMillis: int32(transferTimeout.Milliseconds()), Topics: []kmsg.ProduceRequestTopic{{Topic: "wide"}}}
+	for partition := range int32(widePartitionCount) {
+		batch := testBatch{partition: partition}.buildRequest(buildRecordsWithIDs(fmt.Sprint(partition, "/"), recordCount, valueBytes)...)
+		body.Topics[0].Partitions = append(body.Topics[0].Partitions, batch.Topics[0].Partitions...)
+	}
+	return body
+}
+
+func TestRequestInPartsWaitsForMemory(t *testing.T) {
+	for name, size := range map[string]struct{ recordCount, valueBytes int }{"appends": {250, 1}, "encoded batches": {10, 10_000}} {
+		t.Run(name, func(t *testing.T) {
+			log := servicetest.NewLog()
+			config := newSmallConfig(t, log)
+			memory := config.Backend.Resources.ClientMemory
+			memory.EvictionAge = time.Hour
+			var competition sync.Once
+			var competitor sync.WaitGroup
+			defer competitor.Wait()
+			// After the first append, a waiter takes all memory that the request frees, until that has had several refusals.
+			config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+				competition.Do(func() {
+					held := memory.NewReservation(func() {})
+					held.Enqueue(budget.ClassRequest, memory.Limit)
+					competitor.Go(func() {
+						defer held.Release()
+						for memory.CountRefusals() < 5 && notify.Sleep(t.Context(), time.Millisecond) {
+						}
+					})
+				})
+				log.Append(request, deadline, callback)
+			})
+			for _, result := range dialNewServer(t, config).roundTrip(buildWideRequest(size.recordCount, size.valueBytes)).(*kmsg.ProduceResponse).Topics[0].Partitions {
+				requireCode(t, result.ErrorCode, nil)
+			}
+			if storedCount := len(log.ListRequestIDs()); storedCount != widePartitionCount*size.recordCount {
+				t.Fatalf("the log has %d records, expected %d batches of %d", storedCount, widePartitionCount, size.recordCount)
+			}
+		})
+	}
+}
+
+func TestLaterPartHasItsOwnDeadlineAndEpochCheck(t *testing.T) {
+	const recordCount, currentPartition, fencedPartition = 500, 1, 2
+	log := servicetest.NewLog()
+	config := newSmallConfig(t, log)
+	isStarted, isFenced := make(chan struct{}), make(chan struct{})
+	var firstAppend sync.Once
+	var partEndTime time.Time
+	config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		firstAppend.Do(func() {
+			close(isStarted)
+			<-isFenced
+			time.Sleep(minRenewalInterval)
+			partEndTime = time.Now()
+		})
+		if strings.HasPrefix(request.RequestID, requestIDPrefix) && deadline.Before(partEndTime.Add(service.DefaultTimeout)) {
+			t.Errorf("the deadline of %s started before the end of the first part", request.RequestID)
+		}
+		log.Append(request, deadline, callback)
+	})
+	body := testBatch{topic: "wide"}.buildRequest(buildRecordsWithIDs("", recordCount, 1)...)
+	for _, partition := range []int32{currentPartition, fencedPartition} {
+		body.Topics[0].Partitions = append(body.Topics[0].Partitions, testBatch{partition: partition}.buildRequest("plain").Topics[0].Partitions...)
+	}
+	conn := dialNewServer(t, config)
+	conn.sendRequest(body)
+	<-isStarted
+	fenced := newProducerRun(runKey{"wide", fencedPartition}, new(kmsg.RecordBatch), nil)
+	_, err := config.Store.LocateBatch(t.Context(), fenced.getProducerKey(), kafkastate.BatchHeader{Epoch: 1})
+	close(isFenced)
+	requireNoError(t, err)
+	results := conn.readResponse(kmsg.Produce).(*kmsg.ProduceResponse).Topics[0].Partitions
+	requireCode(t, results[currentPartition].ErrorCode, nil)
+	requireCode(t, results[fencedPartition].ErrorCode, kerr.InvalidProducerEpoch)
 }

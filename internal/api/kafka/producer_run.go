@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/zeebo/xxh3"
@@ -75,6 +76,8 @@ type producerRun struct {
 	answeredRecordCount atomic.Int64
 	// hasFailedAnswer belongs to the responder. See recordAnswer.
 	hasFailedAnswer bool
+	// hasConflictAnswer belongs to the responder. The producer may reuse the sequences of that batch and of its successors.
+	hasConflictAnswer bool
 	// successorError, once a batch has failed, refuses the batches that are not started yet.
 	successorError atomic.Pointer[error]
 	// chainError belongs to the responder. It is set once an append is refused, and answers the later
@@ -159,9 +162,12 @@ func (r *producerRun) assignRequestIDs(appends []event.Append) (isSplit bool) {
 //  3. C is stored before B.
 //
 // Clients send a failed batch again only after all earlier ones are answered.
-func (r *producerRun) checkOrder() error {
+// A batch that this gateway has acknowledged on another connection is stored, so nothing can overtake it.
+func (r *producerRun) checkOrder(acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]) error {
 	if r.hasSplitBatch && r.position.Sequence == 0 && r.nextSequence > 0 && !r.isRetry {
-		return errOrderUnconfirmed
+		if end, _ := acknowledgedEnds.Peek(r.idPrefix); r.nextSequence > end {
+			return errOrderUnconfirmed
+		}
 	}
 	return nil
 }
@@ -196,6 +202,7 @@ func (r *producerRun) recordAnswer(recordCount int, result error) error {
 		return cmp.Or(result, errSuccessWithheld)
 	case result == nil || isConflict:
 		r.answeredRecordCount.Add(int64(recordCount))
+		r.hasConflictAnswer = r.hasConflictAnswer || isConflict
 	default:
 		r.hasFailedAnswer = true
 		r.recordFailure(result)

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -103,4 +104,42 @@ func TestLargeBatchWithRequestIDsStaysWithinTheClientWindow(t *testing.T) {
 		}
 	}()
 	conn.expectOffset(0)
+}
+
+// Each refusal takes one of a producer's retries, of which sarama has three.
+func TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged(t *testing.T) {
+	log := servicetest.NewLog()
+	first := dialNewServer(t, newConfig(log))
+	reconnect := func() *testConn { return dialServer(t, first.RemoteAddr().String()) }
+	first.sendBatch(testBatch{}, "a=1").expectOffset(0)
+	reconnect().sendBatch(testBatch{sequence: 1}, "b=2").expectOffset(1)
+	reconnect().sendBatch(testBatch{sequence: 1}, "b=2").expectOffset(1)
+	reconnect().sendBatch(testBatch{sequence: 3}, "d=4").expectProduceError(kerr.NotEnoughReplicas)
+	// After a conflict, the producer may send other records with the sequences 2 and 3.
+	conflicting := reconnect().sendBatch(testBatch{sequence: 2}, "a=other").sendBatch(testBatch{sequence: 3}, "c=3")
+	conflicting.expectProduceError(kerr.InvalidRecord)
+	conflicting.expectOffset(2)
+	for _, unconfirmed := range []testBatch{{sequence: 3}, {sequence: 2, producerID: 1}, {sequence: 2, topic: "scans"}, {sequence: 2, epoch: 1}} {
+		reconnect().sendBatch(unconfirmed, "d=4").expectProduceError(kerr.NotEnoughReplicas)
+	}
+	requireValues(t, log, "1", "2", "3")
+}
+
+func TestResendIsComparedWhilePinnedRequestsFillTheMemory(t *testing.T) {
+	const valueBytes = 256 << 10
+	log := servicetest.NewLog()
+	config := newConfig(log)
+	config.Backend.Resources = budget.NewResources(budget.Limits{ClientBytes: 8 * valueBytes})
+	memory, record := config.Backend.Resources.ClientMemory, "a="+strings.Repeat("x", valueBytes)
+	memory.EvictionAge = time.Hour
+	conn := dialNewServer(t, config)
+	conn.sendBatch(testBatch{}, record).expectOffset(0)
+	conn.roundTrip(kmsg.NewPtrApiVersionsRequest()) // The Produce has released its memory before this response.
+	others := memory.NewReservation(func() {})
+	defer others.Release()
+	if !others.Resize(memory.Limit - 3*valueBytes/2) {
+		t.Fatal("the memory is not free")
+	}
+	requireNoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+	conn.sendBatch(testBatch{producerID: 1, unixMilli: 1}, record).expectOffset(0)
 }

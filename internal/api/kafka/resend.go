@@ -57,7 +57,7 @@ func groupByOffset(resends []*resend) (groups [][]*resend) {
 // compareGroup takes resends in the order of their offsets. Those with the same request ID have the same offsets.
 func (s *server) compareGroup(ctx context.Context, group []*resend) error {
 	remaining := group
-	err := s.scanRecords(ctx, group[0].stored.Offset, group[len(group)-1].getStoredEnd(), event.Filter{}, func(record *event.RecordView) {
+	err := s.scanRecords(ctx, s.comparisonMemory, group[0].stored.Offset, group[len(group)-1].getStoredEnd(), event.Filter{}, func(record *event.RecordView) {
 		for remaining[0].getStoredEnd() <= record.Offset {
 			remaining = remaining[1:]
 		}

@@ -3,6 +3,7 @@ package kafkaapi
 import (
 	"context"
 
+	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/read/readbudget"
@@ -16,10 +17,10 @@ func (s *server) newPageReader(client *readbudget.Client, getBufferBytes func(se
 	return client.NewReader(s.Backend.Reader, readbudget.Format{DecodesEvents: true, AuthorizesTopics: true, GetBufferBytes: getBufferBytes})
 }
 
-// startScan charges the pages of a request that does not send them. An eviction cancels scanCtx. The caller must call stop.
-func (s *server) startScan(ctx context.Context) (scanCtx context.Context, read readFunc, stop func()) {
+// startScan charges memory for the pages of a request that does not send them. An eviction cancels scanCtx. The caller must call stop.
+func (s *server) startScan(ctx context.Context, memory *budget.Budget) (scanCtx context.Context, read readFunc, stop func()) {
 	scanCtx, cancel := context.WithCancel(ctx)
-	pages := s.newPageReader(&readbudget.Client{Budget: s.Backend.Resources.ClientMemory, Evict: cancel, Support: s.Backend.ReadSupport}, func(service.Page, int) int { return 0 })
+	pages := s.newPageReader(&readbudget.Client{Budget: memory, Evict: cancel, Support: s.Backend.ReadSupport}, func(service.Page, int) int { return 0 })
 	return scanCtx, pages.Read, func() {
 		pages.Release()
 		cancel()
@@ -27,8 +28,8 @@ func (s *server) startScan(ctx context.Context) (scanCtx context.Context, read r
 }
 
 // scanRecords visits the records in [from, end) that match filter. end is a committed offset.
-func (s *server) scanRecords(ctx context.Context, from, end event.Offset, filter event.Filter, visit func(*event.RecordView)) error {
-	ctx, read, stop := s.startScan(ctx)
+func (s *server) scanRecords(ctx context.Context, memory *budget.Budget, from, end event.Offset, filter event.Filter, visit func(*event.RecordView)) error {
+	ctx, read, stop := s.startScan(ctx, memory)
 	defer stop()
 	for from < end && ctx.Err() == nil {
 		page, err := read(ctx, service.ReadRequest{From: from, Limit: int(min(end-from, replayPageEvents)), Consistency: service.ConsistencyFollower, MinEndOffset: end})

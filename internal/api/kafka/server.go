@@ -42,11 +42,17 @@ type server struct {
 	connectionCount   atomic.Uint32
 	topicList         *topicList
 	savedTimeSearches *lru.Cache[timeSearchKey, timeSearchProgress]
+	// acknowledgedEnds has, by producerRun.idPrefix, the endSequence of the last split batch that any connection has acknowledged.
+	acknowledgedEnds *lru.Cache[string, kafkastate.Sequence]
+	// comparisonMemory covers the reads of compareResends. It is apart from ClientMemory, which the batches that wait for those reads can fill.
+	comparisonMemory *budget.Budget
 }
 
 func newServer(config Config) *server {
 	s := &server{Config: config, topology: topologyCache{inspector: config.Backend.Inspector}, topicList: newTopicList(config.Backend.TopicRegistry)}
 	s.savedTimeSearches, _ = lru.New[timeSearchKey, timeSearchProgress](maxSavedTimeSearches) // The size is positive.
+	s.acknowledgedEnds, _ = lru.New[string, kafkastate.Sequence](maxAcknowledgedEnds)
+	s.comparisonMemory = &budget.Budget{Limit: config.Backend.Resources.ClientMemory.Limit / comparisonMemoryDivisor, Granularity: budget.UnreservedBytes, EvictionAge: overloadTimeout}
 	s.topology.inspectBroker = config.InspectBroker
 	s.coordinator = kafkagroup.NewCoordinator(kafkagroup.Config{Name: config.Name, Store: config.Store, ListCandidates: s.listCoordinatorNames, IsPartitioned: s.isPartitioned})
 	s.metrics = config.Registry.RegisterKafka(s.coordinator)

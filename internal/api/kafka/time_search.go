@@ -62,7 +62,7 @@ func (s *server) searchByTime(ctx context.Context, search *timeSearch, deadline 
 		return nil
 	}
 	query := service.ReadRequest{Since: time.UnixMilli(search.unixMilli).Add(-kafkarecord.MaxTimestampLead), Limit: searchGrowthFactor}
-	ctx, read, stop := s.startScan(ctx)
+	ctx, read, stop := s.startScan(ctx, s.Backend.Resources.ClientMemory)
 	defer stop()
 	page, err := readFromLeader(ctx, read, query)
 	scanCtx, cancel := context.WithDeadline(ctx, deadline)

@@ -29,6 +29,8 @@ const (
 	maxProduceEntries = 4096
 	// maxUnansweredRuns bounds the partitions of a connection that have a pending or failed batch. More close the connection.
 	maxUnansweredRuns = 4 * maxPartitionsPerConnection
+	// maxAcknowledgedEnds bounds the partitions of producers that can reconnect without a refusal by checkOrder.
+	maxAcknowledgedEnds = 4096
 	// appendOverheadBytes is charged for each batch and each append, beyond its payload.
 	appendOverheadBytes = 512
 	// splitWindowBytes bounds the unanswered appends of a connection's split batches. With their overhead, it stays within
@@ -41,6 +43,8 @@ const (
 	// maxOverlapRounds bounds the rounds of maxConcurrentCalls lookups in checkOverlap for one Produce. They count against the
 	// deadline of its appends, and kafkajs stores records twice if only some batches of a request miss that.
 	maxOverlapRounds = 16
+	// comparisonMemoryDivisor gives the limit of server.comparisonMemory from that of ClientMemory.
+	comparisonMemoryDivisor = 4
 	// maxResendGapEvents is the distance up to which the originals of two resent records share a read.
 	// It is about two of the log's batches at peak load.
 	maxResendGapEvents = 256
