@@ -12,5 +12,6 @@
 - **Cost:** Beside a stream of held appends, others wait up to about 150 ms for a probe. A queue that holds only duplicates causes no marks until a stored append is late. A `Producer` needs one more round trip after such a refusal.
 - **What remains:** The bug stays open for the archive's case. Its 12 producers resend 24,000 appends at once, which overloads a leader that lacks CPU. On busy CPUs, 4 to 28 of another client's 500 appends still failed, in three runs.
   With the producers started 0.8 s apart, 0, 0 and 3 failed, against 127 and 187 without the fix. An overload refuses all clients below `--client-window` alike, so a full fix must refuse the largest senders first.
+  On busy CPUs the case failed in 3 of 7 runs before the fix of [hang-230](hang-230-expired-appends-free-the-window.md), and in 3 of 11 after it.
 - **Tests:** `probe_test.go` in `internal/write/admission`, `TestOnlyResultsOfTheQueueMeasureItsDelay`, `TestProducerResendsOnlyItsFirstAppendWhileThatIsOverloaded`, and the cases `held_appends_starve_other_producers`,
   `one_held_append_blocks_a_resend` and `resends_during_archive_outage_cause_refusals_of_other_clients`.
