@@ -47,10 +47,10 @@ func chargeDeliveries(ctx context.Context, config client.Config) error {
 		if err != nil {
 			return err
 		}
-		// A crash before the save repeats this page, so a real charge would take the offset as
-		// its idempotency key.
+		// A crash before the save repeats this page, so a real charge needs an idempotency key.
+		// The offset is none: a restore gives the offsets of lost events to others.
 		for _, record := range page.Records {
-			fmt.Printf("charge %s (offset %d)\n", record.Key, record.Offset)
+			fmt.Printf("charge %s (idempotency key %s/%s)\n", record.Key, record.RequestID, record.Key)
 		}
 		// The save outlives an interrupt, and fails if a second instance has moved the cursor.
 		if cursor, err = cluster.AdvanceCursor(context.WithoutCancel(ctx), cursor, page.NextOffset); err != nil {

@@ -19,8 +19,7 @@ async function fetchNextEntry(cluster, lastEntry) {
   const query = new URLSearchParams({ topic: "parcel-scans", header: "status=delivered", from: lastEntry.next_offset, wait: "10s", encoding: "json" });
   // Another cluster, such as a restored one, then refuses the offset.
   if (lastEntry.cluster_id) query.set("cluster_id", lastEntry.cluster_id);
-  const { headers, text } = await cluster.callWithRetries(() => cluster.sendRequest(`/v1/events?${query}`));
-  const page = JSON.parse(text);
+  const { headers, json: page } = await cluster.fetchJson(`/v1/events?${query}`);
   const charges = page.events.map((event) => ({ offset: event.offset, parcel: event.key_text }));
   return { next_offset: page.next_offset, cluster_id: headers.get("Quorlog-Cluster-Id"), charges };
 }

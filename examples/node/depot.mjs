@@ -1,7 +1,7 @@
 // Uploads a depot's scans in order. Each scan has its own request ID, so a second run stores nothing twice.
 
 import { open } from "node:fs/promises";
-import { Cluster, createError } from "./quorlog-http.mjs";
+import { Cluster, createError, parseJson } from "./quorlog-http.mjs";
 
 // A request of this size takes less than the timeout on a link of 100 kbit/s.
 const BYTES_PER_REQUEST = 256 * 1024;
@@ -42,7 +42,7 @@ async function* convertScans(backlogPath) {
 // Returns a receipt for each append.
 async function sendAppends(cluster, appends) {
   const { text } = await cluster.sendRequest("/v1/appends", appends.map((append) => JSON.stringify(append) + "\n").join(""));
-  const results = text.trim().split("\n").map((line) => JSON.parse(line));
+  const results = text.trim().split("\n").map(parseJson);
   // The response has status 200 even if some lines failed.
   for (const [index, result] of results.entries()) {
     if (result.code) throw createError(result.status, `scan ${appends[index]?.request_id}: ${result.detail}`);

@@ -16,7 +16,8 @@ const ERASED_MARKER = Buffer.from("erased");
 
 async function writeKeyFile(keyPath, content, flags) {
   const file = await open(keyPath, flags, 0o600);
-  await file.writeFile(content);
+  // The padding overwrites all of the previous keys, even if the process is killed before the truncation.
+  await file.writeFile(Buffer.concat([content], 2 * KEY_BYTES));
   await file.truncate(content.length);
   for (const handle of [file, await open(dirname(keyPath))]) {
     await handle.sync();
@@ -27,7 +28,7 @@ async function writeKeyFile(keyPath, content, flags) {
 // Returns null if the customer is erased.
 async function readKeys(keyPath) {
   const content = await readFile(keyPath);
-  if (content.equals(ERASED_MARKER)) return null;
+  if (content.subarray(0, ERASED_MARKER.length).equals(ERASED_MARKER)) return null;
   if (content.length !== 2 * KEY_BYTES) throw new Error(`${keyPath} has ${content.length} bytes, expected ${2 * KEY_BYTES}`);
   return { cipherKey: content.subarray(0, KEY_BYTES), nonceKey: content.subarray(KEY_BYTES) };
 }
@@ -50,16 +51,15 @@ async function appendAddress(cluster, eventsPath, keys, requestId, address) {
   if (!keys) throw new Error("the customer is erased; create a new CUSTOMER_ID");
   // Decryption needs this exact text, and the event's own request ID can differ: HTTP trims it, and a copy may replace it.
   const data = JSON.stringify({ type: "address_changed", request_id: requestId, encrypted_address: encryptText(keys, requestId, address) });
-  const { text } = await cluster.callWithRetries(() => cluster.sendRequest(eventsPath, data, { "Idempotency-Key": requestId }));
-  console.log(`stored at offset ${JSON.parse(text).offset}`);
+  const { json: receipt } = await cluster.fetchJson(eventsPath, data, { "Idempotency-Key": requestId });
+  console.log(`stored at offset ${receipt.offset}`);
 }
 
 async function printAddresses(cluster, eventsPath, keys) {
   for (let nextOffset = 0, endOffset = Infinity, clusterQuery = ""; nextOffset < endOffset; ) {
-    const { headers, text } = await cluster.callWithRetries(() => cluster.sendRequest(`${eventsPath}&from=${nextOffset}&encoding=json&consistency=leader${clusterQuery}`));
+    const { headers, json: page } = await cluster.fetchJson(`${eventsPath}&from=${nextOffset}&encoding=json&consistency=leader${clusterQuery}`);
     // A restored cluster refuses a later offset without its ID.
     clusterQuery = `&cluster_id=${headers.get("Quorlog-Cluster-Id")}`;
-    const page = JSON.parse(text);
     for (const event of page.events) {
       const address = keys ? decryptText(keys, event.data_json.request_id ?? event.request_id, event.data_json.encrypted_address) : "(erased)";
       console.log(`${event.offset} ${event.data_json.type} ${address}`);

@@ -18,6 +18,15 @@ export function createError(statusCode, detail) {
   return new ErrorClass(`status ${statusCode}: ${detail}`);
 }
 
+// Parses a response, or one of its lines. A proxy can present a truncated response as complete.
+export function parseJson(text) {
+  try {
+    return JSON.parse(text);
+  } catch (error) {
+    throw new RetryableError(`the response is not complete JSON: ${error.message}`);
+  }
+}
+
 export class Cluster {
   constructor(defaultUrls) {
     this.urls = (process.env.QUORLOG_URLS ?? defaultUrls).split(",");
@@ -44,6 +53,14 @@ export class Cluster {
     this.timeoutMs = REQUEST_TIMEOUT_MS;
     if (!response.ok) throw createError(response.status, text.trim());
     return { headers: response.headers, text };
+  }
+
+  // Calls sendRequest with retries, and returns the response's headers and parsed body.
+  fetchJson(path, body, requestHeaders) {
+    return this.callWithRetries(async () => {
+      const { headers, text } = await this.sendRequest(path, body, requestHeaders);
+      return { headers, json: parseJson(text) };
+    });
   }
 
   // Calls attempt until it throws no RetryableError, each time through the next member.

@@ -5,7 +5,6 @@ One SQLite transaction stores a page's charges and the offset of the next page, 
 Usage: python3 examples/python/billing.py billing.db
 """
 
-import json
 import sqlite3
 import sys
 import urllib.parse
@@ -25,8 +24,7 @@ def process_page(cluster, database):
     if cluster_id:
         # Another cluster, such as a restored one, then refuses the offset.
         query["cluster_id"] = cluster_id
-    headers, body = cluster.call_with_retries(cluster.send_request, "/v1/events?" + urllib.parse.urlencode(query))
-    page = json.loads(body)
+    headers, page = cluster.call_with_retries(cluster.fetch_json, "/v1/events?" + urllib.parse.urlencode(query))
     charges = [(event["offset"], event.get("key_text")) for event in page["events"]]
     with database:
         update = database.execute(

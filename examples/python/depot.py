@@ -6,7 +6,7 @@ Usage: python3 examples/python/depot.py examples/depot/backlog.jsonl
 import json
 import sys
 
-from quorlog_http import Cluster, PermanentError, create_error
+from quorlog_http import Cluster, PermanentError, create_error, parse_json
 
 # A request of this size takes less than the timeout on a link of 100 kbit/s.
 BYTES_PER_REQUEST = 256 * 1024
@@ -51,7 +51,7 @@ def send_appends(cluster, appends):
     """Return a receipt for each append."""
     body = "".join(json.dumps(append) + "\n" for append in appends).encode()
     _, response_body = cluster.send_request("/v1/appends", body)
-    results = [json.loads(line) for line in response_body.splitlines()]
+    results = [parse_json(line) for line in response_body.splitlines()]
     # The response has status 200 even if some lines failed.
     for append, result in zip(appends, results):
         if "code" in result:

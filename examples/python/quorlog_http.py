@@ -6,6 +6,7 @@ QUORLOG_TOKEN, and SSL_CERT_FILE with the path of ca.pem.
 
 import collections
 import http.client
+import json
 import os
 import sys
 import time
@@ -31,6 +32,14 @@ def create_error(status_code, detail):
     return error_class(f"status {status_code}: {detail}")
 
 
+def parse_json(text):
+    """Parse a response, or one of its lines. A proxy can present a truncated response as complete."""
+    try:
+        return json.loads(text)
+    except ValueError as error:
+        raise RetryableError(f"the response is not complete JSON: {error}") from error
+
+
 class Cluster:
     def __init__(self, default_urls):
         self.urls = collections.deque(os.environ.get("QUORLOG_URLS", default_urls).split(","))
@@ -54,6 +63,11 @@ class Cluster:
             if isinstance(getattr(error, "reason", error), TimeoutError):
                 self.timeout_seconds = min(2 * self.timeout_seconds, MAX_REQUEST_TIMEOUT_SECONDS)
             raise RetryableError(str(error)) from error
+
+    def fetch_json(self, path):
+        """Make one attempt. Return the response's headers and parsed body."""
+        headers, body = self.send_request(path)
+        return headers, parse_json(body)
 
     def call_with_retries(self, function, *arguments):
         """Call function until it raises no RetryableError, each time through the next member."""

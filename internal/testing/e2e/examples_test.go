@@ -18,8 +18,8 @@ func TestExamples(t *testing.T) {
 	backlog, err := os.ReadFile("../../../examples/depot/backlog.jsonl")
 	requireNoError(t, err)
 	for _, run := range []struct{ addedScans, summary, charges string }{
-		{"", "4 new, 0 already stored", "charge DE-1001 (offset 2)\n"},
-		{`{"id": "5", "parcel": "FR-2002", "status": "delivered"}`, "1 new, 4 already stored", "charge FR-2002 (offset 4)\n"},
+		{"", "4 new, 0 already stored", "charge DE-1001 (idempotency key depot-7/scan-3/DE-1001)\n"},
+		{`{"id": "5", "parcel": "FR-2002", "status": "delivered"}`, "1 new, 4 already stored", "charge FR-2002 (idempotency key 5/FR-2002)\n"},
 	} {
 		depot := startProcess(t, []string{filepath.Join(directory, "depot"), "-servers", address})
 		depot.writeInput(string(backlog) + run.addedScans)
