@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,6 +55,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		issuer.RecordSharedHosts(selection.sharedHosts)
 		if err := issueCredentials(command.OutOrStdout(), *directory, issuer, members); err != nil {
 			return err
 		}
@@ -92,6 +95,13 @@ func newIssueCommand() *cobra.Command {
 		issuer, openError := authority.Open(*directory)
 		if err := errors.Join(memberError, openError); err != nil {
 			return err
+		}
+		issuer.RecordSharedHosts(selection.sharedHosts)
+		for index, member := range members {
+			if hosts := issuer.ListInheritedHosts(member); len(hosts) > 0 && !command.Flags().Changed("hosts") {
+				members[index].Hosts = slices.Concat(hosts, member.Hosts)
+				fmt.Fprintf(command.OutOrStdout(), "Without --hosts, %s gets the shared names %s.\n", member.Name, strings.Join(hosts, ","))
+			}
 		}
 		return issueCredentials(command.OutOrStdout(), *directory, issuer, members)
 	}

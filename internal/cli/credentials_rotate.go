@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,10 +21,24 @@ var adviceByStep = map[authority.Step]string{
 func newRenewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "renew [NAME...]", Short: "Replace the certificates and private keys of all members, or of the named ones"}
 	directory := addAuthorityFlag(command)
+	caPath := command.Flags().String("ca-cert", "", "PEM `FILE` with your own CA's renewed certificate, for the same subject and key")
 	command.RunE = func(_ *cobra.Command, names []string) error {
 		issuer, err := authority.Open(*directory)
 		if err != nil {
 			return err
+		}
+		if command.Flags().Changed("ca-cert") {
+			if len(names) > 0 {
+				return errors.New("--ca-cert changes the files of every member; remove the names")
+			}
+			renewed, err := authority.ReadCA(*caPath, "")
+			if err != nil {
+				return err
+			}
+			if err := issuer.ReplaceCACertificates(renewed); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "Give clients the new admin/ca.pem before their CA certificate expires.")
 		}
 		members := issuer.ListMembers()
 		for _, name := range names {

@@ -37,8 +37,10 @@ type state struct {
 	GossipSecrets [][]byte      `json:"gossip_secrets"`
 	TokenSeeds    [][]byte      `json:"token_seeds"`
 	Members       []Member      `json:"members"`
-	// RetiredCAs are those that StepFinish has removed, without their keys.
+	// RetiredCAs are those that StepFinish has removed, without their keys, and the other CA certificates that members have used.
 	RetiredCAs []CA `json:"retired_cas,omitempty"`
+	// SharedHosts are the values of --hosts so far. It is nil in a file of v0.2.0 or earlier.
+	SharedHosts []string `json:"shared_hosts"`
 }
 
 // Authority is an open directory. Every change rewrites the directories that it affects.
@@ -55,7 +57,7 @@ func Create(directory string, ca *CA, validity time.Duration) (*Authority, error
 	}
 	a := &Authority{directory: directory, state: state{
 		Version: stateVersion, Cluster: "c" + hex.EncodeToString(generateSecret()[:6]), Validity: validity, LastStep: StepFinish,
-		GossipSecrets: [][]byte{generateSecret()}, TokenSeeds: [][]byte{generateSecret()},
+		GossipSecrets: [][]byte{generateSecret()}, TokenSeeds: [][]byte{generateSecret()}, SharedHosts: []string{},
 	}}
 	if err := a.addCA(ca); err != nil {
 		return nil, err

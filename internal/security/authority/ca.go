@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -42,6 +43,35 @@ func ReadCA(certificatePath, keyPath string) (*CA, error) {
 		ca.Key, err = x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	}
 	return ca, err
+}
+
+// ReplaceCACertificates replaces each trusted CA certificate with the one in renewed that has its subject and key.
+// It refuses any other, which could make former certificates valid again. IssueCredentials saves the result.
+func (a *Authority) ReplaceCACertificates(renewed *CA) error {
+	for _, encoded := range renewed.Certificates {
+		replacement, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		isTrusted := false
+		for _, ca := range a.state.CAs {
+			for index, previousEncoded := range ca.Certificates {
+				previous, err := x509.ParseCertificate(previousEncoded)
+				if err != nil {
+					return err
+				}
+				if bytes.Equal(previous.RawSubject, replacement.RawSubject) && bytes.Equal(previous.RawSubjectPublicKeyInfo, replacement.RawSubjectPublicKeyInfo) {
+					ca.Certificates[index], isTrusted = encoded, true
+					a.recordCertificate(previousEncoded)
+				}
+			}
+		}
+		if !isTrusted {
+			return fmt.Errorf("--ca-cert has the certificate %q, and none in %s has its subject and key; remove it from the file, or change the CA with `quorlog credentials rotate`",
+				replacement.Subject.CommonName, credentials.CAFileName)
+		}
+	}
+	return nil
 }
 
 // generateKey uses P-256, because browsers and Kafka clients do not all accept Ed25519 certificates.

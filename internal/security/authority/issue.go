@@ -61,6 +61,7 @@ func (a *Authority) IssueCredentials(members []Member) error {
 }
 
 func (a *Authority) writeCertificates(members []Member) error {
+	_ = a.recordIntermediates(members) // A damaged certificate must not prevent its replacement.
 	for _, member := range members {
 		if err := a.writeCertificate(member); err != nil {
 			return fmt.Errorf("issue the certificate of %s: %w", member.Name, err)

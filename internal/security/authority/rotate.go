@@ -1,9 +1,6 @@
 package authority
 
 import (
-	"bytes"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -61,25 +58,6 @@ func (a *Authority) RunRotationStep(step Step, rotation Rotation) (err error) {
 // IsReplacingCA reports whether a rotation of the CA is in progress.
 func (a *Authority) IsReplacingCA() bool { return len(a.state.CAs) > 1 }
 
-// checkSuccessor returns an error if a certificate that ca has signed would be valid under successor,
-// which may be nil. Every certificate of a CA is a trust anchor, and a peer may send any intermediate.
-func (ca CA) checkSuccessor(successor *CA) error {
-	if successor == nil {
-		return nil
-	}
-	previous, previousError := x509.ParseCertificates(slices.Concat(ca.Certificates...))
-	anchors, anchorError := x509.ParseCertificates(slices.Concat(successor.Certificates...))
-	for _, anchor := range anchors {
-		if slices.ContainsFunc(previous, func(certificate *x509.Certificate) bool {
-			return bytes.Equal(certificate.RawSubjectPublicKeyInfo, anchor.RawSubjectPublicKeyInfo) || certificate.CheckSignatureFrom(anchor) == nil
-		}) {
-			return fmt.Errorf("--ca-cert has the certificate %q, which is the current or a former CA, or its issuer, so the old certificates would be valid after finish; "+
-				"pass only a new intermediate without its issuers, or keep the CA with --only gossip,token", anchor.Subject.CommonName)
-		}
-	}
-	return errors.Join(previousError, anchorError)
-}
-
 func (a *Authority) addGenerations(rotation Rotation) error {
 	if rotation.ReplacesGossipKey {
 		a.state.GossipSecrets = append(a.state.GossipSecrets, generateSecret())
@@ -88,10 +66,8 @@ func (a *Authority) addGenerations(rotation Rotation) error {
 		a.state.TokenSeeds = append(a.state.TokenSeeds, generateSecret())
 	}
 	if rotation.ReplacesCA {
-		for _, ca := range slices.Concat(a.state.CAs, a.state.RetiredCAs) {
-			if err := ca.checkSuccessor(rotation.CA); err != nil {
-				return err
-			}
+		if err := a.checkSuccessor(rotation.CA); err != nil {
+			return err
 		}
 		return a.addCA(rotation.CA)
 	}
