@@ -121,7 +121,7 @@ func newTokenRenewCommand() *cobra.Command {
 	options := addIssueFlags(command, "until the other token expires")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return options.issueToken(command, func(ctx context.Context, session tokenSession) (auth.Claims, error) {
-			record, err := session.findRecord(ctx, arguments[0])
+			record, err := session.findRecord(ctx, arguments[0], true)
 			switch {
 			case err != nil:
 			case record.Name == "" && !record.IsRevoked:

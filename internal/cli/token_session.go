@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -107,7 +108,8 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 }
 
 // findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
-func (s tokenSession) findRecord(ctx context.Context, idOrName string) (tokenstore.Record, error) {
+// If mergesRenewals, a name may have several such tokens with equal scopes and limits, and the one that expires last is returned.
+func (s tokenSession) findRecord(ctx context.Context, idOrName string, mergesRenewals bool) (tokenstore.Record, error) {
 	records, err := s.ListRecords(ctx)
 	if err != nil {
 		return tokenstore.Record{}, err
@@ -116,6 +118,9 @@ func (s tokenSession) findRecord(ctx context.Context, idOrName string) (tokensto
 		return record.ID.String() != idOrName && (record.Name != idOrName || idOrName == "")
 	})
 	unrevoked := slices.DeleteFunc(slices.Clone(records), func(record tokenstore.Record) bool { return record.IsRevoked })
+	if mergesRenewals {
+		unrevoked = mergeRenewals(unrevoked)
+	}
 	switch id, isID := auth.ParseTokenID(idOrName); {
 	case len(records) == 0 && isID:
 		// Members accept an unlisted admin token from `quorlog init`, so its ID must be revocable.
@@ -124,4 +129,22 @@ func (s tokenSession) findRecord(ctx context.Context, idOrName string) (tokensto
 		return tokenstore.Record{}, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
 	}
 	return append(unrevoked, records...)[0], nil
+}
+
+// mergeRenewals returns only the record that expires last if all have the same name, scopes and limits, and otherwise all.
+func mergeRenewals(records []tokenstore.Record) []tokenstore.Record {
+	if len(records) == 0 {
+		return nil
+	}
+	latest := records[0]
+	for _, record := range records[1:] {
+		if record.Name != latest.Name || !reflect.DeepEqual(record.Limits, latest.Limits) ||
+			!slices.Equal(slices.Sorted(slices.Values(record.Scopes)), slices.Sorted(slices.Values(latest.Scopes))) {
+			return records
+		}
+		if !latest.ExpiresAt.IsZero() && !record.HasExpired(latest.ExpiresAt) {
+			latest = record
+		}
+	}
+	return []tokenstore.Record{latest}
 }
