@@ -18,6 +18,10 @@ import (
 
 const checkpointVersion = 1
 
+// maxOpenCheckpointFiles are open ahead of the reader. Runs are ordered smallest first, so the
+// others are the least likely to be merged. If one is, ReadChunk fails and the copy is repeated.
+const maxOpenCheckpointFiles = 128
+
 // Checkpoint describes the files that stand in for the committed log through Base: the request ID
 // index and the replicated state. Both may cover more than Base.
 type Checkpoint struct {
@@ -73,7 +77,8 @@ func DecodeCheckpoint(payload []byte) (Checkpoint, error) {
 // CheckpointSource keeps a Checkpoint readable while the voter replaces its files.
 type CheckpointSource struct {
 	Checkpoint
-	// contents parallels Files.
+	// openers parallels Files, and contents has the results of the first ones.
+	openers  []func() (io.ReaderAt, error)
 	contents []io.ReaderAt
 	// closedCount files have been closed.
 	closedCount int
@@ -83,7 +88,7 @@ type CheckpointSource struct {
 // merge of the index, and may then be repeated.
 func (s *Store) OpenCheckpoint(clusterID event.ClusterID) (*CheckpointSource, error) {
 	source := &CheckpointSource{Checkpoint: Checkpoint{ClusterID: clusterID, SourceName: s.config.Name, Base: s.log.Base()}}
-	if err := errors.Join(s.addStateFile(source), s.addIndexFiles(source)); err != nil {
+	if err := errors.Join(s.addStateFile(source), s.addIndexFiles(source), source.openFilesFrom(0)); err != nil {
 		source.Close()
 		return nil, fmt.Errorf("open a checkpoint: %w", err)
 	}
@@ -107,11 +112,10 @@ func (s *Store) addIndexFiles(source *CheckpointSource) error {
 	}
 	for _, run := range index.Runs {
 		path := filepath.Join(dedup.DirectoryName, run.Name)
-		file, err := s.config.FS.Open(s.getPath(path))
-		if err != nil {
-			return err
-		}
-		source.contents = append(source.contents, run.VerifyReads(file))
+		source.openers = append(source.openers, func() (io.ReaderAt, error) {
+			file, err := s.config.FS.Open(s.getPath(path))
+			return run.VerifyReads(file), err
+		})
 		source.Files = append(source.Files, CheckpointFile{Path: path, ContentID: run.ContentID, Size: run.Size})
 	}
 	if len(index.Runs) > 0 {
@@ -122,13 +126,31 @@ func (s *Store) addIndexFiles(source *CheckpointSource) error {
 
 func (c *CheckpointSource) addContents(path string, contents []byte) {
 	c.Files = append(c.Files, CheckpointFile{Path: path, ContentID: xxh3.Hash(contents), Size: int64(len(contents))})
-	c.contents = append(c.contents, bytes.NewReader(contents))
+	c.openers = append(c.openers, func() (io.ReaderAt, error) { return bytes.NewReader(contents), nil })
+}
+
+// openFilesFrom opens up to maxOpenCheckpointFiles from Files[fileIndex] on, and no file that the reader has skipped.
+func (c *CheckpointSource) openFilesFrom(fileIndex int) error {
+	for len(c.contents) < min(fileIndex+maxOpenCheckpointFiles, len(c.openers)) {
+		var opened io.ReaderAt
+		if next := len(c.contents); next >= c.closedCount {
+			var err error
+			if opened, err = c.openers[next](); err != nil {
+				return err
+			}
+		}
+		c.contents = append(c.contents, opened)
+	}
+	return nil
 }
 
 // ReadChunk returns up to maxBytes from position. Damage to a run of the index gives dedup.ErrDamaged.
 func (c *CheckpointSource) ReadChunk(position CheckpointPosition, maxBytes int64) ([]byte, error) {
 	if position.FileIndex < c.closedCount || position.FileIndex >= len(c.Files) || position.Offset < 0 || position.Offset >= c.Files[position.FileIndex].Size {
 		return nil, fmt.Errorf("the checkpoint has no byte %d in file %d", position.Offset, position.FileIndex)
+	}
+	if err := c.openFilesFrom(position.FileIndex); err != nil {
+		return nil, err
 	}
 	chunk := make([]byte, min(maxBytes, c.Files[position.FileIndex].Size-position.Offset))
 	_, err := c.contents[position.FileIndex].ReadAt(chunk, position.Offset)
@@ -138,7 +160,10 @@ func (c *CheckpointSource) ReadChunk(position CheckpointPosition, maxBytes int64
 // CloseFilesBefore releases the files that precede Files[fileIndex]. An open run keeps its disk
 // space after a merge has replaced it.
 func (c *CheckpointSource) CloseFilesBefore(fileIndex int) {
-	for ; c.closedCount < min(fileIndex, len(c.contents)); c.closedCount++ {
+	for ; c.closedCount < min(fileIndex, len(c.Files)); c.closedCount++ {
+		if c.closedCount >= len(c.contents) {
+			continue
+		}
 		if file, isFile := c.contents[c.closedCount].(io.Closer); isFile {
 			file.Close()
 		}
@@ -146,4 +171,4 @@ func (c *CheckpointSource) CloseFilesBefore(fileIndex int) {
 }
 
 // Close releases all files.
-func (c *CheckpointSource) Close() { c.CloseFilesBefore(len(c.contents)) }
+func (c *CheckpointSource) Close() { c.CloseFilesBefore(len(c.Files)) }

@@ -14,6 +14,8 @@ type maintenanceState struct {
 	// a merge that takes minutes, during which tables and runs would otherwise accumulate.
 	jobs          []*job
 	lastRunNumber uint64
+	// reservedMergeStepCount steps of merges, if any are due, precede the next flush.
+	reservedMergeStepCount int
 	// flushedTip is the last batch whose entries are in runs.
 	flushedTip      event.Tip
 	isManifestStale bool
@@ -44,6 +46,7 @@ func (x *Index) Maintain() (backlog int, err error) {
 		x.maintenance.isManifestStale = false
 	default:
 		x.abortJobs()
+		x.maintenance.reservedMergeStepCount = 0
 	}
 	return 1, err
 }
@@ -77,12 +80,16 @@ func (x *Index) performStep() (backlog int, err error) {
 	switch {
 	case len(state.jobs) > 0 && state.jobs[len(state.jobs)-1].table != nil:
 		sealedCount-- // The flush in progress counts as a job.
-	case sealed != nil:
+	case sealed != nil && state.reservedMergeStepCount == 0:
 		err = x.startJob(sealed, nil)
 	default:
-		err = x.startMerge()
+		state.reservedMergeStepCount = max(state.reservedMergeStepCount-1, 0)
+		if err = x.startMerge(); err == nil && len(state.jobs) == 0 {
+			state.reservedMergeStepCount = 0
+			return sealedCount, nil
+		}
 	}
-	if err != nil || len(state.jobs) == 0 {
+	if err != nil {
 		return 0, err
 	}
 	backlog = sealedCount
@@ -102,12 +109,13 @@ func (x *Index) startMerge() error {
 	if err != nil {
 		return err
 	}
-	idleRuns, maxShardEntries := x.runs, math.MaxInt
+	idleRuns, maxEntryCount := x.runs, math.MaxInt
 	for _, current := range x.maintenance.jobs {
-		// All shards become due at once. Only a much smaller merge preempts another, so they run one after another.
-		idleRuns, maxShardEntries = excludeRuns(idleRuns, current.inputs), min(maxShardEntries, current.entryCount/2)
+		// All shards become due at once, as do the merges of a backlog of runs. Only a much smaller
+		// merge preempts another, so they run one after another.
+		idleRuns, maxEntryCount = excludeRuns(idleRuns, current.inputs), min(maxEntryCount, current.entryCount/2)
 	}
-	if inputs := selectMerge(idleRuns, x.filterBudgetBytes, freeBytes/2, maxShardEntries); len(inputs) > 0 {
+	if inputs := selectMerge(idleRuns, x.filterBudgetBytes, freeBytes/2, maxEntryCount); len(inputs) > 0 {
 		return x.startJob(nil, inputs)
 	}
 	return nil
@@ -139,6 +147,9 @@ func (x *Index) installLastJob() error {
 		state.flushedTip = finished.table.tip
 		finished.table.memory.free()
 		x.measureReadCost(finished.table.entryCount)
+		if countRunsPerLookup(runs) >= minBacklogRunCount {
+			state.reservedMergeStepCount = mergeStepsPerFlushStep * divideRoundingUp(finished.entryCount, stepEntries)
+		}
 	}
 	for _, input := range finished.inputs {
 		input.retire()

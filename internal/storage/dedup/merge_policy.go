@@ -5,19 +5,21 @@ import "math/bits"
 func getTier(source *run) int { return bits.Len(uint(source.entryCount)) / 2 }
 
 // selectMerge returns the inputs of the next merge: among the unsplit runs, or else the smallest
-// merge of a shard, if it has at most maxShardEntries. runs is ordered smallest first.
-func selectMerge(runs []*run, filterBudgetBytes, maxOutputBytes int64, maxShardEntries int) (selected []*run) {
+// merge of a shard. The latter, and a merge of maxMergeInputCount runs, has at most maxEntryCount.
+// runs is ordered smallest first.
+func selectMerge(runs []*run, filterBudgetBytes, maxOutputBytes int64, maxEntryCount int) (selected []*run) {
 	var runsByShard [1 + shardCount][]*run
 	for _, current := range runs {
 		runsByShard[current.shard] = append(runsByShard[current.shard], current)
 	}
-	if selected = selectMergeInputs(runsByShard[allHashes], filterBudgetBytes, maxOutputBytes); len(selected) > 0 {
-		return selected
+	unsplit := selectMergeInputs(runsByShard[allHashes], filterBudgetBytes, maxOutputBytes)
+	if len(unsplit) > 0 && (len(unsplit) < maxMergeInputCount || countEntries(unsplit) <= maxEntryCount) {
+		return unsplit
 	}
 	for _, shardRuns := range runsByShard[1:] {
 		inputs := selectMergeInputs(shardRuns, filterBudgetBytes/shardCount, maxOutputBytes)
-		if entryCount := countEntries(inputs); entryCount > 0 && entryCount <= maxShardEntries {
-			selected, maxShardEntries = inputs, entryCount
+		if entryCount := countEntries(inputs); entryCount > 0 && entryCount <= maxEntryCount {
+			selected, maxEntryCount = inputs, entryCount
 		}
 	}
 	return selected
@@ -28,6 +30,13 @@ func countEntries(runs []*run) (entryCount int) {
 		entryCount += current.entryCount
 	}
 	return entryCount
+}
+
+func countRunsPerLookup(runs []*run) (runCount float64) {
+	for _, current := range runs {
+		runCount += current.shard.getHashShare()
+	}
+	return runCount
 }
 
 // selectMergeInputs returns the prefix of the runs of one shard to merge next.
@@ -50,5 +59,5 @@ func selectMergeInputs(runs []*run, filterBudgetBytes, maxOutputBytes int64) []*
 		smallerEntryCount += current.entryCount
 		smallerFilterBytes += int64(minUsefulLayerCount*getLayerPageCount(current.entryCount)) * filterPageBytes
 	}
-	return runs[:inputCount]
+	return runs[:min(inputCount, maxMergeInputCount)]
 }

@@ -53,6 +53,12 @@ const (
 	StepBytes = transferPages * pageBytes
 	// tierRunCount runs of one tier are merged. A tier spans a factor of four in entry count.
 	tierRunCount = 4
+	// maxMergeInputCount bounds the read buffers of one merge to 8 MiB, and its comparisons for each entry.
+	maxMergeInputCount = 32
+	// Once a lookup probes minBacklogRunCount runs, each step of a flush reserves mergeStepsPerFlushStep steps for
+	// merges before the next flush. Otherwise no merge would advance during a rebuild, when a table is always sealed.
+	minBacklogRunCount     = 32
+	mergeStepsPerFlushStep = 8
 	// maxRewriteRatio bounds write amplification: a run is rewritten to absorb smaller runs
 	// only when they add at least 1/maxRewriteRatio to it.
 	maxRewriteRatio = 16
