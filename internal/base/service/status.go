@@ -157,5 +157,5 @@ const ReducedStatusWarning = "this member has reached no voter with data and can
 // DamageWarningPart occurs in Status.Warnings of a voter that knows of damage in its log, in every release.
 const DamageWarningPart = "are damaged"
 
-// WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index.
+// WarmUpWarning is in Status.Warnings after a voter starts, and while it rebuilds its index or completes it after a catch-up.
 const WarmUpWarning = "this voter is prefaulting its heap, or loading or rebuilding its request ID index; wait until it is ready before you stop another"

@@ -70,12 +70,16 @@ func (c *consensus) listCommitDurations() []time.Duration {
 	return c.commitTimer.ListRecentDurations(clock.Now())
 }
 
+func (c *consensus) isRecoveringLocked() bool {
+	return c.node.Summary.Phase != raft.PhaseVerified || c.node.Summary.CatchUp != raft.CatchUpNone
+}
+
 func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	c := r.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch summary := &c.node.Summary; {
-	case summary.Phase != raft.PhaseVerified || summary.CatchUp != raft.CatchUpNone:
+	case c.isRecoveringLocked():
 		status.State = service.StateRecovering
 	case summary.IsServing:
 		status.State = service.StateLeader

@@ -101,6 +101,9 @@ func (s *storage) reportHealth(ctx context.Context) error {
 			health.IsUnfitToLead = health.IsUnfitToLead || isImpaired && c.node.Summary.Leader != raft.NoVoter
 			health.HasDivergedPeer = c.mesh.hasDivergedPeerLocked()
 			c.replica.SetHealth(health)
+			if c.isRecoveringLocked() {
+				c.pipeline.ReportCatchUp()
+			}
 		})
 	}
 	return nil

@@ -27,7 +27,7 @@ type indexer struct {
 	isInsertBlocked atomic.Bool
 	// isSuspended keeps a discarded index from being rebuilt.
 	isSuspended atomic.Bool
-	// wasCurrent is true if the index has been current since it was opened or found damaged.
+	// wasCurrent is true if the index has been current since it was opened or found damaged, and since the log caught up.
 	wasCurrent atomic.Bool
 	// firstStepDone is closed after the first step of maintenance, which loads the filters.
 	firstStepDone chan struct{}

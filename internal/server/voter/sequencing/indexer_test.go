@@ -91,6 +91,21 @@ func TestOnlyAnIndexThatWasNeverCurrentIsRebuilding(t *testing.T) {
 	}
 }
 
+func TestIndexIsRebuildingAfterACatchUpUntilItIsCurrent(t *testing.T) {
+	voter := &fakeVoter{t: t, disk: vfs.NewMemory()}
+	pipeline, err := New(Config{FS: voter.disk, IndexDirectory: testDirectory, Log: voter})
+	requireNoError(t, err)
+	distantTip := event.Tip{Index: 1000, EndOffset: 2 * maxCurrentLagEvents}
+	for step, tip := range []event.Tip{{}, distantTip, {}, distantTip} {
+		if voter.committed = tip; pipeline.IsRebuildingIndex() != (step == 1) {
+			t.Errorf("IsRebuildingIndex is %t in step %d", step != 1, step)
+		}
+		if step == 0 {
+			pipeline.ReportCatchUp()
+		}
+	}
+}
+
 func TestStalledOrFailingFlushDoesNotDelayCommits(t *testing.T) {
 	for _, syncErr := range []error{nil, syscall.ENOSPC} {
 		synctest.Test(t, func(t *testing.T) {

@@ -186,10 +186,13 @@ func (p *Pipeline) IsIndexCurrent() bool {
 	return isCurrent
 }
 
-// IsRebuildingIndex reports whether the index has yet to become current after a start or damage. A lag under load does not count.
+// IsRebuildingIndex reports whether the index has yet to become current after a start, damage or a catch-up. A lag under load does not count.
 func (p *Pipeline) IsRebuildingIndex() bool {
 	return !p.IsIndexCurrent() && !p.indexer.wasCurrent.Load()
 }
+
+// ReportCatchUp states that Log lacks committed batches, so an index near its tip may still be far behind the cluster.
+func (p *Pipeline) ReportCatchUp() { p.indexer.wasCurrent.Store(false) }
 
 func (p *Pipeline) isIndexNearTip() bool {
 	if p.indexer.isSuspended.Load() {
