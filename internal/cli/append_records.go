@@ -59,10 +59,14 @@ func (i *recordImporter) addLine(lineNumber int, line []byte) error {
 				return addLineNumber(lineNumber, err)
 			}
 		}
-		record.RequestID, record.AppendPosition = fmt.Sprintf("kafka/%s@%d", suffix, record.Offset), event.AppendPosition{}
+		record.RequestID, record.AppendPosition = formatCopiedKafkaID(suffix, record.Offset), event.AppendPosition{}
 	} else if i.decoder.IsAppendPositionUnknown() {
 		return fmt.Errorf("line %d: request ID %q may lack events, because a token with --topics exported it from a member of v0.2.0; "+
 			"export again from upgraded members or with a token without --topics, or pass --request-id to store the events under new IDs", lineNumber, record.RequestID)
+	} else if i.kafkaBatches != nil {
+		if isStored, err := i.kafkaBatches.skipIfOriginalIsStored(record); isStored || err != nil {
+			return addLineNumber(lineNumber, err)
+		}
 	}
 	if err := event.ValidateRequestID("request_id", record.RequestID); err != nil {
 		return addLineNumber(lineNumber, err)

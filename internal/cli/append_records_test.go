@@ -92,3 +92,49 @@ func TestImportSkipsTheKafkaBatchesThatTheClusterHas(t *testing.T) {
 		}
 	}
 }
+
+func TestImportSkipsCopiesOfTheKafkaBatchesThatTheClusterHas(t *testing.T) {
+	receipts := map[string]client.Receipt{"~kafka/a": {Offset: 4, Count: 2}, "kafka/a@5": {Offset: 9, Count: 1}}
+	for name, test := range map[string]struct {
+		// lines has a request ID and the data for each line. The data of a stored event is its offset.
+		lines, expected []string
+		expectedError   error
+	}{
+		"original offsets":         {[]string{"kafka/a@4 4", "kafka/a@5 5"}, []string{"skip 4", "skip 5"}, nil},
+		"part of a batch":          {[]string{"kafka/a@5 5"}, []string{"skip 5"}, nil},
+		"resent at other offsets":  {[]string{"kafka/a@20 4", "kafka/a@21 5"}, []string{"skip 4", "skip 5"}, nil},
+		"missing batch":            {[]string{"kafka/b@4 4"}, []string{"send kafka/b@4"}, nil},
+		"other content":            {[]string{"kafka/a@4 edited"}, nil, client.ErrRequestIDConflict},
+		"edited copy is stored":    {[]string{"kafka/a@5 edited"}, []string{"send kafka/a@5"}, nil},
+		"request ID with a prefix": {[]string{"old-kafka/a@4 4"}, []string{"send old-kafka/a@4"}, nil},
+	} {
+		var input strings.Builder
+		for index, line := range test.lines {
+			requestID, data, _ := strings.Cut(line, " ")
+			fmt.Fprintf(&input, `{"offset":%d,"request_id":%q,"data_text":%q}`+"\n", 100+index, requestID, data)
+		}
+		var steps []string
+		importer := recordImporter{
+			keepsRequestIDs: true,
+			send: func(_ int, requestID string, _ ...client.Event) error {
+				steps = append(steps, "send "+requestID)
+				return nil
+			},
+			kafkaBatches: &kafkaBatchFinder{
+				findRequest: func(requestID string) (client.Receipt, error) {
+					if receipt, isStored := receipts[requestID]; isStored {
+						return receipt, nil
+					}
+					return client.Receipt{}, client.ErrNotFound
+				},
+				readRecords: func(from client.Offset) ([]client.Record, error) {
+					return []client.Record{{Offset: from, Event: client.Event{Data: fmt.Append(nil, from)}}}, nil
+				},
+				countDuplicate: func(receipt client.Receipt) { steps = append(steps, fmt.Sprint("skip ", receipt.Offset)) },
+			},
+		}
+		if err := importer.importRecords(strings.NewReader(input.String())); !errors.Is(err, test.expectedError) || !slices.Equal(steps, test.expected) {
+			t.Errorf("%s: got %q and error %v, expected %q and %v", name, steps, err, test.expected, test.expectedError)
+		}
+	}
+}
