@@ -93,7 +93,7 @@ func (h *handler) servePage(response http.ResponseWriter, request *http.Request,
 	response.Header()["Content-Type"] = jsonContentType
 	err = writeChunks(response, pages, page.CountUncompressedBytes(), func(writer *chunkWriter) error {
 		writer.buffer = append(writer.buffer, `{"events":[`...)
-		err := writeRecords(writer, page, encoding, appendSeparator, "")
+		err := writeRecords(writer, page, encoding, appendSeparator, appendNothing)
 		writer.buffer = appendIntegerField(writer.buffer, `],"next_offset":`, page.NextOffset)
 		if page.IsLeaderRead {
 			writer.buffer = appendIntegerField(writer.buffer, `,"end_offset":`, page.EndOffset)

@@ -77,7 +77,7 @@ func TestTailResumesAfterLastEventID(t *testing.T) {
 		}
 	}
 	const expected = `data: {"offset":3,"request_id":"live","timestamp":"2027-01-01T00:00:01.000000000Z","data":"YQpi"}`
-	if len(received) < 4 || received[0] != "id: 2" || received[2] != "id: 3" || received[3] != expected || response.Header.Get("Content-Type") != "text/event-stream" {
+	if len(received) < 4 || received[1] != "id: 2" || received[2] != expected || received[3] != "id: 3" || response.Header.Get("Content-Type") != "text/event-stream" {
 		t.Fatalf("received %q with header %v", received, response.Header)
 	}
 }
@@ -90,7 +90,7 @@ func (laggingReader) Tail(context.Context, event.Offset, func(service.Page) erro
 
 func TestLaggingTailEndsWithAnErrorEvent(t *testing.T) {
 	startServer(t, service.Backend{Reader: laggingReader{}}).getTarget("/v1/tail").expectBody(200,
-		"event: error\n"+`data: {"code":"lagging","detail":"no\nleader","outcome":"refused","status":503,"title":"Service Unavailable"}`+"\n")
+		"\nevent: error\n"+`data: {"code":"lagging","detail":"no\nleader","outcome":"refused","status":503,"title":"Service Unavailable"}`+"\n")
 }
 
 func FuzzParseReadRequest(f *testing.F) {
@@ -221,4 +221,44 @@ func TestTailSinceOmitsEarlierEventsThatCommitLater(t *testing.T) {
 
 func TestParametersInTheBodyOfAReadAreRefused(t *testing.T) {
 	startServer(t, servicetest.NewLog().NewBackend()).sendRequest("GET", "/v1/events", `{"from": 7}`).expectProblem(400, problem.InvalidRequest, "query string")
+}
+
+// The parser is that of clients which apply an id line at once, and keep an unterminated message's data across a reconnection.
+func TestTailThatIsCutAtAnyByteSkipsNoEvent(t *testing.T) {
+	server := startServer(t, servicetest.FillLog(t, 1, 3, 1).NewBackend())
+	readStream := func(headers ...string) (stream string) {
+		response := server.getTarget("/v1/tail?from=0", headers...)
+		defer response.Body.Close()
+		for scanner := bufio.NewScanner(response.Body); scanner.Scan(); {
+			if stream += scanner.Text() + "\n"; scanner.Text() == "" && strings.Contains(stream, "id: 2\n") {
+				break
+			}
+		}
+		return stream
+	}
+	whole := readStream()
+	for cutIndex := range strings.Index(whole, `{"offset":2,`) {
+		var data string
+		var headers []string
+		isDelivered := map[int]bool{}
+		parseStream := func(stream string) {
+			for line := range strings.Lines(stream[:strings.LastIndex(stream, "\n")+1]) {
+				if id, isID := strings.CutPrefix(line, "id: "); isID {
+					headers = []string{"Last-Event-ID", strings.TrimSpace(id)}
+				} else if value, isData := strings.CutPrefix(line, "data: "); isData {
+					data += value
+				} else if line == "\n" && data != "" {
+					var message struct{ Offset int }
+					if err := json.Unmarshal([]byte(data), &message); err != nil {
+						t.Fatalf("after a cut at byte %d, a message has data %q: %v", cutIndex, data, err)
+					}
+					isDelivered[message.Offset], data = true, ""
+				}
+			}
+		}
+		parseStream(whole[:cutIndex])
+		if parseStream(readStream(headers...)); len(isDelivered) != 3 {
+			t.Fatalf("after a cut at byte %d, the delivered offsets are %v, expected 0 to 2", cutIndex, isDelivered)
+		}
+	}
 }

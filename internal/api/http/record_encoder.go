@@ -21,7 +21,7 @@ func parseEncoding(query url.Values) (eventjson.Encoding, error) {
 }
 
 // writeRecords writes each event of page as JSON, after what appendPrefix adds and before suffix.
-func writeRecords(writer *chunkWriter, page service.Page, encoding eventjson.Encoding, appendPrefix func([]byte, event.Offset) []byte, suffix string) error {
+func writeRecords(writer *chunkWriter, page service.Page, encoding eventjson.Encoding, appendPrefix, appendSuffix func([]byte, event.Offset) []byte) error {
 	encoder := eventjson.Encoder{Encoding: encoding, Flush: func(buffer []byte) []byte {
 		writer.buffer = buffer
 		_ = writer.writeBuffer() // The writer reports the error again after the event.
@@ -31,10 +31,12 @@ func writeRecords(writer *chunkWriter, page service.Page, encoding eventjson.Enc
 		if err != nil {
 			return err
 		}
-		writer.buffer = append(encoder.AppendView(appendPrefix(writer.buffer, record.Offset), record), suffix...)
+		writer.buffer = appendSuffix(encoder.AppendView(appendPrefix(writer.buffer, record.Offset), record), record.Offset)
 		if err := writer.writeBufferIfFull(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func appendNothing(buffer []byte, _ event.Offset) []byte { return buffer }

@@ -31,7 +31,7 @@ func TestEventsOfAnySizeAreEncodedWithoutGrowingTheBuffer(t *testing.T) {
 	for encoding, contentBytes := range map[eventjson.Encoding]int{"": page.CountBytes(), eventjson.EncodingBase64: 0, eventjson.EncodingText: 0, eventjson.EncodingJSON: 0} {
 		response := httptest.NewRecorder()
 		if err := writeChunks(response, nil, contentBytes, func(writer *chunkWriter) error {
-			err := writeRecords(writer, page, encoding, func(buffer []byte, _ event.Offset) []byte { return buffer }, "\n")
+			err := writeRecords(writer, page, encoding, appendNothing, func(buffer []byte, _ event.Offset) []byte { return append(buffer, '\n') })
 			if expected := selectBufferBytes(contentBytes); cap(writer.buffer) != expected {
 				t.Errorf("the buffer grew from %d to %d bytes", expected, cap(writer.buffer))
 			}

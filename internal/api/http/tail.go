@@ -29,7 +29,11 @@ func (h *handler) serveTail(response http.ResponseWriter, request *http.Request,
 	response.Header().Set("Cache-Control", "no-store, no-transform")
 	// By default nginx forwards a response only once its buffer is full.
 	response.Header().Set("X-Accel-Buffering", "no")
-	if request.Method == http.MethodHead || http.NewResponseController(response).Flush() != nil {
+	if request.Method == http.MethodHead {
+		return nil
+	}
+	// Clients that keep the fields of an unterminated message across a reconnection dispatch it at this blank line.
+	if _, err := response.Write([]byte{'\n'}); err != nil || http.NewResponseController(response).Flush() != nil {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(request.Context())
@@ -96,10 +100,12 @@ func writeTailPage(response http.ResponseWriter, pages *readbudget.Reader, page 
 			writer.buffer = append(writer.buffer, ": keep-alive\n\n"...)
 		}
 		nextOffset := page.From
-		err := writeRecords(writer, page, encoding, func(buffer []byte, offset event.Offset) []byte {
+		appendDataField := func(buffer []byte, _ event.Offset) []byte { return append(buffer, "data: "...) }
+		// The ID follows the data, because some clients resume after an ID whose message was cut off.
+		err := writeRecords(writer, page, encoding, appendDataField, func(buffer []byte, offset event.Offset) []byte {
 			nextOffset = offset + 1
-			return appendMessagePrefix(buffer, offset)
-		}, "\n\n")
+			return append(appendIntegerField(buffer, "\nid: ", offset), "\n\n"...)
+		})
 		// This advances Last-Event-ID past the events that a filter skipped.
 		if nextOffset < page.NextOffset {
 			writer.buffer = appendMessagePrefix(append(writer.buffer, "event: position\n"...), page.NextOffset-1)

@@ -46,7 +46,8 @@ func TestCursorsAndFiltersOverHTTP(t *testing.T) {
 		{"GET", "/v1/events?key_prefix=FR", "", 200, `{"events":[],"next_offset":4`},
 		{"GET", "/v1/events?header=", "", 400, "NAME=VALUE"},
 		{"GET", "/v1/tail?header=c", "", 200, "event: position\nid: 3\ndata: {\"next_offset\":4}\n"},
-		{"GET", "/v1/tail?header=b", "", 200, "id: 2\ndata: {\"offset\":2,"},
+		{"GET", "/v1/tail?header=b", "", 200, "}\nid: 2\n\n"},
+		{"GET", "/v1/tail?header=b", "", 200, "\n\ndata: {\"offset\":2,"},
 	} {
 		requireHTTPText(t, step.method, []string{gateway.HTTPURL, follower.HTTPURL}[i%2]+step.target, step.body, step.code, step.text)
 	}

@@ -51,7 +51,8 @@ func tailOverHTTP(t *testing.T, member localcluster.Member, query string) (offse
 	requireNoError(t, checkContains(messages[len(messages)-1], "event: end\ndata: {\"next_offset\":"))
 	for _, message := range messages {
 		var offset client.Offset
-		if _, err := fmt.Sscanf(message, "id: %d", &offset); err == nil {
+		_, lastLine, _ := strings.Cut(message, "\n")
+		if _, err := fmt.Sscanf(lastLine, "id: %d", &offset); err == nil && strings.HasPrefix(message, "data: ") {
 			offsets += fmt.Sprintln(offset)
 		}
 	}
