@@ -8,6 +8,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
+	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/net/clientproto"
 )
 
@@ -71,13 +72,21 @@ func (c *Client) DeleteCursorIfUnchanged(ctx context.Context, current Cursor) er
 	return err
 }
 
+// DeleteCursorIfUnused is [Client.DeleteCursorIfUnchanged] that also fails with [ErrVersionConflict] while the
+// cursor's Kafka group may have consumers. Members of v0.1.0 and v0.2.0 check only the version.
+func (c *Client) DeleteCursorIfUnused(ctx context.Context, current Cursor) error {
+	_, err := c.writeCursor(ctx, service.CursorWrite{Name: current.Name, IsDeletion: true, ExpectedVersion: &current.Version, RequiresNoConsumers: true})
+	return err
+}
+
 // writeCursor obtains the ticket itself. If the server did, one that was paused with an attempt
 // in its socket would issue a current ticket on resuming, and overwrite this client's later writes.
 func (c *Client) writeCursor(ctx context.Context, write service.CursorWrite) (written Cursor, err error) {
 	ctx, cancel := c.applyTimeout(ctx, 0)
 	defer cancel()
-	hasUnknownAttempt := false
+	hasUnknownAttempt, requiresNoConsumers := false, write.RequiresNoConsumers
 	attempt := func(current *session) error {
+		write.RequiresNoConsumers = requiresNoConsumers && current.conn.Version() >= wire.Version3
 		if err := c.checkPosition(ctx, current, write.NextOffset); err != nil {
 			return err
 		}

@@ -36,7 +36,9 @@ func newCursorPruneCommand() *cobra.Command {
 			}
 			// A running Kafka group does not move its cursor of an idle partition.
 			isActiveGroup := map[string]bool{}
+			var highestVersion event.Index
 			for _, cursor := range cursors {
+				highestVersion = max(highestVersion, cursor.Version)
 				// On an idle log, the cursors of running readers are at every recent time.
 				if cursor.HasConsumers || cursor.NextOffset > position || cursor.Lag == 0 && arguments[0] != "end" {
 					isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group] = true
@@ -49,7 +51,7 @@ func newCursorPruneCommand() *cobra.Command {
 				if cursors, err = omitCaughtUpGroups(command.Context(), cluster, cursors, position); err != nil {
 					return err
 				}
-				if cursors, err = omitRenewedCursors(command.Context(), cluster, cursors); err != nil {
+				if cursors, err = omitRenewedCursors(command.Context(), cluster, cursors, highestVersion); err != nil {
 					return err
 				}
 			}
@@ -67,8 +69,9 @@ func newCursorPruneCommand() *cobra.Command {
 	return command
 }
 
-// omitRenewedCursors removes the cursors that change within cursorRenewalTimeout, as those of a running `tail --save-on-read` do.
-func omitRenewedCursors(ctx context.Context, cluster *client.Client, cursors []client.CursorStatus) ([]client.CursorStatus, error) {
+// omitRenewedCursors removes the cursors that change within cursorRenewalTimeout, as those of a running `tail --save-on-read` do,
+// and all others of their Kafka groups. It also removes the groups that have gained consumers.
+func omitRenewedCursors(ctx context.Context, cluster *client.Client, cursors []client.CursorStatus, highestListedVersion event.Index) ([]client.CursorStatus, error) {
 	if len(cursors) == 0 {
 		return cursors, nil
 	}
@@ -78,10 +81,15 @@ func omitRenewedCursors(ctx context.Context, cluster *client.Client, cursors []c
 		return nil, err
 	}
 	versions := make(map[string]event.Index, len(currentCursors))
+	isActiveGroup := map[string]bool{}
 	for _, cursor := range currentCursors {
-		versions[cursor.Name] = cursor.Version
+		if versions[cursor.Name] = cursor.Version; cursor.HasConsumers || cursor.Version > highestListedVersion {
+			isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group] = true
+		}
 	}
-	return slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool { return versions[cursor.Name] != cursor.Version }), nil
+	return slices.DeleteFunc(cursors, func(cursor client.CursorStatus) bool {
+		return versions[cursor.Name] != cursor.Version || isActiveGroup[kafkastate.ParseCursorName(cursor.Name).Group]
+	}), nil
 }
 
 // omitCaughtUpGroups removes the cursors of each Kafka group with a topic in which the group's partitions have no record between
@@ -158,14 +166,14 @@ func hasTopicRecord(ctx context.Context, cluster *client.Client, filter client.F
 }
 
 // deleteUnchangedCursors keeps a cursor that was saved after it was listed, because its reader is running,
-// and one that belongs to another token name.
+// one whose Kafka group has gained consumers, and one that belongs to another token name.
 func deleteUnchangedCursors(command *cobra.Command, cluster *client.Client, cursors []client.CursorStatus) error {
 	deletions, ctx := errgroup.WithContext(command.Context())
 	deletions.SetLimit(concurrentDeletionCount)
 	var deletedCount, forbiddenCount atomic.Int64
 	for _, cursor := range cursors {
 		deletions.Go(func() error {
-			err := cluster.DeleteCursorIfUnchanged(ctx, cursor.Cursor)
+			err := cluster.DeleteCursorIfUnused(ctx, cursor.Cursor)
 			switch {
 			case err == nil:
 				deletedCount.Add(1)

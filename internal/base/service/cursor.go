@@ -36,6 +36,8 @@ type CursorWrite struct {
 	Owner *string
 	// ExpectedVersion, unless nil, must be the cursor's Version, or 0 if it does not exist.
 	ExpectedVersion *event.Index
+	// RequiresNoConsumers makes a deletion with ExpectedVersion also conflict while the cursor's Kafka group may have consumers.
+	RequiresNoConsumers bool
 	// Fence is a condition on another key of the replicated state, such as a consumer group's
 	// generation. It applies only if ExpectedVersion is nil. Clients cannot set it.
 	Fence event.StateCondition

@@ -9,9 +9,9 @@ import (
 // encodeCursorWrite writes:
 //
 //	name bytes | next offset uvarint | is deletion bool | event.WriteTicket |
-//	has expected version bool | [expected version uvarint] | [true bool | owner bytes]
+//	has expected version bool | [expected version uvarint] | [true bool | owner bytes] or [false bool]
 //
-// Release v0.1.0 refuses a write with an owner as malformed.
+// Release v0.1.0 refuses a write with an owner as malformed. The final false is RequiresNoConsumers, and needs wire.Version3.
 func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	encoder.PutString(write.Name)
 	encoder.PutUvarint(uint64(write.NextOffset))
@@ -23,6 +23,8 @@ func encodeCursorWrite(encoder *wire.Encoder, write *service.CursorWrite) {
 	if write.Owner != nil {
 		encoder.PutBool(true)
 		encoder.PutString(*write.Owner)
+	} else if write.RequiresNoConsumers {
+		encoder.PutBool(false)
 	}
 }
 
@@ -35,10 +37,11 @@ func decodeCursorWrite(decoder *wire.Decoder) *service.CursorWrite {
 		write.ExpectedVersion = new(event.Index(decoder.ReadUvarint()))
 	}
 	if decoder.Len() > 0 {
-		if !decoder.ReadBool() {
-			decoder.Failf("the flag before a cursor's owner is false")
+		if decoder.ReadBool() {
+			write.Owner = new(decoder.ReadString())
+		} else if write.RequiresNoConsumers = true; !write.IsDeletion || write.ExpectedVersion == nil {
+			decoder.Failf("the flag before a cursor's owner is false, and the write is no conditional deletion")
 		}
-		write.Owner = new(decoder.ReadString())
 	}
 	return write
 }

@@ -134,11 +134,23 @@ func (s Store) writeWithTicket(ctx context.Context, write service.CursorWrite) (
 	if write.ExpectedVersion != nil {
 		change.Condition = event.StateCondition{Key: change.Key, Version: *write.ExpectedVersion}
 	}
+	if write.RequiresNoConsumers {
+		// If the version matches now, the ticket refuses the write after a later change, so the condition is free for the group's claim.
+		current, err := s.GetCursor(ctx, write.Name)
+		if err != nil && !errors.Is(err, problem.NotFound) {
+			return written, err
+		}
+		if group, _, _ := ParseName(write.Name); current.Version == change.Condition.Version {
+			change.Condition = event.StateCondition{Key: logstate.KafkaGroupPrefix + group}
+		}
+	}
 	if !write.IsDeletion {
 		change.Value = encodeValue(written)
 	}
 	written.Version, err = s.State.WriteRecord(ctx, event.ControlRecord{Ticket: write.Ticket, StateWrite: change})
-	if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {
+	if write.RequiresNoConsumers && errors.Is(err, problem.VersionConflict) {
+		err = problem.Errorf(problem.VersionConflict, "cursor %q has changed, or its Kafka group may have consumers", write.Name)
+	} else if write.ExpectedVersion != nil && errors.Is(err, problem.VersionConflict) {
 		err = problem.Errorf(problem.VersionConflict, "cursor %q does not have version %d, so another client has changed it; read it again", write.Name, *write.ExpectedVersion)
 	}
 	return written, err
