@@ -73,3 +73,42 @@ func TestMemberWithoutALeaderDoesNotHideAnArchiveFailure(t *testing.T) {
 		}
 	}
 }
+
+// failingPageReader fails each read with err until endTime.
+type failingPageReader struct {
+	service.Reader
+	err     error
+	endTime time.Time
+}
+
+func (r failingPageReader) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if time.Now().Before(r.endTime) {
+		return service.Page{}, r.err
+	}
+	return r.Reader.Read(ctx, request)
+}
+
+func TestWaitForOffsetOutlastsOnlyTheLackOfALeader(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	noLeader := problem.Errorf(problem.Lagging, "this member has no leader")
+	for name, test := range map[string]struct {
+		readError      error
+		origin         *service.Origin
+		outageDuration time.Duration
+		expected       error
+	}{
+		"no leader":             {noLeader, nil, service.DefaultTimeout + 2*timeout, nil},
+		"lagging with a leader": {noLeader, &service.Origin{}, time.Hour, context.DeadlineExceeded},
+		"archive failure":       {problem.NewArchiveFailure("the archive is down"), nil, time.Hour, context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backend := servicetest.FillLog(t, 1, 1, 1).NewBackend()
+			backend.Reader = failingPageReader{backend.Reader, test.readError, time.Now().Add(test.outageDuration)}
+			cluster := newClient(t, client.Config{Timeout: timeout}, startServerWithOrigin(t, backend, test.origin).address)
+			_, err := cluster.WaitForOffset(t.Context(), time.Unix(1, 0))
+			expectError(t, err, test.expected)
+		})
+	}
+}

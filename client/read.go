@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -84,7 +85,8 @@ func (c *Client) FindOffset(ctx context.Context, since time.Time) (offset Offset
 }
 
 // WaitForOffset returns the offset of the first event whose timestamp is not before since, for
-// [Client.Tail]. It waits until that event has committed, also if since is in the future.
+// [Client.Tail]. It waits until that event has committed, also if since is in the future,
+// and while servers state that they have no leader.
 func (c *Client) WaitForOffset(ctx context.Context, since time.Time) (Offset, error) {
 	return c.waitForStart(ctx, ReadRequest{Since: since})
 }
@@ -96,10 +98,18 @@ func (c *Client) waitForStart(ctx context.Context, request ReadRequest) (Offset,
 	request, err := request.Normalize()
 	for err == nil {
 		retryTime := time.Now().Add(maxReplyMargin)
+		leaderlessHandshakeCount, hasArchiveFailed := c.servers.leaderlessHandshakeCount.Load(), false
 		var page service.Page
-		if page, err = c.readPage(ctx, request); page.From < page.NextOffset || page.IsUntilReached {
+		page, err = c.readPageWithObserver(ctx, request, func(err error) { hasArchiveFailed = hasArchiveFailed || problem.IsArchiveFailure(err) })
+		if page.From < page.NextOffset || page.IsUntilReached {
 			return page.From, nil
-		} else if err == nil {
+		}
+		// The wait outlasts a loss of the quorum, as a tail does. If ctx has a deadline, the read has already retried until then.
+		_, hasDeadline := ctx.Deadline()
+		if !hasDeadline && !hasArchiveFailed && errors.Is(err, context.DeadlineExceeded) && c.servers.leaderlessHandshakeCount.Load() != leaderlessHandshakeCount {
+			err = nil
+		}
+		if err == nil {
 			c.sleepUntil(ctx, retryTime) // Near the deadline of ctx, a read does not wait.
 			err = c.getStopReason(ctx)
 		}
@@ -117,6 +127,11 @@ func checkReadVersion(current *session, request ReadRequest) error {
 
 // readPage requires a normalized request.
 func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Page, error) {
+	return c.readPageWithObserver(ctx, request, func(error) {})
+}
+
+// readPageWithObserver is readPage that passes the result of each attempt to observeAttempt.
+func (c *Client) readPageWithObserver(ctx context.Context, request ReadRequest, observeAttempt func(error)) (service.Page, error) {
 	waitEnd := time.Now().Add(request.Wait)
 	transferCtx := ctx
 	ctx, cancel := c.applyTimeout(ctx, request.Wait)
@@ -155,7 +170,12 @@ func (c *Client) readPage(ctx context.Context, request ReadRequest) (service.Pag
 		}
 		return c.view.verifyLeaderQuery(ctx, current)
 	}
-	if err := c.runAttempts(ctx, budget, func() error { return c.attemptQuery(ctx, verify, read) }); err != nil {
+	attempt := func() error {
+		err := c.attemptQuery(ctx, verify, read)
+		observeAttempt(err)
+		return err
+	}
+	if err := c.runAttempts(ctx, budget, attempt); err != nil {
 		return service.Page{}, err
 	}
 	return received, nil

@@ -49,3 +49,19 @@ func TestOnlyAnotherClientsWriteConflictsAfterARenewal(t *testing.T) {
 		}
 	}
 }
+
+func TestSaveRecognizesItsOwnWritesWithUnknownOutcomes(t *testing.T) {
+	for storedOffset, expected := range map[client.Offset]error{6: nil, 7: nil, 3: client.ErrVersionConflict} {
+		cluster := &memoryCursor{stored: client.Cursor{NextOffset: 5, Version: 1}, replyError: client.ErrOutcomeUnknown}
+		saver := cursorSaver{cluster: cluster, cursor: cluster.stored}
+		for _, offset := range []client.Offset{6, 7} {
+			if err := saver.saveOffset(t.Context(), offset); !isTransientSaveError(err) {
+				t.Fatalf("the save of offset %d returned %v, expected a transient error", offset, err)
+			}
+		}
+		cluster.replyError, cluster.stored.NextOffset = nil, storedOffset
+		if err := saver.saveOffset(t.Context(), 8); !errors.Is(err, expected) || isTransientSaveError(err) {
+			t.Errorf("with stored offset %d, the save returned %v, expected %v", storedOffset, err, expected)
+		}
+	}
+}

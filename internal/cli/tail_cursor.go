@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/quorlog/quorlog/client"
-	"github.com/quorlog/quorlog/internal/base/notify"
 )
 
 // printFromCursor is printTail from the named cursor, which it creates at start if necessary, and
@@ -62,8 +62,8 @@ func openCursor(ctx context.Context, cluster *client.Client, name string, start 
 	if !start.Since.IsZero() {
 		// The start is stored as soon as it is final, so that a restart skips nothing.
 		start.From, err = findCursorPosition(ctx, cluster, start.Since)
-		for errors.Is(err, errTimeInFuture) && notify.Sleep(ctx, min(time.Until(start.Since), futureTimePollInterval)) {
-			start.From, err = findCursorPosition(ctx, cluster, start.Since)
+		if errors.Is(err, errTimeInFuture) {
+			start.From, err = waitForCursorPosition(ctx, cluster, start)
 		}
 		if err != nil {
 			return cursor, err
@@ -72,7 +72,24 @@ func openCursor(ctx context.Context, cluster *client.Client, name string, start 
 	return cluster.AdvanceCursor(ctx, cursor, start.From)
 }
 
-// saveProgress saves periodically, and once more after the tail has ended.
+// waitForCursorPosition returns the offset that separates the events before start.Since from the others, once the log has passed that time.
+func waitForCursorPosition(ctx context.Context, cluster *client.Client, start client.ReadRequest) (offset client.Offset, err error) {
+	for page, err := range cluster.TailRange(ctx, client.TailRequest{Since: start.Since, Until: start.Since, Filter: start.Filter}) {
+		if err != nil {
+			return 0, err
+		}
+		offset = page.NextOffset
+	}
+	return offset, nil
+}
+
+// isTransientSaveError reports whether a cursor's write has failed only because the cluster was unavailable.
+func isTransientSaveError(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+// saveProgress saves periodically, and once more after the tail has ended. A periodic save that fails during an
+// outage is repeated, so the tail alone decides how long to wait for the cluster.
 func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cursor, output *trackedOutput, tailResult <-chan error) (tailErr error) {
 	saver := cursorSaver{cluster: cluster, cursor: cursor}
 	for isFinal := false; !isFinal; {
@@ -93,6 +110,9 @@ func saveProgress(ctx context.Context, cluster *client.Client, cursor client.Cur
 		if nextOffset != saver.cursor.NextOffset {
 			if err = syncOutputFile(output.printer.output); err == nil {
 				err = saver.saveOffset(context.WithoutCancel(ctx), nextOffset)
+				if !isFinal && ctx.Err() == nil && isTransientSaveError(err) {
+					err = nil
+				}
 			}
 		} else if output.queue != nil && !isFinal {
 			// The cursor stays at the newest event, so only a new version shows `cursors prune` that its reader is running.
@@ -112,21 +132,23 @@ type cursorSaver struct {
 		AdvanceCursor(ctx context.Context, current client.Cursor, nextOffset client.Offset) (client.Cursor, error)
 	}
 	cursor client.Cursor
-	// hasUnknownRenewal is true if a renewal may have changed the cursor's version.
-	hasUnknownRenewal bool
+	// unknownOffsets are those of the writes that may have taken effect since cursor was saved.
+	unknownOffsets []client.Offset
 }
 
 func (s *cursorSaver) saveOffset(ctx context.Context, nextOffset client.Offset) error {
 	saved, err := s.cluster.AdvanceCursor(ctx, s.cursor, nextOffset)
-	if s.hasUnknownRenewal && errors.Is(err, client.ErrVersionConflict) {
-		if current, readErr := s.cluster.GetCursor(ctx, s.cursor.Name); readErr == nil && current.NextOffset == s.cursor.NextOffset {
+	if len(s.unknownOffsets) > 0 && errors.Is(err, client.ErrVersionConflict) {
+		if current, readErr := s.cluster.GetCursor(ctx, s.cursor.Name); readErr == nil && slices.Contains(s.unknownOffsets, current.NextOffset) {
 			saved, err = s.cluster.AdvanceCursor(ctx, current, nextOffset)
 		} else if readErr != nil && !errors.Is(readErr, client.ErrNotFound) {
 			err = readErr
 		}
 	}
 	if err == nil {
-		s.cursor, s.hasUnknownRenewal = saved, false
+		s.cursor, s.unknownOffsets = saved, nil
+	} else if errors.Is(err, client.ErrOutcomeUnknown) && !slices.Contains(s.unknownOffsets, nextOffset) {
+		s.unknownOffsets = append(s.unknownOffsets, nextOffset)
 	}
 	return err
 }
@@ -137,7 +159,6 @@ func (s *cursorSaver) renewCursor(ctx context.Context) error {
 	if errors.Is(err, client.ErrVersionConflict) {
 		return err
 	}
-	s.hasUnknownRenewal = s.hasUnknownRenewal || errors.Is(err, client.ErrOutcomeUnknown)
 	return nil
 }
 

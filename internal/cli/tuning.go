@@ -38,8 +38,6 @@ const (
 const (
 	// logTimeTimeout is how long the log's time may take to pass a time that is past on this host.
 	logTimeTimeout = 10 * time.Second
-	// futureTimePollInterval is how often a new cursor checks whether the log has passed a future --since.
-	futureTimePollInterval = time.Second
 	// cursorSaveInterval limits the cursor's writes, each of which is a commit.
 	cursorSaveInterval = time.Second
 	// cursorRenewalTimeout is how long `cursors prune` waits for a running reader to save its cursor again.
