@@ -255,6 +255,35 @@ func TestReadersOfATopicSkipTheLogBeforeIt(t *testing.T) {
 	}
 }
 
+// fixedReader answers every read with page and err.
+type fixedReader struct {
+	service.Reader
+	page service.Page
+	err  error
+}
+
+func (r fixedReader) Read(context.Context, service.ReadRequest) (service.Page, error) {
+	return r.page, r.err
+}
+
+func TestFailedSearchForUntilKeepsTheBatchesBeforeIt(t *testing.T) {
+	log := servicetest.FillLog(t, 100, 1, 1)
+	page, err := log.Read(t.Context(), service.ReadRequest{Limit: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page.NextOffset = 80 // The source has omitted the batches from offset 2 on.
+	reader := untilReader{source: fixedReader{page: page}, log: fixedReader{err: context.DeadlineExceeded}, until: servicetest.StartTime.Add(40 * time.Second)}
+	if result, err := reader.Read(t.Context(), service.ReadRequest{}); err != nil || result.NextOffset != 2 || result.IsUntilReached {
+		t.Errorf("NextOffset is %d and IsUntilReached %t, expected 2 and false; error %v", result.NextOffset, result.IsUntilReached, err)
+	}
+	page.From = 2
+	reader.source = fixedReader{page: page}
+	if _, err := reader.Read(t.Context(), service.ReadRequest{From: 2}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a page without a batch before until has error %v, expected that of the search", err)
+	}
+}
+
 func TestPeriodBeforeATopicEndsAtItsOwnLastEvent(t *testing.T) {
 	const firstOffset, untilOffset = 100, 40
 	for _, hasEvent := range []bool{false, true} {

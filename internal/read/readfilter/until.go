@@ -32,7 +32,7 @@ func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (ser
 		request.Wait = min(remaining, max(time.Until(r.until), minWait))
 		page, err := r.source.Read(ctx, request)
 		if err == nil {
-			page, err = r.limitPage(ctx, page)
+			page, err = r.limitPageOrKeepPrefix(ctx, page)
 		}
 		if err != nil {
 			return service.Page{}, err
@@ -72,6 +72,22 @@ func (r untilReader) limitPage(ctx context.Context, page service.Page) (service.
 		page.IsUntilReached = r.confirmEnd(ctx, page.NextOffset)
 	}
 	return page, err
+}
+
+// limitPageOrKeepPrefix ends page after its last batch before until if limitPage fails, as it does when source has used up
+// the deadline. The read then progresses, and only a page without such a batch reports the error.
+func (r untilReader) limitPageOrKeepPrefix(ctx context.Context, page service.Page) (service.Page, error) {
+	limited, err := r.limitPage(ctx, page)
+	if err == nil {
+		return limited, nil
+	}
+	for _, batch := range slices.Backward(page.Batches) {
+		if end := min(batch.EndOffset(), page.NextOffset); end > page.From && batch.Timestamp() < event.Timestamp(r.until.UnixNano()) {
+			page.NextOffset = end
+			return page, nil
+		}
+	}
+	return limited, err
 }
 
 // truncateOmittedRange lowers the NextOffset of a result of truncatePage if until is among the batches that
