@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bufio"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -19,20 +20,24 @@ var (
 	measuresSeeds     = flag.Bool("detecting-seeds", false, "TestPlantedBugs runs the seeds also on a bug that a script detects")
 )
 
+const mutantTimeoutFlag = "-test.timeout=100s"
+
+var testEventPattern = regexp.MustCompile(`^\x16\s*(=== \w+|--- \w+:) +(\S*)`)
+
 var failedSeedPattern = regexp.MustCompile(`-first-seed (\d+) -seeds 1: at [^:]*` + safetyViolationPattern.String())
 
 // Without -planted-bugs, this test checks only that each bug still matches the source.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range slices.Concat(plantedBugs, plantedNodeBugs) {
 		runWithMutant(t, bug, "sim", func(t *testing.T, binaryPath string) {
-			scriptNames, seedReport := listDetectingTests(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
-			if len(scriptNames) == 0 || *measuresSeeds {
+			scriptName, seedReport := findDetectingTest(t, binaryPath, "-test.skip=TestSeeds|TestEqualSeeds|TestPlantedBugs"), ""
+			if scriptName == "" || *measuresSeeds {
 				seedReport = findDetectingSeed(t, binaryPath)
 			}
-			if len(scriptNames) == 0 && seedReport == "" {
+			if scriptName == "" && seedReport == "" {
 				t.Fatalf("no script and none of %d seeds violated a safety check", *seedCount)
 			}
-			t.Logf("seed: %s; scripts: %v", seedReport, scriptNames)
+			t.Logf("seed: %s; script: %s", seedReport, scriptName)
 		})
 	}
 	runWithMutant(t, plantedFailoverRace, "sim", func(t *testing.T, binaryPath string) {
@@ -42,7 +47,7 @@ func TestPlantedBugs(t *testing.T) {
 	})
 	for _, bug := range plantedDriverBugs {
 		runWithMutant(t, bug.plantedBug, "e2e", func(t *testing.T, binaryPath string) {
-			if len(listDetectingTests(t, binaryPath, "-test.run=^"+bug.testName+"$")) == 0 {
+			if !hasFailedWithViolation(runMutant(t, binaryPath, "-test.run=^"+bug.testName+"$")) {
 				t.Fatalf("%s reported no violation of P1 to P5", bug.testName)
 			}
 		})
@@ -89,19 +94,38 @@ func buildMutant(t *testing.T, packageName, sourcePath, source string) (binaryPa
 
 // runMutant ignores the exit code: a panic, a timeout or a failed expectation is not a detection.
 func runMutant(t *testing.T, binaryPath string, arguments ...string) string {
-	output, _ := exec.CommandContext(t.Context(), binaryPath, append(arguments, "-test.timeout=100s")...).CombinedOutput()
+	output, _ := exec.CommandContext(t.Context(), binaryPath, append(arguments, mutantTimeoutFlag)...).CombinedOutput()
 	return string(output)
 }
 
-// listDetectingTests returns those of the tests that selectionFlag selects that violate a safety check.
-func listDetectingTests(t *testing.T, binaryPath, selectionFlag string) (names []string) {
-	output := runMutant(t, binaryPath, selectionFlag)
-	for report := range strings.SplitSeq("\n"+output, "\n--- FAIL: ") {
-		if safetyViolationPattern.MatchString(report) {
-			names = append(names, strings.Fields(report)[0])
+func hasFailedWithViolation(output string) bool {
+	_, report, _ := strings.Cut(output, "--- FAIL: ")
+	return safetyViolationPattern.MatchString(report)
+}
+
+// findDetectingTest ends the mutant at the first test that fails with a violation of a safety check, and returns its name or "".
+func findDetectingTest(t *testing.T, binaryPath, selectionFlag string) string {
+	// This mode reports a subtest's result at once, and names the test of each message.
+	command := exec.CommandContext(t.Context(), binaryPath, selectionFlag, "-test.v=test2json", mutantTimeoutFlag)
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	currentName, hasViolation := "", map[string]bool{}
+	for reader := bufio.NewReader(output); ; {
+		line, err := reader.ReadString('\n')
+		if err != nil {
+			return ""
+		}
+		switch match := testEventPattern.FindStringSubmatch(line); {
+		case match == nil:
+			hasViolation[currentName] = hasViolation[currentName] || safetyViolationPattern.MatchString(line)
+		case match[1] == "--- FAIL:" && hasViolation[match[2]]:
+			return match[2]
+		default:
+			currentName = match[2]
 		}
 	}
-	return names
 }
 
 // findDetectingSeed describes the lowest seed that violates a safety check, or returns "".
