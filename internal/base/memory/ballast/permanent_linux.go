@@ -16,6 +16,8 @@ import (
 // With coversPeak, twice byteCount becomes resident at once, and the heap beyond it gets no advice,
 // because faults of huge pages delay commits even from another thread. See journal/huge-page-faults.md.
 func PrepareHeap(byteCount int, coversPeak bool) (ballast []byte) {
+	// The runtime zeroes all of an allocation that starts on a used page, and a collection could leave one behind the ballast.
+	gcPercent := debug.SetGCPercent(-1)
 	ballast = make([]byte, byteCount)
 	// This exceeds a voter's heap under overload.
 	advisedBytes, leadBytes := byteCount/3*8, prefaultLeadBytes
@@ -24,6 +26,7 @@ func PrepareHeap(byteCount int, coversPeak bool) (ballast []byte) {
 		advisedBytes, leadBytes = 2*byteCount, 2*byteCount
 	}
 	heapAddress := adviseHugePages(advisedBytes)
+	debug.SetGCPercent(gcPercent)
 	// After a mere collection, the runtime would release the range later, with its prefaulted pages.
 	debug.FreeOSMemory()
 	isPrefaultingPeak.Store(coversPeak)
