@@ -1,4 +1,4 @@
-# sarama used up its retries after a broken connection
+# sarama used up its retries after a broken connection (partly fixed)
 
 - **Found by:** The race stage of CI.
 - **Symptom:** `TestKafkaWithSarama/request_IDs` failed in about 2 of 100 runs under the race detector on busy CPUs, with about 1,000 undelivered messages. The errors were reported to the producer.
@@ -8,4 +8,5 @@
   Batches after a conflict do not count, because their sequences may be reused. With sarama's log on and four copies on two CPUs, the failures fell from 17 of 78 runs to about 3 of 100.
 - **Not covered:** A producer that changes its gateway still gets one refusal. The remaining failures were sarama closing its own connections, which no broker can prevent. A longer `Producer.Retry.Backoff` does.
 - **Cost:** Under 1 MiB on a gateway.
-- **Tests:** `TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged`. `TestKafkaWithSarama` skips no error and keeps the default three retries. Its backoff is now 1 s, so that it has only the two faults that it injects.
+- **Tests:** `TestNewConnectionContinuesAfterBatchesThatItsGatewayHasAcknowledged`. `TestKafkaWithSarama` keeps sarama's defaults, and reports the remaining error as an expected failure.
+  More retries and a longer backoff were each tried, and undone because a second reader found them less strict.
