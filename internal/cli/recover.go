@@ -23,7 +23,8 @@ Otherwise acknowledged events can be lost and their offsets reused.`,
 no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored
 from an image, held the last copy of an acknowledged event, that event is lost.
 If the voter warns that its last recovery did not complete or that an earlier release used its directory, this also states that
-no other directory has run under its name since it last served. Otherwise the events that the other one acknowledged can be lost.`,
+no other directory has run under its name since it last served. Otherwise the events that the other one acknowledged can be lost.
+That voter asks again if it was out of contact with most voters in the meantime.`,
 }
 
 type recoverOptions struct {

@@ -2,7 +2,7 @@ package raft
 
 // Attestations are the statements of an operator that a voter still relies on.
 type Attestations struct {
-	isIntact, isTakeoverAttested, isOriginAttested, isNoReplacementAttested bool
+	isIntact, isTakeoverAttested, isOriginAttested bool
 }
 
 // GetAttestations omits a disk that only a marker shows to be intact. The next Replica takes another incarnation, which
@@ -11,6 +11,5 @@ func (r *Replica) GetAttestations() Attestations {
 	return Attestations{
 		isIntact:           r.recovery.isAttested && r.phase != PhaseVerified && r.isTrusted(),
 		isTakeoverAttested: r.takeover.isAttested, isOriginAttested: r.takeover.isOriginAttested,
-		isNoReplacementAttested: r.takeover.isNoReplacementAttested,
 	}
 }

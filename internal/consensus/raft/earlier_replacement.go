@@ -27,6 +27,14 @@ func (r *Replica) mayBeReplaced() bool {
 	return (r.earlierReplacement.isReported || isUnexcluded) && r.health.FeatureLevel < wire.FeatureLevel3
 }
 
+// expireNoReplacementAttestation precedes each message from sender. The attestation describes the past, and a replacement
+// can have recovered unnoticed while this voter heard no majority. A trusted voter that is past its ask has heard one since.
+func (r *Replica) expireNoReplacementAttestation(sender VoterID) {
+	if r.takeover.isNoReplacementAttested && !r.IsHeard(sender) && !r.isMajorityWithSelf(r.IsHeard) && (r.phase == PhaseAsking || !r.isTrusted()) {
+		r.takeover.isNoReplacementAttested = false
+	}
+}
+
 // findReplacementWaitReason requires mayBeReplaced.
 func (r *Replica) findReplacementWaitReason() WaitReason {
 	if r.earlierReplacement.isReported {

@@ -105,6 +105,7 @@ func (r *Replica) handleSupersession(higher Incarnation, isSenderTrusted bool) {
 			r.takeover.earliestClaimAt = r.now.Add(displacementDelay)
 		}
 	}
+	r.takeover.isNoReplacementAttested = false
 	if r.recovery.isIntact = false; r.phase == PhaseAsking {
 		r.persistState()
 		return

@@ -133,7 +133,6 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		attested := config.Attestations
 		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
 		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
-		r.takeover.isNoReplacementAttested = attested.isNoReplacementAttested
 		r.earlierReplacement.mayHaveOutranked = image.IsIncarnationUnverified && !attested.isIntact
 		r.startAsking()
 	}
@@ -185,6 +184,7 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 	if message.Kind == KindForwardedAppend && !r.isFromCurrentLeader(message) {
 		return
 	}
+	r.expireNoReplacementAttestation(message.From)
 	r.heardUntil[message.From] = now.Add(PauseTimeout)
 	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
 		return

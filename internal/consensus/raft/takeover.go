@@ -20,7 +20,7 @@ type takeover struct {
 	isAttested bool
 	// isOriginAttested is true when the attestation answered WaitReasonUnprovenOrigin.
 	isOriginAttested bool
-	// isNoReplacementAttested is true when the attestation answered WaitReasonInterruptedRecovery.
+	// isNoReplacementAttested is true when the attestation answered WaitReasonInterruptedRecovery; see expireNoReplacementAttestation.
 	isNoReplacementAttested bool
 	// inUseSince is when a majority began to report the owner, or clock.Never.
 	inUseSince clock.Instant
@@ -35,10 +35,14 @@ type takeover struct {
 // AttestTakeover records an operator's statement that the other process with this voter's name
 // is permanently lost, with whatever only it stored. It also vouches for the origin of this directory
 // only if that is what the voter waits for, because the operator has not been asked about it otherwise.
+// An answer to WaitReasonInterruptedRecovery states that no other process exists, so it takes the name from none.
 func (r *Replica) AttestTakeover() {
 	waitReason, _ := r.FindWaitReason()
+	if waitReason == WaitReasonInterruptedRecovery {
+		r.takeover.isNoReplacementAttested = true
+		return
+	}
 	r.takeover.isAttested, r.takeover.isOriginAttested = true, r.takeover.isOriginAttested || waitReason == WaitReasonUnprovenOrigin
-	r.takeover.isNoReplacementAttested = r.takeover.isNoReplacementAttested || waitReason == WaitReasonInterruptedRecovery
 	if r.phase == PhaseRetired {
 		r.startAsking()
 	}

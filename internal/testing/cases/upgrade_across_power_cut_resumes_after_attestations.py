@@ -2,7 +2,7 @@
 """Steps: five voters of the previous release lose power. Three return with the current release, and the operator gives the attestations that they ask for.
 They lose power again, and then return to the previous release beside the other two.
 Expected: each asks once whether it was replaced, and the cluster resumes with every event. After the second power cut, none asks that again."""
-from harness import QUORLOG, Cluster, expect, poll_until, run_case, start_members
+from harness import QUORLOG, Cluster, expect, poll_until, run_case, start_members, wait_until
 from lib_known import cut_power, describe_warnings, get_requested_attestation, run_recover
 
 PREVIOUS_RELEASE = "698a258"
@@ -27,6 +27,7 @@ def check_cluster_resumes():
     cut_power(cluster.voters)
     upgraded = cluster.voters[:3]
     start_release(upgraded, QUORLOG)
+    wait_until(lambda: all(len(voter.get_status().get("waiting_for") or []) == 2 for voter in upgraded), "the three voters to hear each other")
     expect_request(upgraded, "takeover")
     for voter in upgraded:
         run_recover(upgraded, "--take-over", voter.name)

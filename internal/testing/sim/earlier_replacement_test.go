@@ -126,3 +126,49 @@ func TestTakeoverAllowsAnAttestationAfterAnInterruptedRecovery(t *testing.T) {
 		s.expectWaitReason(s.e, raft.WaitReasonUnprovenDisk, s.a, s.b)
 	})
 }
+
+// restartAfterInterruptedRecovery leaves E waiting for a takeover, with all other voters down.
+func restartAfterInterruptedRecovery(s *script) {
+	s.featureLevel = wire.FeatureLevel2
+	fences := s.interruptRecoveries(s.e, 1)
+	applyToEach((*voter).cutPower, s.voters...)
+	fences.stopCollecting()
+	s.e.start()
+	s.expectNoElection()
+}
+
+func TestAnswerAboutReplacementsExpiresWithoutAMajority(t *testing.T) {
+	runScript(t, func(s *script) {
+		restartAfterInterruptedRecovery(s)
+		s.e.replica.AttestTakeover()
+		s.expectWaitReason(s.e, raft.WaitReasonUnprovenDisk, s.a, s.b, s.c, s.d)
+		applyToEach((*voter).start, s.c, s.d)
+		s.expectNoElection()
+		s.expectWaitReason(s.e, raft.WaitReasonInterruptedRecovery, s.a, s.b)
+		s.e.replica.AttestTakeover()
+		s.b.start()
+		s.expectNoElection()
+		s.expectWaitReason(s.e, raft.WaitReasonUnprovenDisk, s.a)
+		s.attestAsRequested(s.c, s.d, s.e)
+		s.commitAppend("next")
+	})
+}
+
+func TestAnswerAboutReplacementsDoesNotDisplaceALaterOne(t *testing.T) {
+	runScript(t, func(s *script) {
+		restartAfterInterruptedRecovery(s)
+		s.e.replica.AttestTakeover()
+		s.partitionVoters(s.e)
+		applyToEach((*voter).start, s.a, s.b, s.c, s.d)
+		s.expectNoElection()
+		s.attestAsRequested(s.a, s.b, s.c, s.d)
+		s.waitForVerification(s.a, s.b, s.c, s.d)
+		replacement := s.e.replaceMachine()
+		replacement.start()
+		s.waitForVerification(replacement)
+		s.runFor(observationPeriod) // Until its peers hear that it is verified, it yields to a longer log.
+		s.network.healCuts()
+		s.waitUntil("the previous machine retires", s.e.isRetired)
+		s.expectTrue(replacement.isVerified(), "the replacement keeps its name")
+	})
+}
