@@ -104,7 +104,7 @@ func (m *mesh) dialUntilConnected(ctx context.Context, id raft.VoterID, lane lan
 				m.updatePeerLane(id, lane, func(route *peerLane) {
 					// ctx has ended if another attempt has connected, and no later attempt would clear err.
 					if ctx.Err() == nil {
-						route.mismatch = err
+						route.mismatch, route.mismatchAt = err, time.Now()
 					}
 				})
 			} else if ctx.Err() == nil {

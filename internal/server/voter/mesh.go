@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/notify"
@@ -79,6 +80,8 @@ type peerLane struct {
 	firstStatedAddress string
 	// mismatch is why that voter cannot be part of this cluster, or nil.
 	mismatch error
+	// mismatchAt is when a handshake last showed mismatch, which stays after that voter has stopped.
+	mismatchAt time.Time
 }
 
 func newMesh(host *member.Host, c *consensus, image raft.DiskImage) *mesh {

@@ -1,7 +1,10 @@
 package voter
 
 import (
+	"errors"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/problem"
@@ -32,7 +35,7 @@ const interruptedRecoveryText = "this voter's last recovery did not complete, or
 	"which below feature level 3 can hide a replacement that acknowledged events"
 
 const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
-	"attest a takeover with `quorlog recover`"
+	"attest a takeover with `quorlog recover`, while most voters run"
 
 var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
@@ -95,11 +98,20 @@ var remedies = map[raft.WaitReason]remedy{
 		"restart this voter with its own data directory, or with an empty one"},
 }
 
+// divergenceRetention exceeds the time between two handshakes with a running voter.
+const divergenceRetention = dialTimeout + 2*maxDialInterval
+
 // findRemedyLocked offers no attestation while a peer's commits contradict this log, because one of the two directories is then not the voter's own.
 func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, exists bool) {
 	var peerNames []string
-	for _, id := range c.replica.ListContradictingPeers() {
-		peerNames = append(peerNames, c.names[id])
+	contradictingIDs := c.replica.ListContradictingPeers()
+	for id, name := range c.names {
+		// The replica receives no message from a peer whose handshake has shown the contradiction.
+		route := &c.mesh.peers[id][laneControl]
+		isDiverged := errors.Is(route.mismatch, errDiverged) && !errors.Is(route.mismatch, errHistoryUnknown)
+		if slices.Contains(contradictingIDs, raft.VoterID(id)) || isDiverged && time.Since(route.mismatchAt) < divergenceRetention {
+			peerNames = append(peerNames, name)
+		}
 	}
 	if found, exists = remedies[waitReason]; found.noneMissingText != "" && len(peerNames) > 0 {
 		found = remedy{text: strings.ReplaceAll(contradictionText, "PEERS", strings.Join(peerNames, ", "))}
