@@ -59,9 +59,9 @@ def check_replacement_keeps_name():
         if receipt := d.try_append(15, "later"):
             d.expect_events(acknowledged, f"the cluster resumed without a new attestation and acknowledged {receipt}")
         return f"the cluster waits: {describe_warnings([a])}"
-    poll_until(lambda: not replacement.is_ready() and a.is_ready(), 12)
+    poll_until(lambda: a.is_ready() or "another process has taken over" in str(describe_warnings([a])), 12)
     summary = f"states of the old A and its replacement: {list_states([a, replacement])}; old: {describe_warnings([a])}; replacement: {describe_warnings([replacement])}"
-    expect(replacement.is_ready(), summary)
+    expect(replacement.is_ready() and not a.is_ready(), summary)
     return summary
 
 
