@@ -94,3 +94,29 @@ func TestLateReceiptAnswersOnlyOneIdenticalRetry(t *testing.T) {
 		})
 	}
 }
+
+func TestCancelledDependentsRefuseNoCall(t *testing.T) {
+	t.Parallel()
+	held := make(chan func(), abandonedCallCount)
+	server := startServer(t, replaceAppender(servicetest.NewLog(), func(request event.Append, deadline time.Time, callback service.AppendCallback) {
+		if reply := func() { callback(event.Receipt{}, problem.Forbidden) }; request.After == "" {
+			reply()
+		} else {
+			held <- reply
+		}
+	}))
+	cluster := newClient(t, client.Config{FailFast: true, SilenceTimeout: time.Minute}, server.address)
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	for i := range abandonedCallCount {
+		calls.Go(func() { _, _ = cluster.AppendAfter(ctx, strconv.Itoa(i), "missing", scan) })
+		t.Cleanup(<-held)
+	}
+	cancel()
+	calls.Wait()
+	// The interval is twice the age from which a cancelled attempt counts.
+	for end := time.Now().Add(time.Second); time.Now().Before(end) && !t.Failed(); time.Sleep(10 * time.Millisecond) {
+		_, err := cluster.Append(t.Context(), "other", scan)
+		expectError(t, err, client.ErrForbidden)
+	}
+}

@@ -104,7 +104,8 @@ func (c *Client) runAttemptWithinLimit(ctx context.Context, call *appendCall) er
 	c.sendCopy(ctx, current, call, attempt)
 	if err = call.waitForResult(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		attempt.markExpired()
-	} else if errors.Is(err, context.Canceled) {
+	} else if errors.Is(err, context.Canceled) && call.request.After == "" {
+		// The leader holds an append for its predecessor, so the missing reply of a dependent one is no evidence of a queue.
 		age := timeout - time.Until(deadline)
 		time.AfterFunc(minCancelledAttemptAge-age, attempt.markCancelled)
 	}

@@ -14,7 +14,7 @@ func (q *Queue[Value]) RetainExpired(now, lastCopySentAt clock.Instant, e *Entry
 	s := e.sender
 	q.adjustCounts(e, -1)
 	e.sender, e.requestID, e.after = nil, "", ""
-	e.overdueFrom = lastCopySentAt.Add(max(now.Sub(e.queuedAt), minOverdueLatency))
+	e.overdueFrom = lastCopySentAt.Add(max(now.Sub(e.queuedAt)+roundTripAllowance, minOverdueLatency))
 	q.adjustCounts(e, 1)
 	if s != nil && s.byteCount == 0 {
 		q.senders.removeSender(s)
@@ -24,12 +24,13 @@ func (q *Queue[Value]) RetainExpired(now, lastCopySentAt clock.Instant, e *Entry
 
 // observeOverdueReplies marks for the leader, which cannot see a queue in the network or in its own sockets.
 //
-// The leader answers within an append's timeout, so a latency beyond that proves such a queue, and not a slow disk.
+// The leader answers within an append's timeout, so a latency beyond that and a round trip proves such a queue, and not a slow disk.
+// A stall does not count, because replies wait in the sockets of a paused member. The replies behind a queue keep arriving.
 // The mark lasts while the member refuses appends, because their retries would refill the queue within a round trip.
 func (q *Queue[Value]) observeOverdueReplies(now clock.Instant, e *Entry[Value], reply Reply) {
 	w := &q.window
 	switch {
-	case e.overdueFrom != 0 && now >= e.overdueFrom:
+	case e.overdueFrom != 0 && now >= e.overdueFrom.Add(q.shedder.getStallDuration(now, e.sentAt)):
 		w.overdueAt, w.markedUntil = now, now.Add(holdDuration)
 	case now >= w.markedUntil:
 		w.overdueAt = 0

@@ -8,8 +8,8 @@ import (
 
 // shedder decides how long an append may wait in the Queue.
 type shedder struct {
-	// resumedAt is the first reply after the last stall.
-	lastReplyAt, resumedAt clock.Instant
+	// resumedAt is the first reply after the last stall, and stalledAt the last one before it.
+	lastReplyAt, stalledAt, resumedAt clock.Instant
 	// initialWait is the age of the oldest append at congestionStart. A stall or a slower path caused that backlog.
 	initialWait                      time.Duration
 	congestionStart, overloadedUntil clock.Instant
@@ -19,10 +19,18 @@ func (s *shedder) isStalled(now clock.Instant) bool {
 	return s.lastReplyAt == 0 || now.Sub(s.lastReplyAt) >= stallTimeout
 }
 
+// getStallDuration returns the part of the current or last stall that followed sentAt.
+func (s *shedder) getStallDuration(now, sentAt clock.Instant) time.Duration {
+	if s.isStalled(now) {
+		return now.Sub(max(s.lastReplyAt, sentAt))
+	}
+	return max(0, s.resumedAt.Sub(max(s.stalledAt, sentAt)))
+}
+
 // observeReply alone starts an overload, because a silence may be the start of a stall.
 func (s *shedder) observeReply(now, answeredQueuedAt, oldestQueuedAt clock.Instant, isCongested bool) {
 	if s.isStalled(now) {
-		s.resumedAt = now
+		s.stalledAt, s.resumedAt = s.lastReplyAt, now
 	}
 	if s.lastReplyAt = now; (s.resumedAt == now || !isCongested) && now >= s.overloadedUntil {
 		s.congestionStart, s.initialWait = now, max(now.Sub(answeredQueuedAt), s.getBacklogDelay(now))

@@ -163,3 +163,33 @@ func TestExpiredAppendOccupiesTheWindowUntilItsReplyOrAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseOfTheMemberMakesNoReplyOverdue(t *testing.T) {
+	for _, expiresBeforePause := range []bool{false, true} {
+		m := newLinkModel(t)
+		m.latency = 400 * time.Millisecond
+		m.applyLoad(2*time.Second, 1)
+		m.Submit(m.now, makeAppend("short"), m.now.Add(200*time.Millisecond), "short")
+		m.collectEffects()
+		if m.applyLoad(100*time.Millisecond, 1); expiresBeforePause {
+			m.applyLoad(200*time.Millisecond, 1)
+		}
+		m.now = m.now.Add(3 * time.Second)
+		m.Tick(m.now)
+		m.collectEffects()
+		if m.applyLoad(500*time.Millisecond, 1); m.IsLeaderCongested(m.now) {
+			t.Errorf("with expiresBeforePause %t, the pause counts as a mark", expiresBeforePause)
+		}
+	}
+}
+
+func TestReplyWithinARoundTripOfTheTimeoutIsNotOverdue(t *testing.T) {
+	m := newLinkModel(t)
+	m.latency = linkAttemptTimeout + 200*time.Millisecond
+	for range 100 {
+		if m.applyLoad(100*time.Millisecond, 1); m.IsLeaderCongested(m.now) {
+			t.Fatalf("a latency of %v counts as a mark with a timeout of %v", m.latency, linkAttemptTimeout)
+		}
+		clear(m.retries)
+	}
+}
