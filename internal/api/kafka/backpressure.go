@@ -56,10 +56,9 @@ func (a *retryingAppend) finishAttempt(receipt event.Receipt, err error) {
 }
 
 // prepareAppendsAfterWait frees the appends, which no reservation covers, and converts the batch again once it has
-// addedBytes for them. Only a producer with acks=0 waits here; see prepareFirstBatch for the others.
+// addedBytes for them. Only a producer with acks=0 waits for that.
 func (c *connection) prepareAppendsAfterWait(ctx context.Context, received *request, pending *pendingBatch, addedBytes int) error {
 	if !pending.omitsAnswer {
-		pending.refusedBytes = addedBytes
 		return budget.ErrMemoryExhausted
 	}
 	pending.appends, pending.hasAwaitedMemory = nil, true

@@ -29,8 +29,6 @@ type pendingBatch struct {
 	omitsAnswer bool
 	// hasAwaitedMemory means that the memory of the appends was reserved before their conversion.
 	hasAwaitedMemory bool
-	// refusedBytes is the memory for the appends that prepareAppends could not reserve, unless omitsAnswer.
-	refusedBytes int
 	// isFenced means that the producer has used a later epoch.
 	isFenced bool
 	// err is the answer to a batch that has failed. The responder may set it too.
@@ -116,6 +114,9 @@ func newEntryError(cause error) error {
 
 func (c *connection) startBatch(ctx context.Context, received *request, pending *pendingBatch) {
 	run := pending.run
+	if pending.err == nil {
+		pending.err = c.prepareAppends(ctx, received, pending)
+	}
 	run.nextSequence, run.recordCount = run.nextSequence+kafkastate.Sequence(pending.recordCount), run.recordCount+int64(pending.recordCount)
 	if pending.endSequence = run.nextSequence; pending.err != nil {
 		pending.appends = nil

@@ -50,27 +50,6 @@ func (m *connectionMemory) reserveWithHeadroom(byteCount int) error {
 	return err
 }
 
-// hasCapacity reserves nothing.
-func (m *connectionMemory) hasCapacity(byteCount int) bool {
-	if m.resizeReservation(byteCount) != nil {
-		return false
-	}
-	m.release(byteCount)
-	return true
-}
-
-// waitForCapacity polls hasCapacity, and returns false at deadline.
-func (m *connectionMemory) waitForCapacity(byteCount int, deadline time.Time) bool {
-	m.pin()
-	defer m.unpin()
-	for time.Now().Before(deadline) && notify.Sleep(m.ctx, overloadBackoff.Min) {
-		if m.hasCapacity(byteCount) {
-			return true
-		}
-	}
-	return false
-}
-
 func (m *connectionMemory) resizeReservation(addedBytes int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -45,8 +44,6 @@ type pendingProduce struct {
 	// batches is the current part. Its appends take addedBytes of received.reservedBytes beyond its encodedBytes.
 	batches                  []*pendingBatch
 	encodedBytes, addedBytes int
-	// memoryDeadline ends all waits for memory of a request that isInParts.
-	memoryDeadline time.Time
 }
 
 // batchResult refers to no record of its batch.
@@ -60,7 +57,6 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 	produce := &pendingProduce{received: received, body: received.produce, filter: c.newPartitionFilter(received)}
 	received.produce = nil
 	acks := produce.body.acks
-	produce.memoryDeadline = received.arrivalTime.Add(min(produce.body.timeout, transferTimeout))
 	if acks == 0 {
 		c.memory.pin()
 		defer c.memory.unpin()
@@ -73,7 +69,7 @@ func (c *connection) startProduce(ctx context.Context, received *request) (respo
 		return nil, err
 	}
 	return func(ctx context.Context) (kmsg.Response, error) {
-		if acks == 0 || produce.isInParts() {
+		if acks == 0 {
 			c.memory.pin()
 			defer c.memory.unpin()
 		}
@@ -118,17 +114,12 @@ func (c *connection) startBatches(ctx context.Context, produce *pendingProduce) 
 				return err
 			}
 		}
-		addedBytes, err := c.prepareFirstBatch(ctx, produce, batches[i:])
-		if err != nil {
-			return err
-		}
+		previousBytes := received.reservedBytes
 		if pending.run != nil {
-			unpin := c.pinIfInParts(produce)
 			c.startBatch(ctx, received, pending)
-			unpin()
 		}
 		produce.batches, batches[i] = append(produce.batches, pending), nil
-		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+addedBytes
+		produce.encodedBytes, produce.addedBytes = produce.encodedBytes+len(pending.encoded), produce.addedBytes+received.reservedBytes-previousBytes
 		pending.encoded, pending.batch = nil, nil
 	}
 	return nil

@@ -43,8 +43,6 @@ type produceDecoder struct {
 	// submitPart, unless nil, takes the decoded batches before the request's reservation exceeds partBytes.
 	submitPart func(part produceRequest) error
 	partBytes  int
-	// waitForMemory, unless nil, precedes the reservation for a batch of byteCount. It may call submitPart.
-	waitForMemory func(byteCount int) error
 	// restartTimeout follows each reservation for a request with acks=0, so that transferTimeout excludes the member's waits.
 	restartTimeout func() error
 }
@@ -88,9 +86,6 @@ func (d *produceDecoder) decodeBatch(topic string) {
 	keptLength := min(length, kafkarecord.HeaderBytes)
 	if d.err == nil && d.submitPart != nil && len(d.body.batches) > 0 && d.received.reservedBytes+length > d.partBytes {
 		d.err, d.body.batches = d.submitPart(d.body), nil
-	}
-	if d.err == nil && d.waitForMemory != nil && length <= kafkarecord.MaxBatchBytes {
-		d.err = d.waitForMemory(length)
 	}
 	if d.err == nil && length <= kafkarecord.MaxBatchBytes {
 		if batch.memoryError = d.reserveMemory(length); batch.memoryError == nil {

@@ -13,7 +13,7 @@ import (
 
 // kafkajs repeats a whole Produce if one of its batches finds no memory, so every request must fit an idle member.
 // A large one is therefore processed in parts. Each part frees its memory before the next starts, and one response answers all.
-// Several such requests would make each other fail on every attempt, so they wait for memory instead of getting a refusal.
+// Such a request must not wait for memory: it holds its remaining batches, so several waiters would deadlock.
 
 // The shares are multiples of connectionMemory.headroomBytes. The last of the headroomDivisor shares stays free for the response and for other clients.
 const (
@@ -53,8 +53,6 @@ func (p *pendingProduce) estimateAddedBytes(next *pendingBatch) int {
 func (c *connection) finishPart(ctx context.Context, produce *pendingProduce) error {
 	received, batches, finished := produce.received, produce.batches, make(chan []batchResult, 1)
 	c.queue <- pendingResponse{&request{key: kmsg.Produce, arrivalTime: received.arrivalTime}, func(ctx context.Context) (kmsg.Response, error) {
-		c.memory.pin()
-		defer c.memory.unpin()
 		finished <- c.finishBatches(ctx, batches)
 		return nil, nil
 	}}
@@ -75,47 +73,7 @@ func (c *connection) finishPart(ctx context.Context, produce *pendingProduce) er
 	}
 }
 
-// isInParts reports whether a refusal or an eviction would make the client repeat a request of several parts.
-func (p *pendingProduce) isInParts() bool {
-	return p.body.acks != 0 && (p.body.unreadBatches != nil || len(p.results) > 0)
-}
-
-// pinIfInParts prevents the eviction of such a request while it waits for the leader.
-func (c *connection) pinIfInParts(produce *pendingProduce) (unpin func()) {
-	if !produce.isInParts() {
-		return func() {}
-	}
-	c.memory.pin()
-	return c.memory.unpin
-}
-
-// prepareFirstBatch prepares the appends of remaining[0], unless it has failed, and returns the bytes that it has reserved for them.
-// A request in parts waits for that memory, after it has freed that of its started batches.
-func (c *connection) prepareFirstBatch(ctx context.Context, produce *pendingProduce, remaining []*pendingBatch) (addedBytes int, err error) {
-	received, pending := produce.received, remaining[0]
-	for pending.err == nil {
-		previousBytes := received.reservedBytes
-		pending.refusedBytes = 0
-		if pending.err = c.prepareAppends(ctx, received, pending); pending.refusedBytes == 0 || !produce.isInParts() || time.Now().After(produce.memoryDeadline) {
-			return received.reservedBytes - previousBytes, nil
-		}
-		pending.appends = nil
-		if len(produce.batches) > 0 {
-			if err := c.finishPart(ctx, produce); err != nil {
-				return 0, err
-			}
-		}
-		if c.memory.waitForCapacity(pending.refusedBytes, produce.memoryDeadline) {
-			pending.err = nil
-		}
-		if err := c.renewDeadline(ctx, received, remaining); err != nil {
-			return 0, err
-		}
-	}
-	return 0, nil
-}
-
-// renewDeadline treats remaining, the batches that a finished part or a wait has delayed, as if they had just arrived.
+// renewDeadline treats remaining, the batches that a finished part has delayed, as if they had just arrived.
 func (c *connection) renewDeadline(ctx context.Context, received *request, remaining []*pendingBatch) error {
 	if time.Since(received.arrivalTime) < minRenewalInterval {
 		return nil
@@ -144,19 +102,6 @@ func (c *connection) receiveAcknowledgedParts(ctx context.Context, produce *pend
 			return err
 		}
 		return cmp.Or(c.finishPart(ctx, produce), c.setReadTimeout(ctx, transferTimeout))
-	}
-	// The headroom is for the appends of the batches that are already decoded, on any connection.
-	decoder.waitForMemory = func(byteCount int) error {
-		if byteCount += c.memory.headroomBytes; c.memory.hasCapacity(byteCount) {
-			return nil
-		}
-		if len(produce.body.batches) > 0 {
-			if err := decoder.submitPart(*produce.body); err != nil {
-				return err
-			}
-		}
-		c.memory.waitForCapacity(byteCount, produce.memoryDeadline)
-		return c.setReadTimeout(ctx, transferTimeout)
 	}
 	decoder.decodeBatches()
 	return cmp.Or(decoder.err, recordPartArrival())

@@ -13,7 +13,6 @@ import (
 	kafkastate "github.com/quorlog/quorlog/internal/api/kafka/state"
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
-	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/testing/servicetest"
 )
@@ -73,47 +72,24 @@ func TestBatchThatExceedsTheMemoryGetsAFinalError(t *testing.T) {
 	conn.sendBatch(testBatch{}, buildRecordsWithIDs("", smallClientBytes/appendOverheadBytes/2, 1)...).expectOffset(0)
 }
 
-// buildWideRequest has recordCount records with request IDs for each partition of the topic wide.
-func buildWideRequest(recordCount, valueBytes int) *kmsg.ProduceRequest {
-	body := &kmsg.ProduceRequest{Acks: -1, TimeoutMillis: int32(transferTimeout.Milliseconds()), Topics: []kmsg.ProduceRequestTopic{{Topic: "wide"}}}
-	for partition := range int32(widePartitionCount) {
-		batch := testBatch{partition: partition}.buildRequest(buildRecordsWithIDs(fmt.Sprint(partition, "/"), recordCount, valueBytes)...)
-		body.Topics[0].Partitions = append(body.Topics[0].Partitions, batch.Topics[0].Partitions...)
+// A request that waits for memory while it holds its remaining batches can deadlock with others until its timeout.
+func TestRequestInPartsDoesNotWaitForMemory(t *testing.T) {
+	config := newSmallConfig(t, servicetest.NewLog())
+	memory := config.Backend.Resources.ClientMemory
+	memory.EvictionAge = time.Hour
+	others := memory.NewReservation(func() {})
+	defer others.Release()
+	if !others.Resize(memory.Limit / 2) {
+		t.Fatal("half of the memory is not free")
 	}
-	return body
-}
-
-func TestRequestInPartsWaitsForMemory(t *testing.T) {
-	for name, size := range map[string]struct{ recordCount, valueBytes int }{"appends": {250, 1}, "encoded batches": {10, 10_000}} {
-		t.Run(name, func(t *testing.T) {
-			log := servicetest.NewLog()
-			config := newSmallConfig(t, log)
-			memory := config.Backend.Resources.ClientMemory
-			memory.EvictionAge = time.Hour
-			var competition sync.Once
-			var competitor sync.WaitGroup
-			defer competitor.Wait()
-			// After the first append, a waiter takes all memory that the request frees, until that has had several refusals.
-			config.Backend.Appender = servicetest.AppenderFunc(func(request event.Append, deadline time.Time, callback service.AppendCallback) {
-				competition.Do(func() {
-					held := memory.NewReservation(func() {})
-					held.Enqueue(budget.ClassRequest, memory.Limit)
-					competitor.Go(func() {
-						defer held.Release()
-						for memory.CountRefusals() < 5 && notify.Sleep(t.Context(), time.Millisecond) {
-						}
-					})
-				})
-				log.Append(request, deadline, callback)
-			})
-			for _, result := range dialNewServer(t, config).roundTrip(buildWideRequest(size.recordCount, size.valueBytes)).(*kmsg.ProduceResponse).Topics[0].Partitions {
-				requireCode(t, result.ErrorCode, nil)
-			}
-			if storedCount := len(log.ListRequestIDs()); storedCount != widePartitionCount*size.recordCount {
-				t.Fatalf("the log has %d records, expected %d batches of %d", storedCount, widePartitionCount, size.recordCount)
-			}
-		})
-	}
+	body := testBatch{topic: "wide"}.buildRequest(buildRecordsWithIDs("first/", 100, 1)...)
+	second := testBatch{partition: 1}.buildRequest(buildRecordsWithIDs("second/", smallClientBytes/appendOverheadBytes/2, 1)...)
+	body.Topics[0].Partitions, body.TimeoutMillis = append(body.Topics[0].Partitions, second.Topics[0].Partitions...), int32(transferTimeout.Milliseconds())
+	conn := dialNewServer(t, config)
+	requireNoError(t, conn.SetDeadline(time.Now().Add(transferTimeout/2)))
+	results := conn.roundTrip(body).(*kmsg.ProduceResponse).Topics[0].Partitions
+	requireCode(t, results[0].ErrorCode, nil)
+	requireCode(t, results[1].ErrorCode, kerr.NotEnoughReplicas)
 }
 
 func TestLaterPartHasItsOwnDeadlineAndEpochCheck(t *testing.T) {
