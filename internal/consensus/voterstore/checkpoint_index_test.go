@@ -113,10 +113,14 @@ func TestVerifySeparatesALaggingLogFromAnIncompleteCopy(t *testing.T) {
 		hasSyncedIndex, isDamaged bool
 		modify                    func(machine)
 	}{
-		"killed":                         {segmentBytes: 2000, hasSyncedIndex: true, modify: func(machine) {}},
-		"power loss":                     {segmentBytes: 2000, hasSyncedIndex: true, modify: removeIndexFiles},
-		"v0.2.0":                         {segmentBytes: 2000, modify: func(machine) {}},
-		"v0.2.0 with one segment":        {segmentBytes: 1 << 20, modify: func(machine) {}},
+		"killed":                  {segmentBytes: 2000, hasSyncedIndex: true, modify: func(machine) {}},
+		"power loss":              {segmentBytes: 2000, hasSyncedIndex: true, modify: removeIndexFiles},
+		"v0.2.0":                  {segmentBytes: 2000, modify: func(machine) {}},
+		"v0.2.0 with one segment": {segmentBytes: 6 << 20, modify: func(machine) {}},
+		"v0.2.0, only the first segment": {segmentBytes: 2000, isDamaged: true, modify: func(host machine) {
+			removeFiles(host, ListPaths(t, host.disk, testLogDirectory, ".seg")[1:]...)
+			removeIndexFiles(host)
+		}},
 		"truncated copy":                 {segmentBytes: 6 << 20, hasSyncedIndex: true, isDamaged: true, modify: truncateLastSegment},
 		"v0.2.0, truncated copy":         {segmentBytes: 6 << 20, isDamaged: true, modify: truncateLastSegment},
 		"v0.2.0, copy lacks one segment": {segmentBytes: 2000, isDamaged: true, modify: func(host machine) { removeLastSegment(t, host) }},

@@ -149,8 +149,8 @@ func (v *verifier) inspectLogEnd(reader *fileReader, position int64) error {
 	unusedBytes, last := reader.size-position, len(v.segments)-1
 	isTruncated := unusedBytes < int64(length) || len(header) < minRecordBytes && (len(header) == 0 || countNonZeroBytes(header) > 0)
 	v.report.MayLackEnd = isTruncated || v.hasIndexFile(v.segments[last])
-	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor, if any, was copied.
-	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last == 0 || v.hasIndexFile(v.segments[last-1]))
+	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor was copied.
+	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last > 0 && v.hasIndexFile(v.segments[last-1]))
 	return nil
 }
 
