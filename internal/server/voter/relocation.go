@@ -2,6 +2,7 @@ package voter
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -17,6 +18,8 @@ import (
 const (
 	// formerVotersFileName is a vfs.WriteChecksummedFile of comma-separated addresses, oldest first.
 	formerVotersFileName = "former-voters"
+	// baselineFileName is a vfs.WriteChecksummedFile of a relocationBaseline in JSON. It exists until a relocation is proven to be no copy.
+	baselineFileName = "relocation-baseline"
 	// maxFormerAddressCount holds four relocations.
 	maxFormerAddressCount = 4 * raft.MaxVoters
 )
@@ -34,13 +37,21 @@ type relocation struct {
 	isUnmoved [raft.MaxVoters]bool
 	// hasReturned is true once this process has found most voters at former addresses.
 	hasReturned bool
-	// storedVector and loadedAddresses are the data directory's incarnations and former addresses at the start of this process.
+	// storedVector and loadedAddresses are the data directory's incarnations and former addresses before the relocation.
 	storedVector    raft.Vector
 	loadedAddresses []string
+	// isResumed is true if they are those of an earlier process, which stopped before it had hasVerifiedPeer.
+	isResumed bool
 	// hasVerifiedPeer is true once a peer has shown that it has stayed verified since storedVector. The relocation was then no copy.
 	hasVerifiedPeer bool
 	// fileMutex orders the writes of formerAddresses. It precedes the consensus mutex.
 	fileMutex sync.Mutex
+}
+
+// relocationBaseline is the stored form of storedVector and loadedAddresses. A recovery overwrites their sources before the voter is verified.
+type relocationBaseline struct {
+	Vector          raft.Vector `json:"vector"`
+	FormerAddresses []string    `json:"former_addresses"`
 }
 
 func (m *mesh) loadRelocation(image raft.DiskImage) {
@@ -55,11 +66,30 @@ func (m *mesh) loadRelocation(image raft.DiskImage) {
 		m.host.Config.Logger.Warn("the voters' former addresses are unreadable, so a new member cannot tell whether this cluster may be a copy", "error", err)
 	}
 	m.relocation.storedVector, m.relocation.loadedAddresses = image.State.Vector, m.relocation.formerAddresses
+	// Without a readable baseline, all former addresses stay.
+	var baseline relocationBaseline
+	if payload, err := vfs.ReadChecksummedFile(m.host.NewFileSystem(), m.getBaselinePath()); err == nil && json.Unmarshal(payload, &baseline) == nil {
+		m.relocation.resumeBaseline(baseline, slices.Index(m.consensus.names, m.host.Config.Name))
+	}
+}
+
+// resumeBaseline adopts baseline if a voter other than ownID still has its incarnation, and so may have stayed verified.
+func (r *relocation) resumeBaseline(baseline relocationBaseline, ownID int) {
+	for id, incarnation := range baseline.Vector {
+		if id != ownID && incarnation.Address != "" && incarnation == r.storedVector[id] {
+			r.storedVector, r.loadedAddresses, r.isResumed = baseline.Vector, baseline.FormerAddresses, true
+			return
+		}
+	}
+}
+
+func (m *mesh) getBaselinePath() string {
+	return filepath.Join(m.host.Config.DataDirectory, baselineFileName)
 }
 
 // detectVerifiedPeerLocked follows each message from a peer.
 func (m *mesh) detectVerifiedPeerLocked(message *raft.Message) {
-	if r := &m.relocation; r.isDetected && !r.hasVerifiedPeer && r.hasStayedVerified(message) && m.consensus.replica.GetVerifiedNonce() != 0 {
+	if r := &m.relocation; (r.isDetected || r.isResumed) && !r.hasVerifiedPeer && r.hasStayedVerified(message) && m.consensus.replica.GetVerifiedNonce() != 0 {
 		r.hasVerifiedPeer = true
 		m.detectRelocationLocked()
 	}
@@ -92,7 +122,7 @@ func (m *mesh) detectRelocationLocked() {
 }
 
 // removeReusedAddresses removes current from formerAddresses once most of voterCount voters run at former addresses. No original can run there then.
-// With hasVerifiedPeer, it removes those of current that this process has added.
+// With hasVerifiedPeer, it removes those of current that are not in loadedAddresses.
 func (r *relocation) removeReusedAddresses(current []string, voterCount int) {
 	remaining := slices.DeleteFunc(slices.Clone(r.formerAddresses), func(address string) bool { return slices.Contains(current, address) })
 	if r.hasReturned = r.hasReturned || 2*(len(r.formerAddresses)-len(remaining)) > voterCount; r.hasReturned {
@@ -133,8 +163,22 @@ func (m *mesh) recordFormerAddressesLocked() {
 func (m *mesh) storeFormerAddresses() {
 	m.relocation.fileMutex.Lock()
 	defer m.relocation.fileMutex.Unlock()
-	addresses := m.listFormerAddresses()
-	if err := vfs.WriteChecksummedFile(m.host.NewFileSystem(), m.getFormerVotersPath(), []byte(strings.Join(addresses, ","))); err != nil {
+	m.consensus.mutex.Lock()
+	r, fileSystem := &m.relocation, m.host.NewFileSystem()
+	addresses, needsBaseline, hasVerifiedPeer := r.formerAddresses, r.isDetected && !r.hasVerifiedPeer, r.hasVerifiedPeer
+	baseline, baselineErr := json.Marshal(relocationBaseline{Vector: r.storedVector, FormerAddresses: r.loadedAddresses})
+	m.consensus.mutex.Unlock()
+	if needsBaseline && baselineErr == nil {
+		baselineErr = vfs.WriteChecksummedFile(fileSystem, m.getBaselinePath(), baseline)
+	}
+	err := vfs.WriteChecksummedFile(fileSystem, m.getFormerVotersPath(), []byte(strings.Join(addresses, ",")))
+	if err == nil && hasVerifiedPeer {
+		baselineErr = vfs.RemoveIfExists(fileSystem, m.getBaselinePath())
+	}
+	if baselineErr != nil {
+		m.host.Config.Logger.Warn("the relocation baseline was not updated, so after a restart addresses in use may stay among the former ones", "error", baselineErr)
+	}
+	if err != nil {
 		m.host.Config.Logger.Warn("the voters' former addresses were not stored, so after a restart a new member cannot tell whether this cluster may be a copy", "error", err)
 	}
 }

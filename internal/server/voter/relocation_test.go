@@ -40,3 +40,24 @@ func TestPeerThatStayedVerifiedRemovesOnlyAddedAddressesInUse(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartResumesTheBaselineWhileAPeerHasItsIncarnation(t *testing.T) {
+	own := raft.Incarnation{Number: 1, Nonce: 5, Address: "a5"}
+	baseline := relocationBaseline{Vector: raft.Vector{own, {Number: 1, Nonce: 7, Address: "a4"}}}
+	for name, test := range map[string]struct {
+		vector   raft.Vector
+		expected string
+	}{
+		"stayed verified": {baseline.Vector, "a1 a2 a3"},
+		"recovered copy":  {raft.Vector{own, {Number: 2, Nonce: 8, Address: "a4"}}, "a1 a2 a3 a4 a5"},
+	} {
+		addresses := strings.Fields("a1 a2 a3 a4 a5")
+		state := relocation{storedVector: test.vector, loadedAddresses: addresses, formerAddresses: addresses}
+		state.resumeBaseline(baseline, 0)
+		state.hasVerifiedPeer = state.isResumed && state.hasStayedVerified(&raft.Message{From: 1, Flags: raft.FlagCanLead, Vector: test.vector})
+		state.removeReusedAddresses(strings.Fields("b1 b2 b3 a4 a5"), 5)
+		if result := strings.Join(state.formerAddresses, " "); result != test.expected {
+			t.Errorf("%s: formerAddresses is %s, expected %s", name, result, test.expected)
+		}
+	}
+}
