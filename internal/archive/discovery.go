@@ -74,6 +74,28 @@ func (r *Reader) ListClusters(ctx context.Context, clusterID event.ClusterID) (m
 	return listings, nil
 }
 
+// CheckListings fails if the store has had an outage in which it did not find objects, and now has keys that listings, its earlier ListClusters, lack.
+func (r *Reader) CheckListings(ctx context.Context, listings map[event.ClusterID]Listing) error {
+	if !r.hasObjectReturned.Load() {
+		return nil
+	}
+	current, err := r.ListClusters(ctx, event.ClusterID{})
+	for id, listing := range current {
+		if earlier := listings[id]; !containsAll(earlier.objects, listing.objects) || !containsAll(earlier.moveTerms, listing.moveTerms) {
+			return fmt.Errorf("the archive %s had an outage, and now lists keys of cluster %s that it did not list before; repeat the command", r.store, id)
+		}
+	}
+	return err
+}
+
+func containsAll[T comparable](values, required []T) bool {
+	isPresent := make(map[T]bool, len(values))
+	for _, value := range values {
+		isPresent[value] = true
+	}
+	return !slices.ContainsFunc(required, func(value T) bool { return !isPresent[value] })
+}
+
 // LoadCatalog returns the Catalog that ends with object, of which it needs only the key.
 func (r *Reader) LoadCatalog(ctx context.Context, object Reference) (Catalog, error) {
 	var err error

@@ -3,14 +3,19 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 )
+
+// maxMoveBytes exceeds the text of any Writer.RecordMove.
+const maxMoveBytes = 16 * maxRegistrationBytes
 
 func getMoveKey(clusterID event.ClusterID, term event.Term) string {
 	return fmt.Sprintf("%s/moves/%d", clusterID, term)
@@ -18,8 +23,23 @@ func getMoveKey(clusterID event.ClusterID, term event.Term) string {
 
 // RecordMove shows that the batches after term may come from a copy of the cluster, because no voter is at its registered
 // address. The voters cannot tell a copy from a cluster that has moved, so a restore asks the operator.
-func (w Writer) RecordMove(ctx context.Context, term event.Term) error {
-	return w.putText(ctx, getMoveKey(w.ClusterID, term), fmt.Sprint(term))
+// The object has term, and then one line "NAME ADDRESS" for each of the new addresses, which v0.2.0 omitted.
+func (w Writer) RecordMove(ctx context.Context, term event.Term, addresses map[string]string) error {
+	lines := []string{fmt.Sprint(term)}
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		lines = append(lines, name+" "+addresses[name])
+	}
+	return w.putText(ctx, getMoveKey(w.ClusterID, term), strings.Join(lines, "\n"))
+}
+
+// IsAnyMoveDestination reports whether one of addresses, whose keys are voters' names, was passed to RecordMove with term.
+// Unlike a registration, that outlasts a rolling change of addresses. An unreadable object matches none.
+func (r *Reader) IsAnyMoveDestination(ctx context.Context, clusterID event.ClusterID, term event.Term, addresses map[string]string) bool {
+	text, _ := r.readText(ctx, getMoveKey(clusterID, term), maxMoveBytes)
+	return slices.ContainsFunc(strings.Split(text, "\n"), func(line string) bool {
+		name, address, _ := strings.Cut(line, " ")
+		return address != "" && address == addresses[name]
+	})
 }
 
 // getStartDirectory is the same for all voters with the same VoterAddresses.
@@ -93,7 +113,7 @@ func (a *Archiver) recordPendingMove(ctx context.Context, writer Writer, archive
 		if err != nil || uploadTerm <= moveTerm {
 			return err
 		}
-		if err := writer.RecordMove(ctx, moveTerm); err != nil {
+		if err := writer.RecordMove(ctx, moveTerm, a.config.VoterAddresses); err != nil {
 			return err
 		}
 		for _, name := range registeredNames {
@@ -137,5 +157,5 @@ func (a *Archiver) raiseMoveTerm(ctx context.Context, archivedTerm event.Term) (
 	if err != nil || moveTerm == recordedTerm {
 		return err
 	}
-	return writer.RecordMove(ctx, moveTerm)
+	return writer.RecordMove(ctx, moveTerm, a.config.VoterAddresses)
 }

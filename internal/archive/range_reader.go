@@ -37,6 +37,8 @@ type rangeReader struct {
 	listedKeys sync.Map
 	// notFoundDeadline, unless nil, ends the wait for those of listedKeys that the store does not find.
 	notFoundDeadline atomic.Pointer[time.Time]
+	// hasObjectReturned is true once such a wait has ended before its deadline, which shows an outage that may have shortened a listing.
+	hasObjectReturned atomic.Bool
 }
 
 func newRangeReader(store objectstore.Store, timeout time.Duration) *rangeReader {
@@ -137,12 +139,16 @@ func (r *rangeReader) runRead(key string, read func() error) error {
 
 // retryListedObject repeats read for serverErrorTimeout while the store does not find an object that it has listed.
 // All objects share that wait until one of them returns, so that many lost objects delay the caller only once.
+// An expired wait counts for another serverErrorTimeout. A later miss may be a new outage, and starts a new wait.
 func (r *rangeReader) retryListedObject(key string, read func() error) error {
 	err := read()
 	if _, isListed := r.listedKeys.Load(key); !isListed || !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
 	deadline := time.Now().Add(r.serverErrorTimeout)
+	if previous := r.notFoundDeadline.Load(); previous != nil && time.Since(*previous) > r.serverErrorTimeout {
+		r.notFoundDeadline.CompareAndSwap(previous, nil)
+	}
 	if !r.notFoundDeadline.CompareAndSwap(nil, &deadline) {
 		deadline = *cmp.Or(r.notFoundDeadline.Load(), &deadline)
 	}
@@ -150,6 +156,7 @@ func (r *rangeReader) retryListedObject(key string, read func() error) error {
 		time.Sleep(serverErrorRetryDelay)
 		if err = read(); !errors.Is(err, objectstore.ErrNotFound) {
 			r.notFoundDeadline.Store(nil)
+			r.hasObjectReturned.Store(true)
 			return err
 		}
 	}

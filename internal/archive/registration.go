@@ -125,9 +125,15 @@ func (r *Reader) IsAnyRegistered(ctx context.Context, clusterID event.ClusterID,
 }
 
 func (r *Reader) readRegisteredAddress(ctx context.Context, clusterID event.ClusterID, name string) (string, error) {
+	text, err := r.readText(ctx, getRegistrationKey(clusterID, name), maxRegistrationBytes)
+	_, address, _ := strings.Cut(text, " ")
+	return address, err
+}
+
+func (r *Reader) readText(ctx context.Context, key string, maxBytes int64) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	body, err := r.store.OpenRange(ctx, getRegistrationKey(clusterID, name), 0, maxRegistrationBytes)
+	body, err := r.store.OpenRange(ctx, key, 0, maxBytes)
 	if err != nil {
 		return "", newOutageError(r.store, err)
 	}
@@ -136,6 +142,5 @@ func (r *Reader) readRegisteredAddress(ctx context.Context, clusterID event.Clus
 	if err != nil {
 		return "", newOutageError(r.store, err)
 	}
-	_, address, _ := strings.Cut(string(contents), " ")
-	return address, nil
+	return string(contents), nil
 }

@@ -21,11 +21,17 @@ type directoryStore struct{ root string }
 
 func (d directoryStore) String() string { return d.root }
 
-func (d directoryStore) checkRoot() error {
-	if _, err := os.Stat(d.root); err != nil {
-		return fmt.Errorf("%w; create or mount the directory", err)
+func (d directoryStore) statRoot() (fs.FileInfo, error) {
+	info, err := os.Stat(d.root + "/") // The slash triggers an automount.
+	if err != nil {
+		return nil, fmt.Errorf("%w; create or mount the directory", err)
 	}
-	return nil
+	return info, nil
+}
+
+func (d directoryStore) checkRoot() error {
+	_, err := d.statRoot()
+	return err
 }
 
 func (d directoryStore) PutObject(_ context.Context, key string, contents Contents) error {
@@ -97,10 +103,28 @@ func (d directoryStore) OpenRange(_ context.Context, key string, offset, length 
 	}{io.NewSectionReader(file, offset, length), file}, nil
 }
 
+// ListKeys fails if the root is mounted or unmounted meanwhile, because a partial list must not pass for the whole.
 func (d directoryStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
+	before, err := d.statRoot()
+	if err != nil {
+		return err
+	}
+	if _, err = os.Stat(filepath.Join(d.root, directory)); !errors.Is(err, fs.ErrNotExist) {
+		if err = d.walkKeys(ctx, directory, visit); err != nil {
+			return err
+		}
+	}
+	if after, err := os.Stat(d.root); err != nil || !os.SameFile(before, after) {
+		return fmt.Errorf("%s was mounted, unmounted or replaced during its listing", d.root)
+	}
+	return nil
+}
+
+// walkKeys visits the keys below directory, which the caller has seen.
+func (d directoryStore) walkKeys(ctx context.Context, directory string, visit func(string)) error {
 	return fs.WalkDir(os.DirFS(d.root), path.Clean(directory), func(key string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
-			return d.checkRoot()
+			return fmt.Errorf("the directory %s disappeared during its listing, as when it is unmounted", filepath.Join(d.root, key))
 		} else if err != nil {
 			return err
 		}
@@ -112,7 +136,7 @@ func (d directoryStore) ListKeys(ctx context.Context, directory string, visit fu
 			if target, err := os.Stat(filepath.Join(d.root, key)); err != nil {
 				return fmt.Errorf("follow a symbolic link in the archive: %v; mount its target, or remove the link", err) //nolint:errorlint // It must not match fs.ErrNotExist.
 			} else if target.IsDir() {
-				return d.ListKeys(ctx, key, visit)
+				return d.walkKeys(ctx, key, visit)
 			}
 		}
 		if !entry.IsDir() && !strings.HasSuffix(key, vfs.TemporarySuffix) {

@@ -82,3 +82,29 @@ func TestDirectoryListingFollowsSymbolicLinks(t *testing.T) {
 		t.Error("a listing succeeded although the target of a link is missing")
 	}
 }
+
+func TestDirectoryListingFailsIfItIsInterrupted(t *testing.T) {
+	for name, test := range map[string]struct {
+		movedPath, directory string
+		isRecreated          bool
+	}{
+		"unmounted before a subdirectory":       {isRecreated: true},
+		"unmounted after the last subdirectory": {directory: "a", isRecreated: true},
+		"subdirectory disappears":               {movedPath: "b"},
+	} {
+		root := t.TempDir()
+		store, err := Open(Config{Location: root})
+		RequireNoError(t, err)
+		RequireNoError(t, errors.Join(store.PutObject(t.Context(), "a/1", NewTextContents("x")), store.PutObject(t.Context(), "b/2", NewTextContents("x"))))
+		RequireNoError(t, store.ListKeys(t.Context(), "absent/directory", func(key string) { t.Errorf("listed %s in an absent directory", key) }))
+		err = store.ListKeys(t.Context(), test.directory, func(string) {
+			RequireNoError(t, os.Rename(filepath.Join(root, test.movedPath), filepath.Join(t.TempDir(), "moved")))
+			if test.isRecreated {
+				RequireNoError(t, os.Mkdir(root, 0o700))
+			}
+		})
+		if err == nil {
+			t.Errorf("%s: ListKeys succeeded", name)
+		}
+	}
+}

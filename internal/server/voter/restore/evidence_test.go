@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +33,36 @@ func findObjectPath(t *testing.T, store objectstore.Store, number int) string {
 		t.Fatalf("object %d has the paths %q and the error %v", number, paths, err)
 	}
 	return paths[0]
+}
+
+// partialListingStore has an outage until the first read of missingKey, which fails. Until then its listings lack omittedKey.
+type partialListingStore struct {
+	objectstore.Store
+	missingKey, omittedKey string
+	hasMissed              *atomic.Bool
+}
+
+func (s partialListingStore) OpenRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if key == s.missingKey && !s.hasMissed.Swap(true) {
+		return nil, objectstore.ErrNotFound
+	}
+	return s.Store.OpenRange(ctx, key, offset, length)
+}
+
+func (s partialListingStore) ListKeys(ctx context.Context, directory string, visit func(string)) error {
+	return s.Store.ListKeys(ctx, directory, func(key string) {
+		if key != s.omittedKey || s.hasMissed.Load() {
+			visit(key)
+		}
+	})
+}
+
+func TestListingBeforeAnOutageIsRepeated(t *testing.T) {
+	t.Parallel()
+	log, store := buildLog(6), newStore(t)
+	lastKey := uploadLog(t, store, log, 2).GetLast().GetKey()
+	previousKey := path.Join(path.Dir(lastKey), filepath.Base(findObjectPath(t, store, 2)))
+	requireFailure(t, Config{Store: partialListingStore{Store: store, missingKey: previousKey, omittedKey: lastKey, hasMissed: new(atomic.Bool)}}, "repeat the command")
 }
 
 func TestLostObjectsHideNoIntactOne(t *testing.T) {
@@ -224,12 +256,14 @@ func TestDirectoryAtFormerAddressesProvesNoMove(t *testing.T) {
 	original, store := extendLog(buildLog(2), 2, 3, 99, "original"), newStore(t)
 	extended := extendLog(original, 3, 4, 99, "copy")
 	uploadLog(t, store, extended, 2)
-	segmenttest.RequireNoError(t, archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}.RecordMove(t.Context(), 1))
+	segmenttest.RequireNoError(t, archive.Writer{Reader: archive.NewReader(store, time.Minute), ClusterID: testClusterID}.RecordMove(t.Context(), 1, map[string]string{"a": "moved:1"}))
 	makeConfig := func(address string) Config {
 		state := raft.HardState{ClusterID: testClusterID, Term: 2}
 		state.Vector[0].Address = address
 		return Config{Store: store, SourceDirectories: []string{writeVoterInState(t, "a", original, state)}}
 	}
 	requireFailure(t, makeConfig("former:1"), "--end-offset 5")
+	requireFailure(t, makeConfig("former:1"), "at offset 2,")
 	requireRestoredLog(t, makeConfig("a:1"), extended)
+	requireRestoredLog(t, makeConfig("moved:1"), extended)
 }

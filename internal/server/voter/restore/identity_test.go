@@ -160,7 +160,7 @@ func TestHistoryAfterAMoveOfAllVotersNeedsAChoice(t *testing.T) {
 	common, store := buildLog(6), newStore(t)
 	copied := extendLog(common, 2, 6, 99, "copy")
 	uploadLog(t, store, common, 6)
-	segmenttest.RequireNoError(t, registerVoters(t, store, testClusterID).RecordMove(t.Context(), 1))
+	segmenttest.RequireNoError(t, registerVoters(t, store, testClusterID).RecordMove(t.Context(), 1, nil))
 	requireRestoredLog(t, Config{Store: store}, common)
 
 	name := getHistoryName(uploadLog(t, store, copied, 6))

@@ -87,7 +87,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	merged := &merger{sources: slices.Clone(copies.sources)}
 	provenEndOffset, err := copyBatches(ctx, config, &copies, merged, built)
 	if err != nil {
-		return Result{}, err
+		return Result{}, cmp.Or(reader.CheckListings(ctx, copies.listings), err) // A partial listing looks like a gap.
 	}
 	if merged.tip.Index == 0 || copies.clusterID.IsZero() {
 		return Result{}, errors.New("the sources hold no cluster's log; name a surviving voter's directory with --source, or the voters' --archive")
@@ -104,6 +104,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if catalog, err = reader.LoadCatalog(ctx, built.lastObject); err != nil {
 			return Result{}, err
 		}
+	}
+	if err := reader.CheckListings(ctx, copies.listings); err != nil {
+		return Result{}, err
 	}
 	return Result{
 		SourceClusterID: copies.clusterID.String(), EndOffset: merged.tip.EndOffset, EndTime: merged.tip.Timestamp.Time(), ProvenEndOffset: provenEndOffset,

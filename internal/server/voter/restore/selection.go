@@ -122,8 +122,7 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 	}
 	archived := newArchiveSource(ctx, reader, catalog, newer, s.revocations)
 	if term, hasMoved := listing.FindLastMove(end); hasMoved && !s.hasMovedDirectory(ctx, reader, term) {
-		term = max(term, branch(s.sources).getLast().Term)
-		archived.moveTerm = &term
+		archived.moveTerm, archived.directoryTerm = &term, branch(s.sources).getLast().Term
 	}
 	if histories.Damage != nil {
 		archived.syncedIndex, archived.endDamage = histories.EndIndex, histories.Damage
@@ -133,12 +132,12 @@ func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, conf
 }
 
 // hasMovedDirectory reports whether a directory reaches beyond the move after term. It then either has the same history, or forks from it.
-// One that knows none of the registered addresses does not count: term is too low if only lagging voters of a copy reached the archive.
+// One that knows none of the move's or the registered addresses does not count: term is too low if only lagging voters of a copy reached the archive.
 func (s *selection) hasMovedDirectory(ctx context.Context, reader *archive.Reader, term event.Term) bool {
 	later := slices.DeleteFunc(slices.Clone(s.sources), func(current *source) bool { return current.last.Term <= term })
 	hasAddresses := false
 	for _, current := range later {
-		if reader.IsAnyRegistered(ctx, s.clusterID, current.survivor.Addresses) {
+		if addresses := current.survivor.Addresses; reader.IsAnyMoveDestination(ctx, s.clusterID, term, addresses) || reader.IsAnyRegistered(ctx, s.clusterID, addresses) {
 			return true
 		}
 		hasAddresses = hasAddresses || len(current.survivor.Addresses) > 0

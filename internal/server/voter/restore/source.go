@@ -42,6 +42,9 @@ type source struct {
 
 	// moveTerm, unless nil, is a term after which this history of the archive may be that of a copy of the cluster.
 	moveTerm *event.Term
+	// directoryTerm is the last term of the directories, which need no choice, and movePosition describes the first batch after moveTerm.
+	directoryTerm event.Term
+	movePosition  string
 	// object holds head, if this is the archive.
 	object archive.ScannedObject
 	// scannedKeys are those of the objects that have been read.
@@ -99,13 +102,19 @@ func newArchiveSource(ctx context.Context, reader *archive.Reader, catalog archi
 	return s
 }
 
-// checkMove fails for the first batch after moveTerm, unless the operator has chosen this history.
+// checkMove fails for the first batch after both moveTerm and directoryTerm, unless the operator has chosen this history.
 func (s *source) checkMove(batch event.Batch) error {
 	if s.moveTerm == nil || s.isPreferred || batch.Term() <= *s.moveTerm {
 		return nil
 	}
-	return fmt.Errorf("%w at offset %d, at %s, as when a copy of the cluster runs with the same --archive. If the cluster itself moved then, pass --prefer %s. "+
-		"To discard the events from there to offset %d, pass --end-offset %[2]d", errMoved, batch.FirstOffset(), batch.Tip().Timestamp.Time().Format(time.RFC3339), s.name, s.last.EndOffset)
+	if s.movePosition == "" {
+		s.movePosition = fmt.Sprintf("offset %d, at %s", batch.FirstOffset(), batch.Tip().Timestamp.Time().Format(time.RFC3339))
+	}
+	if batch.Term() <= s.directoryTerm {
+		return nil
+	}
+	return fmt.Errorf("%w at %s, as when a copy of the cluster runs with the same --archive. If the cluster itself moved then, pass --prefer %s. "+
+		"To discard the events from offset %d to offset %d, pass --end-offset %[4]d", errMoved, s.movePosition, s.name, batch.FirstOffset(), s.last.EndOffset)
 }
 
 // skipThrough makes head the first batch after index.
