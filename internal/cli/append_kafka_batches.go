@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/quorlog/quorlog/client"
@@ -55,6 +56,10 @@ func (f *kafkaBatchFinder) skipIfStored(record *client.Record) (isStored bool, e
 	if position := record.AppendPosition; position.Count > 0 {
 		offsets = []client.Offset{f.receipt.Offset + client.Offset(position.Index)}
 	}
+	// Each other offset would replace the cached page, which has the next records too.
+	if f.isCached(offsets[len(offsets)-1]) && !f.isCached(offsets[0]) {
+		slices.Reverse(offsets)
+	}
 	for _, offset := range offsets {
 		if isEqual, err := f.compareWithStored(record, offset); err != nil {
 			return false, fmt.Errorf("compare with the stored events of request ID %q: %w", record.RequestID, err)
@@ -83,12 +88,16 @@ func (f *kafkaBatchFinder) skipIfOriginalIsStored(record client.Record) (isStore
 	return isStored, err
 }
 
+func (f *kafkaBatchFinder) isCached(offset client.Offset) bool {
+	return len(f.stored) > 0 && offset >= f.stored[0].Offset && offset <= f.stored[len(f.stored)-1].Offset
+}
+
 // compareWithStored reports whether the batch has the event of record at offset.
 func (f *kafkaBatchFinder) compareWithStored(record *client.Record, offset client.Offset) (isEqual bool, err error) {
 	if offset < f.receipt.Offset || offset >= f.receipt.Offset+client.Offset(f.receipt.Count) {
 		return false, nil
 	}
-	if len(f.stored) == 0 || offset < f.stored[0].Offset || offset > f.stored[len(f.stored)-1].Offset {
+	if !f.isCached(offset) {
 		if f.stored, err = f.readRecords(offset); err != nil || len(f.stored) == 0 {
 			return false, err
 		}

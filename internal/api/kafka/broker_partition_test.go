@@ -87,7 +87,7 @@ func TestListGroupsFailsWhileAnotherCoordinatorMayBePartitioned(t *testing.T) {
 			views.Members[i].Address = views.Members[i].Name
 		}
 		config := newConfig(servicetest.NewLog())
-		config.Backend.Inspector, config.Backend.CursorStore = views, largeCursorList{}
+		config.Backend.Inspector, config.Backend.CursorStore = views, largeCursorList{listContexts: new(sync.Map)}
 		config.InspectBroker = func(_ context.Context, address string) (BrokerState, error) {
 			return BrokerState{HasLeader: views.hasLeader(address)}, nil
 		}

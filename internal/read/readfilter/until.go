@@ -32,7 +32,9 @@ func (r untilReader) Read(ctx context.Context, request service.ReadRequest) (ser
 		request.Wait = min(remaining, max(time.Until(r.until), minWait))
 		page, err := r.source.Read(ctx, request)
 		if err == nil {
-			page, err = r.limitPageOrKeepPrefix(ctx, page)
+			if page, err = r.limitPage(ctx, page); err != nil && page.From < page.NextOffset {
+				return page, nil
+			}
 		}
 		if err != nil {
 			return service.Page{}, err
@@ -48,6 +50,10 @@ func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(s
 	var last service.Page
 	err := r.source.Tail(ctx, from, func(page service.Page) (err error) {
 		if last, err = r.limitPage(ctx, page); err != nil {
+			// source would continue after the whole page, so the tail ends with this part.
+			if last.From < last.NextOffset {
+				err = errors.Join(err, deliver(last))
+			}
 			return err
 		}
 		if !last.IsUntilReached {
@@ -66,28 +72,24 @@ func (r untilReader) Tail(ctx context.Context, from event.Offset, deliver func(s
 	return deliver(service.Page{From: last.NextOffset, NextOffset: last.NextOffset, EndOffset: last.EndOffset, IsUntilReached: true})
 }
 
+// limitPage fails if it cannot locate until, as when source has used up the deadline. It then returns the part of page
+// that ends with its last batch before until, so that a reader still progresses. That part may be empty.
 func (r untilReader) limitPage(ctx context.Context, page service.Page) (service.Page, error) {
-	page, err := r.truncateOmittedRange(ctx, r.truncatePage(page))
-	if err == nil && !page.IsUntilReached && page.NextOffset >= page.EndOffset && !time.Now().Before(r.until) {
-		page.IsUntilReached = r.confirmEnd(ctx, page.NextOffset)
-	}
-	return page, err
-}
-
-// limitPageOrKeepPrefix ends page after its last batch before until if limitPage fails, as it does when source has used up
-// the deadline. The read then progresses, and only a page without such a batch reports the error.
-func (r untilReader) limitPageOrKeepPrefix(ctx context.Context, page service.Page) (service.Page, error) {
-	limited, err := r.limitPage(ctx, page)
-	if err == nil {
-		return limited, nil
-	}
-	for _, batch := range slices.Backward(page.Batches) {
-		if end := min(batch.EndOffset(), page.NextOffset); end > page.From && batch.Timestamp() < event.Timestamp(r.until.UnixNano()) {
-			page.NextOffset = end
-			return page, nil
+	limited, err := r.truncateOmittedRange(ctx, r.truncatePage(page))
+	if err != nil {
+		end := page.From
+		for _, batch := range page.Batches {
+			if batch.Timestamp() < event.Timestamp(r.until.UnixNano()) {
+				end = max(end, batch.EndOffset())
+			}
 		}
+		page.NextOffset = min(page.NextOffset, end)
+		return page, err
 	}
-	return limited, err
+	if !limited.IsUntilReached && limited.NextOffset >= limited.EndOffset && !time.Now().Before(r.until) {
+		limited.IsUntilReached = r.confirmEnd(ctx, limited.NextOffset)
+	}
+	return limited, nil
 }
 
 // truncateOmittedRange lowers the NextOffset of a result of truncatePage if until is among the batches that
