@@ -8,6 +8,6 @@ An independent model tester failed DNS, and then restarted voters or let one ins
 The next process uses one only after its own lookup has failed, so a changed record wins. It ignores a file from another boot or data directory (wrong-130).
 
 **Cost.** One small file where voters have host names, which earlier releases ignore. A rebooted voter still needs DNS to start (hang-130), as do followers and gateways.
-A silent name server was [hang-270](hang-270-silent-name-server.md).
+If the name server is silent, a start waits for the system resolver's timeout ([hang-270](hang-270-silent-name-server.md)).
 
 **Tests.** `TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS`, and the cases `checkpoint_during_dns_outage_drops_running_voter` and `restarted_voters_wait_for_dns`.

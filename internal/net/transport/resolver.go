@@ -16,7 +16,7 @@ import (
 type Resolver struct {
 	// System performs the lookups. It is immutable, and nil means net.DefaultResolver.
 	System *net.Resolver
-	// FallbackIPs is immutable. It has addresses from an earlier process, for a host whose first lookup fails or exceeds firstLookupTimeout.
+	// FallbackIPs is immutable. It has addresses from an earlier process, for a host whose first lookup fails.
 	FallbackIPs map[string][]netip.Addr
 
 	mutex sync.Mutex
@@ -25,15 +25,13 @@ type Resolver struct {
 
 // hostRecord is guarded by Resolver.mutex.
 type hostRecord struct {
-	// ips is empty until a lookup succeeds, or FallbackIPs apply. It is replaced, and never modified.
+	// ips is empty until a lookup succeeds, or fails for a host in FallbackIPs. It is replaced, and never modified.
 	ips []netip.Addr
 	// err and endTime describe the last lookup that ended.
 	err     error
 	endTime time.Time
 	// lookupDone is not nil during a lookup, and is closed at its end.
 	lookupDone chan struct{}
-	// fallbackDue is nil unless the host is in FallbackIPs. It is closed firstLookupTimeout after the record's creation, and ips is then set.
-	fallbackDue chan struct{}
 }
 
 // getHostName returns "" if address needs no lookup, because it has an IP address or is malformed.
@@ -90,7 +88,6 @@ func (r *Resolver) resolveHost(ctx context.Context, host string) (ips []netip.Ad
 	}
 	select {
 	case <-lookupDone:
-	case <-r.getFallbackDue(host):
 	case <-ctx.Done():
 		return nil, nil, &net.DNSError{Name: host, Err: "no answer yet: " + ctx.Err().Error(), UnwrapErr: ctx.Err(), IsTimeout: true}
 	}
@@ -106,12 +103,6 @@ func (r *Resolver) refreshHost(host string) (knownIPs []netip.Addr, lookupDone <
 	record := r.findRecordLocked(host)
 	r.startLookupLocked(host, record)
 	return record.ips, record.lookupDone
-}
-
-func (r *Resolver) getFallbackDue(host string) <-chan struct{} {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.findRecordLocked(host).fallbackDue
 }
 
 func (r *Resolver) getResult(host string) ([]netip.Addr, error) {
@@ -131,25 +122,9 @@ func (r *Resolver) findRecordLocked(host string) *hostRecord {
 		if len(r.hosts) >= maxHostCount {
 			r.evictRecordLocked()
 		}
-		r.hosts[host] = r.newRecord(host)
+		r.hosts[host] = &hostRecord{}
 	}
 	return r.hosts[host]
-}
-
-func (r *Resolver) newRecord(host string) *hostRecord {
-	record := &hostRecord{}
-	if fallbackIPs := r.FallbackIPs[host]; len(fallbackIPs) > 0 {
-		record.fallbackDue = make(chan struct{})
-		time.AfterFunc(firstLookupTimeout, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			if len(record.ips) == 0 {
-				record.ips = fallbackIPs
-			}
-			close(record.fallbackDue)
-		})
-	}
-	return record
 }
 
 // evictRecordLocked removes the host that has gone longest without a lookup, and so without use.

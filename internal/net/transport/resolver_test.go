@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
 	"syscall"
@@ -89,13 +88,6 @@ func TestDialNeverWaitsForTheLookupOfAKnownHost(t *testing.T) {
 	_, f.port, _ = net.SplitHostPort(listener.Addr().String())
 	requireError(t, listener.Close(), nil)
 	requireError(t, f.dialHost(lookupTimeout/2), syscall.ECONNREFUSED)
-}
-
-func TestDialUsesTheFallbackAddressIfTheNameServerIsSilent(t *testing.T) {
-	f := newHostFixture(t)
-	f.dialer.Resolver.FallbackIPs = map[string][]netip.Addr{testHost: {netip.MustParseAddr("127.0.0.1")}}
-	f.nameServer.SetFault(true, time.Hour)
-	requireError(t, f.dialHost(lookupTimeout/2), nil)
 }
 
 func TestLookupOutlastsTheTimeoutOfEachDial(t *testing.T) {

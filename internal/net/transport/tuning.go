@@ -23,8 +23,6 @@ const (
 const (
 	// lookupTimeout lets the system's resolver wait 5 s for a dead name server, for each of several search domains.
 	lookupTimeout = time.Minute
-	// firstLookupTimeout is how long a host in Resolver.FallbackIPs stays unresolved if the name server is silent.
-	firstLookupTimeout = time.Second
 	// minLookupInterval separates the lookups of one host, which may be redialed every 25 ms.
 	minLookupInterval = 250 * time.Millisecond
 	// Datagrams cause a lookup once the last one is older than refreshInterval, or retryInterval if it failed.

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"strconv"
 	"syscall"
-	"time"
 )
 
 // sockets are a member's bound ports.
@@ -56,9 +54,9 @@ func bindSockets(config Config) (*sockets, error) {
 }
 
 // resolveListenAddress checks the IP address that will be bound, because a host name can resolve to any.
-// It records the result in lastResolved, and takes it from there if the lookup fails, or if it is slow and this machine still has that IP address.
+// It records the result in lastResolved, and takes it from there if the lookup fails.
 func resolveListenAddress(flag, address string, hasCredentials bool, lastResolved map[string]netip.AddrPort) (*net.TCPAddr, error) {
-	resolved, err := resolveTCPAddress(address, func() bool { return isLocalIP(lastResolved[address].Addr()) })
+	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err == nil {
 		lastResolved[address] = resolved.AddrPort()
 	} else if last := lastResolved[address]; last.IsValid() {
@@ -71,34 +69,6 @@ func resolveListenAddress(flag, address string, hasCredentials bool, lastResolve
 			"create credentials with `quorlog init` and pass --credentials DIR, or use 127.0.0.1", flag, address)
 	}
 	return resolved, nil
-}
-
-// resolveTCPAddress abandons the lookup after listenLookupTimeout if mayAbandon then returns true.
-func resolveTCPAddress(address string, mayAbandon func() bool) (*net.TCPAddr, error) {
-	var resolved *net.TCPAddr
-	var err error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		resolved, err = net.ResolveTCPAddr("tcp", address)
-	}()
-	select {
-	case <-done:
-	case <-time.After(listenLookupTimeout):
-		if mayAbandon() {
-			return nil, os.ErrDeadlineExceeded
-		}
-		<-done
-	}
-	return resolved, err
-}
-
-func isLocalIP(ip netip.Addr) bool {
-	if !ip.IsValid() {
-		return false
-	}
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
-	return err == nil && socket.Close() == nil
 }
 
 func describeBindError(flag string, err error) error {
@@ -143,6 +113,6 @@ func (s *sockets) closeAll() {
 
 // ListensOnLoopback reports whether only this machine can reach the member.
 func (c *Config) ListensOnLoopback() bool {
-	resolved, err := resolveTCPAddress(c.ListenAddress, func() bool { return true })
+	resolved, err := net.ResolveTCPAddr("tcp", c.ListenAddress)
 	return err == nil && resolved.IP.IsLoopback()
 }

@@ -6,9 +6,6 @@ import (
 	"github.com/quorlog/quorlog/internal/base/backoff"
 )
 
-// listenLookupTimeout is how long a start waits for a silent name server if it can do without the answer.
-const listenLookupTimeout = time.Second
-
 // Joining.
 const (
 	// seedGracePeriod is how long the other seeds may take once the first has answered.
