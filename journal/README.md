@@ -193,11 +193,18 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-70-prune-of-assigned-partitions](loss-70-prune-of-assigned-partitions.md): `cursors prune` deleted the cursor of a running consumer
 - [loss-71-http10-body](loss-71-http10-body.md): An HTTP/1.0 append lost its data
 - [loss-72-archive-symbolic-links](loss-72-archive-symbolic-links.md): Listings of the archive omitted linked subdirectories
-- [loss-73-replacement-at-same-address](loss-73-replacement-at-same-address.md): An interrupted recovery hides a replacement with v0.2.0 (partly fixed)
+- [loss-73-replacement-at-same-address](loss-73-replacement-at-same-address.md): An interrupted recovery hides a replacement with v0.2.0 (fixed for processes of this release)
 - [loss-74-split-marker-after-rollback](loss-74-split-marker-after-rollback.md): A split marker hid restored images from v0.2.0
 - [loss-75-damage-in-interrupted-write](loss-75-damage-in-interrupted-write.md): Damage to an event of an interrupted write passed for a torn write
 - [loss-76-failed-topic-disables-delay](loss-76-failed-topic-disables-delay.md): One failed topic made a producer with `acks=0` lose its last records
 - [loss-77-older-copy-after-single-moves](loss-77-older-copy-after-single-moves.md): A running gateway followed an older copy
+- [loss-210-colliding-kafka-resend](loss-210-colliding-kafka-resend.md): A Kafka record with other content was acknowledged as a resend
+- [loss-220-brief-404-in-restore](loss-220-brief-404-in-restore.md): `restore` took a brief 404 for a lost object
+- [loss-221-gap-of-two-ancestors](loss-221-gap-of-two-ancestors.md): `restore` did not fill a gap from two ancestors
+- [loss-290-listing-cut-by-unmount](loss-290-listing-cut-by-unmount.md): `restore` used a listing that an unmount had cut short
+- [loss-300-kept-takeover-displaces-later-replacement](loss-300-kept-takeover-displaces-later-replacement.md): The takeover of an upgrade also applied to a later replacement
+- [loss-301-kept-takeover-hides-later-replacement](loss-301-kept-takeover-hides-later-replacement.md): A kept takeover hid a later replacement that ran v0.2.0
+- [loss-340-slow-dns-sends-voter-to-copy](loss-340-slow-dns-sends-voter-to-copy.md): Slow DNS sent a restarted voter to a copy
 - [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
 - [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
 - [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
@@ -238,12 +245,20 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-60-overlap-lookups-miss-deadline](wrong-60-overlap-lookups-miss-deadline.md): Overlap lookups made a large kafkajs send fail and repeat
 - [wrong-61-wrong-62-leader-refuses-overlaps](wrong-61-wrong-62-leader-refuses-overlaps.md): Overlapping kafkajs sends passed the gateway's lookups
 - [wrong-62-large-overlapping-sends](wrong-62-large-overlapping-sends.md): Large overlapping kafkajs sends were stored twice
-- [wrong-70-verify-of-lagging-voter](wrong-70-verify-of-lagging-voter.md): `verify` calls the directory of a lagging voter of v0.2.0 damaged (open)
+- [wrong-70-verify-of-lagging-voter](wrong-70-verify-of-lagging-voter.md): `verify` called the directory of a lagging voter damaged
 - [wrong-71-verify-retained-segments](wrong-71-verify-retained-segments.md): `verify` ignored retained segments
 - [wrong-80-list-groups-omits-groups](wrong-80-list-groups-omits-groups.md): ListGroups omitted the groups of a partitioned coordinator
 - [wrong-81-cursor-write-keeps-kafka-reset](wrong-81-cursor-write-keeps-kafka-reset.md): A cursor write that repeated the owner kept a Kafka reset
 - [wrong-110-verify-after-checkpoint-install](wrong-110-verify-after-checkpoint-install.md): `verify` reported damage after a kill during a voter's catch-up
 - [wrong-130-copy-uses-stored-addresses](wrong-130-copy-uses-stored-addresses.md): A copy of the cluster dialed the original's stored addresses
+- [wrong-220-directory-passes-for-moved](wrong-220-directory-passes-for-moved.md): A directory of the original passed for one that had moved with a copy
+- [wrong-240-filtered-period-ends-beyond-until](wrong-240-filtered-period-ends-beyond-until.md): A read by key or topic ended beyond its end time
+- [wrong-260-copy-back-repeats-kafka-records](wrong-260-copy-back-repeats-kafka-records.md): Copying a log back to its origin stored every Kafka record twice
+- [wrong-261-stream-id-before-data](wrong-261-stream-id-before-data.md): A consumer of the event stream skipped an event after a cut
+- [wrong-262-second-copy-repeats-resent-record](wrong-262-second-copy-repeats-resent-record.md): A second copy repeats a Kafka record that was resent after a restore
+- [wrong-280-offset-as-idempotency-key](wrong-280-offset-as-idempotency-key.md): The advised idempotency key changed its meaning after a restore
+- [wrong-290-move-reported-at-later-offset](wrong-290-move-reported-at-later-offset.md): `restore --source` reported a move at an offset where none had happened
+- [wrong-291-copy-with-only-first-segment](wrong-291-copy-with-only-first-segment.md): `verify` accepted a copy of v0.2.0 that had only its first segment
 - [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
 - [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
 - [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
@@ -258,6 +273,9 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-21-revocation-of-another-cluster](security-21-revocation-of-another-cluster.md): A restore of an older cluster revived a token that its successor had revoked
 - [security-22-offset-reset-removes-owner](security-22-offset-reset-removes-owner.md): A commit of -1 removed a group's owner
 - [security-30-rotation-to-former-ca](security-30-rotation-to-former-ca.md): A rotation back to a former CA revived its certificates
+- [security-270-rotation-to-signing-intermediate](security-270-rotation-to-signing-intermediate.md): A rotation to a CA that quorlog had never seen kept the old certificates valid
+- [security-271-rotation-to-distant-ancestor](security-271-rotation-to-distant-ancestor.md): `prepare` cannot recognize a distant ancestor of the old CA
+- [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -270,6 +288,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [crash-10-read-error-after-repair](crash-10-read-error-after-repair.md): A read error after a repair stopped the voter
 - [crash-20-checkpoint-reloads-credentials](crash-20-checkpoint-reloads-credentials.md): A checkpoint made a voter exit on credentials that it had refused
 - [crash-21-outdated-group-fences-static-consumer](crash-21-outdated-group-fences-static-consumer.md): A former coordinator fenced a static consumer
+- [crash-250-unbounded-index-merge](crash-250-unbounded-index-merge.md): one merge of all index runs exceeded the memory limit
+- [crash-280-examples-and-truncated-responses](crash-280-examples-and-truncated-responses.md): The Python and Node examples exited on a truncated response
 - [hang-1-leader-that-gets-no-appends](hang-1-leader-that-gets-no-appends.md): A leader that no append could reach kept leading
 - [hang-2-leader-that-drops-large-packets](hang-2-leader-that-drops-large-packets.md): A leader whose large packets were dropped blamed the others
 - [hang-3-expired-attempts-sustain-a-backlog](hang-3-expired-attempts-sustain-a-backlog.md): A backlog that was retried with short deadlines never drained
@@ -352,9 +372,29 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-143-fetch-waits-for-its-own-memory](hang-143-fetch-waits-for-its-own-memory.md): Consumers that started together on small gateways received nothing
 - [hang-150-unflushed-index-behind-the-log](hang-150-unflushed-index-behind-the-log.md): No voter served a checkpoint, because a rebuilt index was never flushed
 - [hang-160-overload-burst](hang-160-overload-burst.md): A burst of retrying producers can fail appends (open)
-- [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama can use up its retries after a broken connection (open)
-- [hang-162-single-moves-after-a-relocation](hang-162-single-moves-after-a-relocation.md): A gateway rejects single moves after one voter has seen a relocation (open)
-- [hang-163-cancelled-backlog](hang-163-cancelled-backlog.md): A backlog of cancelled calls does not drain on a slow link (open)
+- [hang-161-sarama-retries](hang-161-sarama-retries.md): sarama used up its retries after a broken connection (partly fixed)
+- [hang-162-single-moves-after-a-relocation](hang-162-single-moves-after-a-relocation.md): A gateway rejected single moves after one voter had seen a relocation
+- [hang-163-cancelled-backlog](hang-163-cancelled-backlog.md): A backlog of cancelled calls did not drain on a slow link
+- [hang-210-resends-without-acks-deadlock](hang-210-resends-without-acks-deadlock.md): Resends with `acks=0` deadlocked a small gateway
+- [hang-211-large-requests-refuse-each-other](hang-211-large-requests-refuse-each-other.md): Large Produce requests make each other fail (open)
+- [hang-212-follower-with-blocked-kafka-port](hang-212-follower-with-blocked-kafka-port.md): franz-go and sarama stay with a follower that they cannot reach
+- [hang-220-no-voter-stays-verified](hang-220-no-voter-stays-verified.md): A gateway rejects single moves after one voter has missed every other voter's recovery (open)
+- [hang-230-expired-appends-free-the-window](hang-230-expired-appends-free-the-window.md): A queue in front of the leader outlasted the timeout and sustained itself
+- [hang-240-leaderless-member-hides-archive-failure](hang-240-leaderless-member-hides-archive-failure.md): A member without a leader hid a failed archive from a tail
+- [hang-250-ready-before-index](hang-250-ready-before-index.md): a replaced voter was ready long before its index let it lead
+- [hang-270-silent-name-server](hang-270-silent-name-server.md): A restarted voter waits for a silent name server
+- [hang-280-key-read-with-until-discards-its-page](hang-280-key-read-with-until-discards-its-page.md): A read by key with an end time discarded its page
+- [hang-281-parallel-key-reads-on-a-slow-link](hang-281-parallel-key-reads-on-a-slow-link.md): The parallel reads of a key starve its first batch on a slow link (open)
+- [hang-282-heap-zeroed-at-start](hang-282-heap-zeroed-at-start.md): Some starts of a voter zeroed 1 GiB
+- [hang-283-copy-back-reads-two-pages](hang-283-copy-back-reads-two-pages.md): A copy back that started inside a Kafka batch read two pages for each record
+- [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue (open)
+- [hang-290-interrupted-recovery-keeps-former-addresses](hang-290-interrupted-recovery-keeps-former-addresses.md): A restart during a recovery kept addresses in use among the former ones
+- [hang-310-requests-in-parts-deadlock](hang-310-requests-in-parts-deadlock.md): Produce requests in parts deadlocked a small gateway
+- [hang-320-cancelled-dependents-refuse-other-calls](hang-320-cancelled-dependents-refuse-other-calls.md): Cancelled `AppendAfter` calls stopped the other appends of a Go client
+- [hang-321-pause-makes-replies-overdue](hang-321-pause-makes-replies-overdue.md): A gateway's pause made replies overdue
+- [hang-322-slow-disks-make-replies-overdue](hang-322-slow-disks-make-replies-overdue.md): Slow disks made a distant gateway's replies overdue
+- [hang-330-cancelled-dependent-backlog](hang-330-cancelled-dependent-backlog.md): A backlog of cancelled `AppendAfter` calls does not drain on a slow link
+- [hang-340-slow-dns-binds-former-address](hang-340-slow-dns-binds-former-address.md): Slow DNS left a restarted voter on its former IP address
 - [promise-1-first-follower-read-without-quorum](promise-1-first-follower-read-without-quorum.md): A member's first follower read needed a quorum
 - [promise-2-intact-events-beside-lost-object](promise-2-intact-events-beside-lost-object.md): An unreadable archive failed reads that did not need it
 - [promise-3-upload-without-quorum](promise-3-upload-without-quorum.md): A secure upload omitted results
@@ -378,9 +418,20 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-72-empty-prune-pattern](promise-72-empty-prune-pattern.md): An empty `--pattern` pruned cursors of every name
 - [promise-110-returning-voter](promise-110-returning-voter.md): A replaced voter did not retire after a move and a return
 - [promise-111-denied-object-of-another-cluster](promise-111-denied-object-of-another-cluster.md): One unreadable object of another cluster stopped a restore
-- [promise-112-denied-newest-object](promise-112-denied-newest-object.md): A denied newest object of another cluster stops `restore` (open)
+- [promise-112-denied-newest-object](promise-112-denied-newest-object.md): A denied newest object of another cluster stopped `restore`
 - [promise-120-prune-of-running-pipe-consumer](promise-120-prune-of-running-pipe-consumer.md): `cursors prune` deleted the cursor of a running pipe consumer
 - [promise-130-advice-to-start-no-voter](promise-130-advice-to-start-no-voter.md): The status advised starting an empty list of voters, or attesting
+- [promise-200-contradicted-voter-accepts-attestation](promise-200-contradicted-voter-accepts-attestation.md): A voter accepted the attestation that its warning called false
+- [promise-220-switch-during-archive-outage](promise-220-switch-during-archive-outage.md): A switch to host names during an archive outage is recorded as a move (open)
+- [promise-240-different-lists-under-previous-leader](promise-240-different-lists-under-previous-leader.md): Lists with different prefixes wait for each other on a distant gateway (open)
+- [promise-241-read-outlasts-timeout](promise-241-read-outlasts-timeout.md): `Client.Read` could outlast `Config.Timeout`
+- [promise-260-prune-deletes-cursors-of-joining-group](promise-260-prune-deletes-cursors-of-joining-group.md): `cursors prune` deleted the cursors of a Kafka group that joined while it ran
+- [promise-261-tail-exits-during-loss-of-quorum](promise-261-tail-exits-during-loss-of-quorum.md): `tail --cursor` and `tail --since` exited during a loss of the quorum
+- [promise-270-renewed-ca-certificate](promise-270-renewed-ca-certificate.md): An own CA's renewed certificate could not be installed
+- [promise-271-issue-drops-shared-hosts](promise-271-issue-drops-shared-hosts.md): `credentials issue` dropped the shared host names
+- [promise-272-second-renewal-by-name](promise-272-second-renewal-by-name.md): `token renew NAME` worked only once
+- [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters (open)
+- [promise-302-diverged-voter-accepts-attestation](promise-302-diverged-voter-accepts-attestation.md): A voter accepted an attestation although a handshake had contradicted its log
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one
 - [limit-3-restore-keeps-conflicting-append](limit-3-restore-keeps-conflicting-append.md): Restore keeps an append whose retry got a conflict

@@ -31,3 +31,17 @@ In that series, `overload-burst` exceeded a limit of 80 s in all runs but one of
 
 The first series suggested that the fix of hang-24 had weakened the control of overload. The second has the same collapse without that fix, and in v0.2.0. Its cause was not traced.
 The best goodput in the first series was 73,000 to 86,000 appends a second, against 78,000 to 98,000 in v0.2.0.
+
+## A stalled leader's disk, and a voter 30 GB behind
+
+The same method, with `scripts/measure-waits --history-size=10.6GB`, which holds 30 GB of events. Every run passed its checks of the promises, and none had an election.
+No stall failed an append. No catch-up caused a false suspicion, or copied from the leader.
+
+| Figure | Scenario | v0.2.0 | `eef3538` |
+|---|---|---|---|
+| Worst wait, ms | `leader-fsync-stalls` | 105, 38, 37 | 44, 53, 41 |
+| Worst wait, ms | `history-voter-catch-up` | 260, 148, 120 | 120, 223, 200 |
+| p99 ratio, whose target is 1.5 | The same | 1.38, 1.11, 1.32 | 1.00, 1.35, **2.04** |
+| Share of the spare rate, % | The same | 89, 88, 87 | 88, 86, 80 |
+
+The run with 2.04 waited longest for its host's CPUs: 181 s, against 11 to 124 s in the others.
