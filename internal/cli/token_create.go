@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/security/authority"
 	"github.com/quorlog/quorlog/internal/security/credentials"
+	"github.com/quorlog/quorlog/internal/state/tokenstore"
 )
 
 // issueOptions are the flags of the commands that sign a token.
@@ -121,7 +122,7 @@ func newTokenRenewCommand() *cobra.Command {
 	options := addIssueFlags(command, "until the other token expires")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return options.issueToken(command, func(ctx context.Context, session tokenSession) (auth.Claims, error) {
-			record, err := session.findRecord(ctx, arguments[0], true)
+			record, matches, err := session.findRecord(ctx, arguments[0], true)
 			switch {
 			case err != nil:
 			case record.Name == "" && !record.IsRevoked:
@@ -131,9 +132,27 @@ func newTokenRenewCommand() *cobra.Command {
 				err = fmt.Errorf("the token with ID %s is revoked; use `quorlog token create`", record.ID)
 			case record.HasExpired(time.Now()) && options.validity == 0:
 				err = fmt.Errorf("the token with ID %s has expired; pass --valid-for", record.ID)
+			default:
+				err = validateRenewal(record, matches, options.validity, time.Now())
 			}
 			return record.Claims, err
 		})
 	}
 	return command
+}
+
+// validateRenewal returns an error if another record in matches, which the same name selects, contradicts the renewal of selected.
+// validity is --valid-for. If it is 0, the new token expires with selected, and so extends no access.
+func validateRenewal(selected tokenstore.Record, matches []tokenstore.Record, validity time.Duration, now time.Time) error {
+	for _, other := range matches {
+		// A revoked token without an expiry is no result of --valid-for, so a valid one with an expiry counts as its replacement.
+		isSuccessor := other.ExpiresAt.After(selected.ExpiresAt) && !selected.ExpiresAt.IsZero() || other.ExpiresAt.IsZero() && selected.HasExpired(now)
+		switch {
+		case validity > 0 && other.IsRevoked && isSuccessor:
+			return fmt.Errorf("the token %s with ID %s is revoked, and no unrevoked one of that name expires as late; to renew one regardless, use its ID from `quorlog token list`", other.Name, other.ID)
+		case validity == 0 && !other.IsRevoked && !other.ExpiresAt.Equal(selected.ExpiresAt):
+			return fmt.Errorf("the tokens named %s expire at different times; pass --valid-for, or use an ID from `quorlog token list`", other.Name)
+		}
+	}
+	return nil
 }

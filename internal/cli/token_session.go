@@ -109,10 +109,10 @@ func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPa
 
 // findRecord prefers a token that is not revoked. It does not quote an unknown idOrName, which may be a token.
 // If mergesRenewals, a name may have several such tokens with equal scopes and limits, and the one that expires last is returned.
-func (s tokenSession) findRecord(ctx context.Context, idOrName string, mergesRenewals bool) (tokenstore.Record, error) {
+func (s tokenSession) findRecord(ctx context.Context, idOrName string, mergesRenewals bool) (selected tokenstore.Record, matches []tokenstore.Record, err error) {
 	records, err := s.ListRecords(ctx)
 	if err != nil {
-		return tokenstore.Record{}, err
+		return tokenstore.Record{}, nil, err
 	}
 	records = slices.DeleteFunc(records, func(record tokenstore.Record) bool {
 		return record.ID.String() != idOrName && (record.Name != idOrName || idOrName == "")
@@ -124,11 +124,11 @@ func (s tokenSession) findRecord(ctx context.Context, idOrName string, mergesRen
 	switch id, isID := auth.ParseTokenID(idOrName); {
 	case len(records) == 0 && isID:
 		// Members accept an unlisted admin token from `quorlog init`, so its ID must be revocable.
-		return tokenstore.Record{Claims: auth.Claims{ID: id}}, nil
+		return tokenstore.Record{Claims: auth.Claims{ID: id}}, nil, nil
 	case len(records) == 0 || len(unrevoked) > 1:
-		return tokenstore.Record{}, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
+		return tokenstore.Record{}, nil, fmt.Errorf("%d tokens have that ID or name; use an ID from `quorlog token list`", len(records))
 	}
-	return append(unrevoked, records...)[0], nil
+	return append(unrevoked, records...)[0], records, nil
 }
 
 // mergeRenewals returns only the record that expires last if all have the same name, scopes and limits, and otherwise all.

@@ -29,3 +29,31 @@ func TestMergeRenewalsNeedsEqualPermissions(t *testing.T) {
 		}
 	}
 }
+
+func TestValidateRenewalChecksOtherTokensOfTheName(t *testing.T) {
+	now := time.Now()
+	expired, soon, later, never := now.Add(-time.Hour), now.Add(time.Hour), now.Add(2*time.Hour), time.Time{}
+	for name, test := range map[string]struct {
+		selectedExpiry, otherExpiry time.Time
+		isOtherRevoked, isRefused   bool
+		validity                    time.Duration
+	}{
+		"revoked successor of an expired token":           {expired, soon, true, true, time.Hour},
+		"revoked permanent successor of an expired token": {expired, never, true, true, time.Hour},
+		"revoked successor of a valid token":              {soon, later, true, true, time.Hour},
+		"revoked successor without an extension":          {soon, later, true, false, 0},
+		"revoked predecessor":                             {later, soon, true, false, time.Hour},
+		"revoked predecessor of a permanent token":        {never, soon, true, false, time.Hour},
+		"revoked permanent predecessor":                   {soon, never, true, false, time.Hour},
+		"revoked token with an equal expiry":              {soon, soon, true, false, time.Hour},
+		"different expiries":                              {never, soon, false, true, 0},
+		"different expiries with a validity":              {later, expired, false, false, time.Hour},
+		"equal expiries":                                  {never, never, false, false, 0},
+	} {
+		selected := tokenstore.Record{Claims: auth.Claims{ExpiresAt: test.selectedExpiry}}
+		other := tokenstore.Record{Claims: auth.Claims{ExpiresAt: test.otherExpiry}, IsRevoked: test.isOtherRevoked}
+		if err := validateRenewal(selected, []tokenstore.Record{selected, other}, test.validity, now); (err != nil) != test.isRefused {
+			t.Errorf("%s: validateRenewal returned %v, expected isRefused = %t", name, err, test.isRefused)
+		}
+	}
+}
