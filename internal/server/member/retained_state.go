@@ -8,8 +8,10 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/notify"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -64,7 +66,8 @@ func (c Config) getResolvedAddressesPath() string {
 	return filepath.Join(c.RuntimeDirectory, url.PathEscape(c.Name)+resolvedAddressesSuffix)
 }
 
-// loadResolvedAddresses returns nothing unless the file is from this boot and for this data directory, like a freshness marker.
+// loadResolvedAddresses returns nothing unless the file is from this boot and for this data directory, like a freshness marker,
+// and no older than maxStoredAddressAge.
 func (c Config) loadResolvedAddresses() (stored resolvedAddresses) {
 	if c.Role != service.RoleVoter {
 		return resolvedAddresses{}
@@ -77,6 +80,10 @@ func (c Config) loadResolvedAddresses() (stored resolvedAddresses) {
 		c.Logger.Warn("the stored IP addresses of the voters are unreadable, so this start needs DNS", "error", err)
 	}
 	if bootID, bootError := voterstore.ReadBootID(); err != nil || bootError != nil || stored.BootID != bootID || stored.DataDirectory != c.DataDirectory {
+		return resolvedAddresses{}
+	}
+	if info, err := os.Stat(c.getResolvedAddressesPath()); err != nil || time.Since(info.ModTime()).Abs() > maxStoredAddressAge {
+		c.Logger.Info("the stored IP addresses of the voters may be outdated, so this start needs DNS", "max_age", maxStoredAddressAge)
 		return resolvedAddresses{}
 	}
 	return stored
@@ -92,7 +99,7 @@ func (c Config) writeResolvedAddresses(payload []byte) error {
 	return vfs.WriteChecksummedFile(vfs.OS, c.getResolvedAddressesPath(), payload)
 }
 
-// storeResolvedAddresses keeps the file current until ctx ends. It writes none if no voter has a host name.
+// storeResolvedAddresses keeps the file and its modification time current until ctx ends. It writes none if no voter has a host name.
 func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[string]netip.AddrPort) {
 	bootID, _ := voterstore.ReadBootID() // A voter does not start without it.
 	for hasWarned := false; notify.Sleep(ctx, addressStoreInterval); {
@@ -118,9 +125,8 @@ func (h *Host) storeResolvedAddresses(ctx context.Context, listenAddresses map[s
 		payload, err := json.Marshal(current)
 		// The file can be deleted while the voter runs, as systemd-logind does at a logout.
 		if storedPayload, _ := vfs.ReadChecksummedFile(vfs.OS, h.Config.getResolvedAddressesPath()); slices.Equal(payload, storedPayload) {
-			continue
-		}
-		if err == nil {
+			err = os.Chtimes(h.Config.getResolvedAddressesPath(), time.Time{}, time.Now())
+		} else if err == nil {
 			err = h.Config.writeResolvedAddresses(payload)
 		}
 		if err != nil && !hasWarned {

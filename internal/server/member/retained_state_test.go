@@ -5,7 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
@@ -21,8 +23,11 @@ func TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS(t *testing.T)
 	for name, test := range map[string]struct {
 		bootID, dataDirectory, expectedIP string
 		isDNSFailing                      bool
+		age                               time.Duration
 	}{
 		"outage":                             {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, expectedIP: storedIP},
+		"outage after a long stop":           {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, age: 2 * maxStoredAddressAge},
+		"outage after a backward clock step": {bootID: bootID, dataDirectory: "/data", isDNSFailing: true, age: -time.Hour},
 		"changed record":                     {bootID: bootID, dataDirectory: "/data", expectedIP: currentIP},
 		"outage in another boot":             {bootID: "other", dataDirectory: "/data", isDNSFailing: true},
 		"outage with another data directory": {bootID: bootID, dataDirectory: "/original", isDNSFailing: true},
@@ -37,7 +42,7 @@ func TestStoredAddressesServeOnlyTheSameBootAndDirectoryWithoutDNS(t *testing.T)
 		payload, err := json.Marshal(resolvedAddresses{
 			BootID: test.bootID, DataDirectory: test.dataDirectory, Hosts: map[string][]netip.Addr{peerHost: {netip.MustParseAddr(storedIP)}},
 		})
-		if err = errors.Join(err, config.writeResolvedAddresses(payload)); err != nil {
+		if err = errors.Join(err, config.writeResolvedAddresses(payload), os.Chtimes(config.getResolvedAddressesPath(), time.Time{}, time.Now().Add(-test.age))); err != nil {
 			t.Fatal(err)
 		}
 		resolver, actualIP := config.getRetainedState().resolver, ""

@@ -46,3 +46,6 @@ const (
 
 // addressStoreInterval is how often a voter checks whether the voters' IP addresses differ from those in its runtime directory.
 const addressStoreInterval = 500 * time.Millisecond
+
+// maxStoredAddressAge covers a restart. In a longer stop, the other voters can move, and a copy can take their IP addresses.
+const maxStoredAddressAge = 30 * time.Second
