@@ -5,5 +5,5 @@
 - **Cause:** The answer to the question of R12 also counted as an ordinary takeover, which disables the waits for another process until the voter is verified.
 - **Fix:** That answer only lifts R12, and ends when the voter learns of a higher incarnation of itself.
 - **Cost:** A voter that later finds another directory with its name asks for a second takeover.
-- **Not changed:** An ordinary takeover still lasts until its process is verified or stops. By reading, such a process can displace a still later replacement.
+- **Not changed:** An ordinary takeover could still displace a later replacement. That is loss-350.
 - **Tests:** `TestAnswerAboutReplacementsDoesNotDisplaceALaterOne`, and the case `kept_takeover_displaces_later_replacement` (`MODE=loss` for the lost events).

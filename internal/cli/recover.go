@@ -22,6 +22,7 @@ Otherwise acknowledged events can be lost and their offsets reused.`,
 	service.AttestTakeover: `This states that every other data directory with this voter's name is permanently lost, and that
 no running voter's directory comes from a copy of the cluster. If another directory, or this one before it was restored
 from an image, held the last copy of an acknowledged event, that event is lost.
+It does not cover a directory that runs later, so the voter asks again if one may have.
 If the voter warns that its last recovery did not complete or that an earlier release used its directory, this also states that
 no other directory has run under its name since it last served. Otherwise the events that the other one acknowledged can be lost.
 That voter asks again if it was out of contact with most voters in the meantime.`,

@@ -90,6 +90,7 @@ func (r *Replica) replyToOutdatedSender(message *Message) {
 func (r *Replica) handleSupersession(higher Incarnation, isSenderTrusted bool) {
 	stored := r.state.Vector[r.config.Self]
 	r.announced, r.isAnnouncedReported = higher, true
+	r.takeover.limitAttestation(higher)
 	if !stored.isBefore(higher) {
 		return // The incarnation that is being written is higher still.
 	}

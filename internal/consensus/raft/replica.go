@@ -133,6 +133,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 		attested := config.Attestations
 		r.recovery.isIntact, r.recovery.isAttested = image.Freshness == FreshnessProven || attested.isIntact, attested.isIntact
 		r.takeover.isAttested, r.takeover.isOriginAttested = attested.isTakeoverAttested, attested.isOriginAttested
+		r.takeover.attestedIncarnation, r.takeover.quarantinedIncarnation = attested.attestedIncarnation, attested.quarantinedIncarnation
 		r.earlierReplacement.mayHaveOutranked = image.IsIncarnationUnverified && !attested.isIntact
 		r.startAsking()
 	}
@@ -185,12 +186,14 @@ func (r *Replica) Step(now clock.Instant, message *Message) {
 		return
 	}
 	r.expireNoReplacementAttestation(message.From)
+	r.expireTakeoverAttestation(message.From)
 	r.heardUntil[message.From] = now.Add(PauseTimeout)
 	if r.provenance.recordSender(message); !r.admitCluster(message) || r.lacksCorroboration(message) {
 		return
 	}
 	if r.isQuarantined(message) {
 		r.takeover.disputedUntil = now.Add(PauseTimeout)
+		r.takeover.recordQuarantinedIncarnation(message.Vector[r.config.Self])
 		return
 	}
 	r.provenance.recognizeSender(message)

@@ -18,6 +18,12 @@ import (
 type takeover struct {
 	// isAttested is true when an operator attests that the previous owner is gone.
 	isAttested bool
+	// attestedIncarnation is the highest incarnation of this voter that is known to precede the attestation.
+	attestedIncarnation Incarnation
+	// quarantinedIncarnation is the highest incarnation of this voter in the messages that were quarantined without an attestation.
+	quarantinedIncarnation Incarnation
+	// isContactPending is true from the attestation of a retired process, which hears no peer, until it hears a majority.
+	isContactPending bool
 	// isOriginAttested is true when the attestation answered WaitReasonUnprovenOrigin.
 	isOriginAttested bool
 	// isNoReplacementAttested is true when the attestation answered WaitReasonInterruptedRecovery; see expireNoReplacementAttestation.
@@ -43,8 +49,36 @@ func (r *Replica) AttestTakeover() {
 		return
 	}
 	r.takeover.isAttested, r.takeover.isOriginAttested = true, r.takeover.isOriginAttested || waitReason == WaitReasonUnprovenOrigin
+	r.takeover.attestedIncarnation, r.takeover.isContactPending = r.announced, r.phase == PhaseRetired
 	if r.phase == PhaseRetired {
 		r.startAsking()
+	}
+}
+
+// recordQuarantinedIncarnation lets the next attestation cover stated, which this voter adopts only afterwards.
+func (t *takeover) recordQuarantinedIncarnation(stated Incarnation) {
+	if !t.isAttested && t.quarantinedIncarnation.isBefore(stated) {
+		t.quarantinedIncarnation = stated
+	}
+}
+
+// limitAttestation ends the attestation if the process with the incarnation reported may have started after it.
+func (t *takeover) limitAttestation(reported Incarnation) {
+	if reported != t.quarantinedIncarnation && t.attestedIncarnation.isBefore(reported) {
+		t.isAttested = false
+	}
+}
+
+// expireTakeoverAttestation precedes each message from sender. While this voter heard no majority, a replacement can have
+// recovered below an incarnation whose fence never completed, which hides it from limitAttestation.
+// A disk that lost data counts as lost even with the attestation, so it keeps that.
+func (r *Replica) expireTakeoverAttestation(sender VoterID) {
+	switch t := &r.takeover; {
+	case !t.isAttested || r.state.HasLostData || r.isFenced():
+	case r.isMajorityWithSelf(r.IsHeard):
+		t.isContactPending = false
+	case !t.isContactPending && !r.IsHeard(sender):
+		t.isAttested = false
 	}
 }
 

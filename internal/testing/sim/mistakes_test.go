@@ -76,6 +76,7 @@ func TestIntactDisksResumeAfterThreeReplacementsFenceAtOnce(t *testing.T) {
 					}
 					s.voters[original.id] = original // The other voters still dial the original.
 					replacement.start()
+					s.waitUntil("the replacement asks for a takeover", func() bool { return replacement.getWaitReason() == raft.WaitReasonNameInUse })
 					replacement.replica.AttestTakeover()
 					s.waitUntil("the replacement announces its incarnation", func() bool {
 						return replacement.summary.Phase == raft.PhaseFencing && len(replacement.disk.queued) == 0

@@ -119,3 +119,73 @@ func TestReplacedLeaderAndItsReplacementDoNotAlternate(t *testing.T) {
 		})
 	})
 }
+
+// restartAfterAbandonedReplacement leaves E superseded and waiting for a takeover, with C and D down.
+func restartAfterAbandonedReplacement(s *script) {
+	s.e.kill()
+	replacement := s.e.replaceMachine()
+	replacement.start()
+	s.waitForVerification(replacement)
+	s.runFor(settleDelay)
+	applyToEach((*voter).kill, s.c, s.d)
+	replacement.undoReplacement()
+	s.e.start()
+	s.runFor(observationPeriod)
+	s.expectWaitReason(s.e, raft.WaitReasonTakeover, s.c, s.d)
+}
+
+func TestTakeoverDoesNotDisplaceALaterReplacement(t *testing.T) {
+	runScript(t, func(s *script) {
+		restartAfterAbandonedReplacement(s)
+		s.e.replica.AttestTakeover()
+		s.partitionVoters(s.e)
+		applyToEach((*voter).start, s.c, s.d)
+		replacement := s.e.replaceMachine()
+		replacement.start()
+		s.waitForVerification(replacement)
+		s.runFor(observationPeriod)
+		s.network.healCuts()
+		s.waitUntil("the previous machine retires", s.e.isRetired)
+		s.expectTrue(replacement.isVerified(), "the replacement keeps its name")
+		s.runFor(observationPeriod)
+		s.e.replica.AttestTakeover()
+		s.waitForVerification(s.e)
+	})
+}
+
+func TestTakeoverEndsWithAnIncarnationThatFollowsIt(t *testing.T) {
+	runScript(t, func(s *script) {
+		replacement := s.e.replaceMachine()
+		replacement.start()
+		s.runFor(observationPeriod)
+		s.partitionVoters(replacement)
+		replacement.replica.AttestTakeover()
+		s.e.rebootHost()
+		s.runFor(observationPeriod)
+		s.waitForVerification(s.e)
+		s.network.healCuts()
+		s.runFor(observationPeriod)
+		s.expectWaitReason(replacement, raft.WaitReasonNameInUse)
+		replacement.replica.AttestTakeover()
+		s.waitForVerification(replacement)
+	})
+}
+
+// A later replacement can have a lower incarnation than one that only a minority has stored.
+func TestTakeoverOfASupersededDirectoryExpiresWithoutAMajority(t *testing.T) {
+	runScript(t, func(s *script) {
+		restartAfterAbandonedReplacement(s)
+		s.e.replica.AttestTakeover()
+		s.partitionVoters(s.e)
+		s.runFor(observationPeriod)
+		s.network.healCuts()
+		s.runFor(observationPeriod)
+		s.expectWaitReason(s.e, raft.WaitReasonTakeover, s.c, s.d)
+		s.e.replica.AttestTakeover()
+		s.c.rebootHost()
+		s.runFor(observationPeriod)
+		s.expectWaitReason(s.e, raft.WaitReasonLostDisk, s.d)
+		s.d.rebootHost()
+		s.waitForVerification(s.voters...)
+	})
+}
