@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/consensus/raft"
@@ -22,6 +23,8 @@ const (
 	baselineFileName = "relocation-baseline"
 	// maxFormerAddressCount holds four relocations.
 	maxFormerAddressCount = 4 * raft.MaxVoters
+	// ownerContactTimeout is how long after a start the owner of a name counts as running without a connection.
+	ownerContactTimeout = 3 * time.Second
 )
 
 // A relocation is a start without a marker, at which most voters have other addresses than the data directory states. Every voter of a copy
@@ -29,6 +32,8 @@ const (
 type relocation struct {
 	// stored has the addresses in the data directory. It is nil if a marker covered that, or if the voter was verified without a relocation.
 	stored service.VoterSet
+	// loadTime is the start of this process.
+	loadTime time.Time
 	// isDetected is true if this process has found a relocation.
 	isDetected bool
 	// formerAddresses also has those of earlier processes. It is immutable.
@@ -55,6 +60,7 @@ type relocationBaseline struct {
 }
 
 func (m *mesh) loadRelocation(image raft.DiskImage) {
+	m.relocation.loadTime = time.Now()
 	for id, name := range m.consensus.names {
 		if address := image.State.Vector[id].Address; address != "" && image.Freshness != raft.FreshnessProven {
 			m.relocation.stored = append(m.relocation.stored, service.Endpoint{Name: name, Address: address})
@@ -212,7 +218,8 @@ func (m *mesh) isOriginalVoter(peer service.Endpoint) bool {
 		return false
 	}
 	owner := service.Endpoint{Name: peer.Name, Address: c.replica.GetAddress(id)}
-	return owner != peer && c.replica.IsInContact(id) && slices.Contains(m.listConnectedVotersLocked(false), owner)
+	isOwnerConnected := c.replica.IsInContact(id) && slices.Contains(m.listConnectedVotersLocked(false), owner)
+	return owner != peer && (isOwnerConnected || time.Since(m.relocation.loadTime) < ownerContactTimeout)
 }
 
 func (c *consensus) getIncarnationNonce() uint64 {

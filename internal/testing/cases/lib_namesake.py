@@ -1,4 +1,6 @@
 """Production beside a copy whose voter-1 has the address of its namesake, except under CONTROL=1."""
+import time
+
 from harness import IS_CONTROL, Cluster, are_ready, expect, list_states, list_warnings, poll_until, start_members, stop_members
 from lib_known import create_cold_copy
 
@@ -12,6 +14,7 @@ def check_production_resumes(stopped_copy_count):
         copy.voters[0].ip = cluster.voters[0].ip
     copy.start_until_ready().voters[1].append_events("load-test", 20)
     stop_members(copy.voters[5 - stopped_copy_count:])
+    time.sleep(3)  # A voter that has just started refuses every peer at a former address.
     voters = cluster.voters[1:]
     start_members(voters)
     is_ready = poll_until(lambda: are_ready(voters), 25)
