@@ -205,6 +205,9 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-300-kept-takeover-displaces-later-replacement](loss-300-kept-takeover-displaces-later-replacement.md): The takeover of an upgrade also applied to a later replacement
 - [loss-301-kept-takeover-hides-later-replacement](loss-301-kept-takeover-hides-later-replacement.md): A kept takeover hid a later replacement that ran v0.2.0
 - [loss-340-slow-dns-sends-voter-to-copy](loss-340-slow-dns-sends-voter-to-copy.md): Slow DNS sent a restarted voter to a copy
+- [loss-341-outdated-stored-addresses](loss-341-outdated-stored-addresses.md): Outdated stored addresses sent a restarted voter to a copy
+- [loss-342-cached-addresses-of-moved-voters](loss-342-cached-addresses-of-moved-voters.md): A voter joins a copy at its peers' cached addresses
+- [loss-350-takeover-displaces-later-replacement](loss-350-takeover-displaces-later-replacement.md): An ordinary takeover also applied to a later replacement
 - [wrong-1-stale-end-of-the-log](wrong-1-stale-end-of-the-log.md): A reader stopped at a stale end of the log
 - [wrong-2-incomplete-period](wrong-2-incomplete-period.md): `read --until` omitted the last events of a period that had just ended
 - [wrong-3-metadata-omits-topics](wrong-3-metadata-omits-topics.md): Metadata omitted topics without a quorum
@@ -259,6 +262,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-280-offset-as-idempotency-key](wrong-280-offset-as-idempotency-key.md): The advised idempotency key changed its meaning after a restore
 - [wrong-290-move-reported-at-later-offset](wrong-290-move-reported-at-later-offset.md): `restore --source` reported a move at an offset where none had happened
 - [wrong-291-copy-with-only-first-segment](wrong-291-copy-with-only-first-segment.md): `verify` accepted a copy of v0.2.0 that had only its first segment
+- [wrong-292-verify-of-a-first-segment](wrong-292-verify-of-a-first-segment.md): `verify` calls a lagging v0.2.0 voter with one small segment damaged (open)
 - [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
 - [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
 - [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
@@ -276,6 +280,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-270-rotation-to-signing-intermediate](security-270-rotation-to-signing-intermediate.md): A rotation to a CA that quorlog had never seen kept the old certificates valid
 - [security-271-rotation-to-distant-ancestor](security-271-rotation-to-distant-ancestor.md): `prepare` cannot recognize a distant ancestor of the old CA
 - [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
+- [security-340-renewal-by-name](security-340-renewal-by-name.md): `token renew NAME` undid a revocation
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -388,6 +393,8 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-282-heap-zeroed-at-start](hang-282-heap-zeroed-at-start.md): Some starts of a voter zeroed 1 GiB
 - [hang-283-copy-back-reads-two-pages](hang-283-copy-back-reads-two-pages.md): A copy back that started inside a Kafka batch read two pages for each record
 - [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue (open)
+- [hang-285-restart-of-a-copys-voter](hang-285-restart-of-a-copys-voter.md): The restart of a copy's voter retired the original's voters
+- [hang-286-stale-relocation-baseline](hang-286-stale-relocation-baseline.md): The baseline of an earlier move hides a verified peer (open)
 - [hang-290-interrupted-recovery-keeps-former-addresses](hang-290-interrupted-recovery-keeps-former-addresses.md): A restart during a recovery kept addresses in use among the former ones
 - [hang-310-requests-in-parts-deadlock](hang-310-requests-in-parts-deadlock.md): Produce requests in parts deadlocked a small gateway
 - [hang-320-cancelled-dependents-refuse-other-calls](hang-320-cancelled-dependents-refuse-other-calls.md): Cancelled `AppendAfter` calls stopped the other appends of a Go client
