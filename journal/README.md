@@ -263,6 +263,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [wrong-290-move-reported-at-later-offset](wrong-290-move-reported-at-later-offset.md): `restore --source` reported a move at an offset where none had happened
 - [wrong-291-copy-with-only-first-segment](wrong-291-copy-with-only-first-segment.md): `verify` accepted a copy of v0.2.0 that had only its first segment
 - [wrong-292-verify-of-a-first-segment](wrong-292-verify-of-a-first-segment.md): `verify` calls a lagging v0.2.0 voter with one small segment damaged (open)
+- [wrong-293-returning-voters-called-a-copy](wrong-293-returning-voters-called-a-copy.md): Voters that returned to former addresses were called a copy
 - [security-1-unlisted-token-lists-itself](security-1-unlisted-token-lists-itself.md): An unlisted admin token listed itself
 - [security-2-status-exceeds-frame](security-2-status-exceeds-frame.md): Cursor names took the status beyond one frame
 - [security-3-attestation-with-revoked-token](security-3-attestation-with-revoked-token.md): A revoked token attested
@@ -281,6 +282,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-271-rotation-to-distant-ancestor](security-271-rotation-to-distant-ancestor.md): `prepare` cannot recognize a distant ancestor of the old CA
 - [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
 - [security-340-renewal-by-name](security-340-renewal-by-name.md): `token renew NAME` undid a revocation
+- [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undid a revocation after a rotation
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -438,6 +440,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-271-issue-drops-shared-hosts](promise-271-issue-drops-shared-hosts.md): `credentials issue` dropped the shared host names
 - [promise-272-second-renewal-by-name](promise-272-second-renewal-by-name.md): `token renew NAME` worked only once
 - [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters (open)
+- [promise-285-running-voter-cancels-takeover](promise-285-running-voter-cancels-takeover.md): A running old voter cancels the takeover of a slow replacement (open)
 - [promise-302-diverged-voter-accepts-attestation](promise-302-diverged-voter-accepts-attestation.md): A voter accepted an attestation although a handshake had contradicted its log
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one

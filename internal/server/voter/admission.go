@@ -24,6 +24,8 @@ var (
 	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
 	// errPeerHistoryUnknown means that the peer has errHistoryUnknown. It affects only the status.
 	errPeerHistoryUnknown = errors.New("that voter cannot read the archived batch at this voter's commit position")
+	// errOwnerUndecided ends a connection without a verdict, so that no status reports a conflict.
+	errOwnerUndecided = errors.New("that voter is at a former address, and its name may still run at another")
 )
 
 // verdictHistoryUnknown is the payload of a frameVerdict that reports errHistoryUnknown, from wire.Version3 on.
@@ -67,6 +69,10 @@ func (c *consensus) getFirstPeerAddress(name string) string {
 
 // compareHistories returns errDiverged if either side finds that the other's commit position is not in its log, or if isOriginalVoter holds.
 func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
+	isOriginal, isUndecided := m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address})
+	if isUndecided {
+		return errOwnerUndecided
+	}
 	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
 	own.Encode(&encoder)
@@ -94,7 +100,7 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 		tip, isFound := m.consensus.findCommittedTip(index)
 		isArchiveUnreadable = !isFound && m.consensus.tieredLog.IsArchived(feedplan.AtIndex(index))
 		return tip, isFound
-	}) || m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address}) {
+	}) || isOriginal {
 		verdict = []byte{1}
 	}
 	// The archive lacks the objects of a copy. A trusted voter's log is the cluster's, and a peer that

@@ -23,7 +23,7 @@ const (
 	baselineFileName = "relocation-baseline"
 	// maxFormerAddressCount holds four relocations.
 	maxFormerAddressCount = 4 * raft.MaxVoters
-	// ownerContactTimeout is how long after a start the owner of a name counts as running without a connection.
+	// ownerContactTimeout is how long a voter that has started waits for the owner of a name, before it admits another address.
 	ownerContactTimeout = 3 * time.Second
 )
 
@@ -209,17 +209,18 @@ func (m *mesh) getAnnouncedAddressLocked(id raft.VoterID) string {
 // isOriginalVoter reports whether peer is at a former address while its name runs at another, and this voter has a former address too.
 // This voter is then probably a copy's, at the address that the original's voters dial, and its vector would retire them all.
 // The admission of such a peer would only make it wait for the name.
-func (m *mesh) isOriginalVoter(peer service.Endpoint) bool {
+// isUndecided is true instead if this voter has just started, and so may not have reached the other address yet.
+func (m *mesh) isOriginalVoter(peer service.Endpoint) (isOriginal, isUndecided bool) {
 	c := m.consensus
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	id, former := raft.VoterID(slices.Index(c.names, peer.Name)), m.relocation.formerAddresses
 	if id == raft.NoVoter || !slices.Contains(former, peer.Address) || !slices.Contains(former, m.host.Config.AdvertiseAddress) {
-		return false
+		return false, false
 	}
 	owner := service.Endpoint{Name: peer.Name, Address: c.replica.GetAddress(id)}
-	isOwnerConnected := c.replica.IsInContact(id) && slices.Contains(m.listConnectedVotersLocked(false), owner)
-	return owner != peer && (isOwnerConnected || time.Since(m.relocation.loadTime) < ownerContactTimeout)
+	isOriginal = owner != peer && c.replica.IsInContact(id) && slices.Contains(m.listConnectedVotersLocked(false), owner)
+	return isOriginal, owner != peer && !isOriginal && time.Since(m.relocation.loadTime) < ownerContactTimeout
 }
 
 func (c *consensus) getIncarnationNonce() uint64 {
