@@ -282,7 +282,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [security-271-rotation-to-distant-ancestor](security-271-rotation-to-distant-ancestor.md): `prepare` cannot recognize a distant ancestor of the old CA
 - [security-280-interrupted-erasure](security-280-interrupted-erasure.md): An interrupted erasure left most of the key
 - [security-340-renewal-by-name](security-340-renewal-by-name.md): `token renew NAME` undid a revocation
-- [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undid a revocation after a rotation
+- [security-341-renewal-of-a-removed-key](security-341-renewal-of-a-removed-key.md): `token renew NAME` undoes a revocation after a rotation (open)
 - [crash-1-accept-before-reservation](crash-1-accept-before-reservation.md): Reconnecting HTTP clients used up the descriptors of a voter
 - [crash-2-unbounded-concurrent-reads](crash-2-unbounded-concurrent-reads.md): Thousands of connections each held a read
 - [crash-3-uncharged-key-lookups](crash-3-uncharged-key-lookups.md): Key lookups exceeded the memory limit
@@ -442,6 +442,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [promise-272-second-renewal-by-name](promise-272-second-renewal-by-name.md): `token renew NAME` worked only once
 - [promise-284-short-timeout-beside-silent-voters](promise-284-short-timeout-beside-silent-voters.md): A tail with a short timeout exits beside silent voters (open)
 - [promise-285-running-voter-cancels-takeover](promise-285-running-voter-cancels-takeover.md): A running old voter cancels the takeover of a slow replacement (open)
+- [promise-286-attestation-before-the-comparison](promise-286-attestation-before-the-comparison.md): For 3 s, voters accepted an attestation beside a conflict
 - [promise-302-diverged-voter-accepts-attestation](promise-302-diverged-voter-accepts-attestation.md): A voter accepted an attestation although a handshake had contradicted its log
 - [limit-1-unconfirmed-end-of-a-page](limit-1-unconfirmed-end-of-a-page.md): A follower page did not say that its end was unconfirmed
 - [limit-2-delayed-cursor-write](limit-2-delayed-cursor-write.md): A delayed HTTP cursor write overwrote a later one

@@ -133,7 +133,7 @@ func newTokenRenewCommand() *cobra.Command {
 			case record.HasExpired(time.Now()) && options.validity == 0:
 				err = fmt.Errorf("the token with ID %s has expired; pass --valid-for", record.ID)
 			default:
-				err = validateRenewal(record, matches, session.ownClaims.KeyID, options.validity, time.Now())
+				err = validateRenewal(record, matches, options.validity, time.Now())
 			}
 			return record.Claims, err
 		})
@@ -143,15 +143,13 @@ func newTokenRenewCommand() *cobra.Command {
 
 // validateRenewal returns an error if another record in matches, which the same name selects, contradicts the renewal of selected.
 // validity is --valid-for. If it is 0, the new token expires with selected, and so extends no access.
-func validateRenewal(selected tokenstore.Record, matches []tokenstore.Record, currentKeyID string, validity time.Duration, now time.Time) error {
+func validateRenewal(selected tokenstore.Record, matches []tokenstore.Record, validity time.Duration, now time.Time) error {
 	for _, other := range matches {
 		// A revoked token without an expiry is no result of --valid-for, so a valid one with an expiry counts as its replacement.
 		isSuccessor := other.ExpiresAt.After(selected.ExpiresAt) && !selected.ExpiresAt.IsZero() || other.ExpiresAt.IsZero() && selected.HasExpired(now)
-		// A renewal during a rotation keeps the expiry, and changes only the key.
-		isSuccessor = isSuccessor || other.KeyID == currentKeyID && selected.KeyID != currentKeyID
 		switch {
 		case validity > 0 && other.IsRevoked && isSuccessor:
-			return fmt.Errorf("the token %s with ID %s is revoked, and no unrevoked one of that name is as recent; to renew one regardless, use its ID from `quorlog token list`", other.Name, other.ID)
+			return fmt.Errorf("the token %s with ID %s is revoked, and no unrevoked one of that name expires as late; to renew one regardless, use its ID from `quorlog token list`", other.Name, other.ID)
 		case validity == 0 && !other.IsRevoked && !other.ExpiresAt.Equal(selected.ExpiresAt):
 			return fmt.Errorf("the tokens named %s expire at different times; pass --valid-for, or use an ID from `quorlog token list`", other.Name)
 		}

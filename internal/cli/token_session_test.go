@@ -52,18 +52,8 @@ func TestValidateRenewalChecksOtherTokensOfTheName(t *testing.T) {
 	} {
 		selected := tokenstore.Record{Claims: auth.Claims{ExpiresAt: test.selectedExpiry}}
 		other := tokenstore.Record{Claims: auth.Claims{ExpiresAt: test.otherExpiry}, IsRevoked: test.isOtherRevoked}
-		if err := validateRenewal(selected, []tokenstore.Record{selected, other}, "", test.validity, now); (err != nil) != test.isRefused {
+		if err := validateRenewal(selected, []tokenstore.Record{selected, other}, test.validity, now); (err != nil) != test.isRefused {
 			t.Errorf("%s: validateRenewal returned %v, expected isRefused = %t", name, err, test.isRefused)
-		}
-	}
-}
-
-func TestRenewalRefusesAFormerKeyBesideARevokedCurrentOne(t *testing.T) {
-	for revokedKeyID, selectedKeyID := range map[string]string{"current": "former", "former": "current"} {
-		selected := tokenstore.Record{Claims: auth.Claims{KeyID: selectedKeyID}}
-		revoked := tokenstore.Record{Claims: auth.Claims{KeyID: revokedKeyID}, IsRevoked: true}
-		if err := validateRenewal(selected, []tokenstore.Record{selected, revoked}, "current", time.Hour, time.Now()); (err != nil) != (revokedKeyID == "current") {
-			t.Errorf("with a revoked token of the %s key, validateRenewal returned %v", revokedKeyID, err)
 		}
 	}
 }

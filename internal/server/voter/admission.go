@@ -70,9 +70,6 @@ func (c *consensus) getFirstPeerAddress(name string) string {
 // compareHistories returns errDiverged if either side finds that the other's commit position is not in its log, or if isOriginalVoter holds.
 func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	isOriginal, isUndecided := m.isOriginalVoter(service.Endpoint{Name: conn.Peer().Name, Address: address})
-	if isUndecided {
-		return errOwnerUndecided
-	}
 	own := m.consensus.getSummary().Commit
 	var encoder wire.Encoder
 	own.Encode(&encoder)
@@ -126,6 +123,9 @@ func (m *mesh) compareHistories(conn *transport.Conn, address string) error {
 	}
 	if len(verdict)+len(payload) > 0 {
 		return errDiverged
+	}
+	if isUndecided {
+		return errOwnerUndecided
 	}
 	if err == nil && !isArchiveUnreadable {
 		matchedIndex = min(own.Index, peer.Index)
