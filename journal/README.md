@@ -398,6 +398,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-285-restart-of-a-copys-voter](hang-285-restart-of-a-copys-voter.md): The restart of a copy's voter retired the original's voters
 - [hang-286-stale-relocation-baseline](hang-286-stale-relocation-baseline.md): The baseline of an earlier move hides a verified peer (open)
 - [hang-287-superseded-directory-refuted](hang-287-superseded-directory-refuted.md): An intact directory was refuted by incarnations that a copy had given it
+- [hang-288-moved-voter-withholds-a-committed-batch](hang-288-moved-voter-withholds-a-committed-batch.md): A moved voter waited to copy a batch of which it had the only good copy
 - [hang-290-interrupted-recovery-keeps-former-addresses](hang-290-interrupted-recovery-keeps-former-addresses.md): A restart during a recovery kept addresses in use among the former ones
 - [hang-310-requests-in-parts-deadlock](hang-310-requests-in-parts-deadlock.md): Produce requests in parts deadlocked a small gateway
 - [hang-320-cancelled-dependents-refuse-other-calls](hang-320-cancelled-dependents-refuse-other-calls.md): Cancelled `AppendAfter` calls stopped the other appends of a Go client

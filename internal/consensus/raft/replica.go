@@ -150,6 +150,7 @@ func (r *Replica) Tick(now clock.Instant) {
 	case PhaseRetired, PhaseBootstrapping:
 		return
 	case PhaseAsking, PhaseFencing:
+		r.commitStoredBatches()
 		r.tickRecovery()
 	case PhaseRestoring:
 		r.tickFollowing()

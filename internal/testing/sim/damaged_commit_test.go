@@ -19,3 +19,20 @@ func TestDamagedBatchIsRepairedFromVotersThatMissedItsCommit(t *testing.T) {
 		s.waitForConvergence()
 	})
 }
+
+func TestDamagedBatchIsRepairedFromMovedVotersThatMissedItsCommit(t *testing.T) {
+	runScript(t, func(s *script) {
+		applyToEach((*voter).kill, s.d, s.e)
+		s.commitAppend("on-a-b-c")
+		s.b.moveVolume(false)
+		s.c.moveVolume(false)
+		s.proposeAppend(s.a, "only-on-a")
+		s.a.kill()
+		s.a.corruptEvent("on-a-b-c")
+		applyToEach((*voter).start, s.voters...)
+		s.expectTrue(s.b.summary.Commit.Index < s.a.summary.Commit.Index && s.c.summary.Commit.Index < s.a.summary.Commit.Index,
+			"B and C restart with a lower commit index than A")
+		s.waitForLeader()
+		s.waitForConvergence()
+	})
+}
