@@ -201,6 +201,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [loss-210-colliding-kafka-resend](loss-210-colliding-kafka-resend.md): A Kafka record with other content was acknowledged as a resend
 - [loss-220-brief-404-in-restore](loss-220-brief-404-in-restore.md): `restore` took a brief 404 for a lost object
 - [loss-221-gap-of-two-ancestors](loss-221-gap-of-two-ancestors.md): `restore` did not fill a gap from two ancestors
+- [loss-287-superseded-copy-escapes-refutation](loss-287-superseded-copy-escapes-refutation.md): A copy's superseded directory replaced an acknowledged event
 - [loss-290-listing-cut-by-unmount](loss-290-listing-cut-by-unmount.md): `restore` used a listing that an unmount had cut short
 - [loss-300-kept-takeover-displaces-later-replacement](loss-300-kept-takeover-displaces-later-replacement.md): The takeover of an upgrade also applied to a later replacement
 - [loss-301-kept-takeover-hides-later-replacement](loss-301-kept-takeover-hides-later-replacement.md): A kept takeover hid a later replacement that ran v0.2.0
@@ -397,7 +398,7 @@ Each entry says who found a bug, how it showed, its cause, its fix or the attemp
 - [hang-284-long-round-trip-makes-replies-overdue](hang-284-long-round-trip-makes-replies-overdue.md): A long round trip makes replies overdue (open)
 - [hang-285-restart-of-a-copys-voter](hang-285-restart-of-a-copys-voter.md): The restart of a copy's voter retired the original's voters
 - [hang-286-stale-relocation-baseline](hang-286-stale-relocation-baseline.md): The baseline of an earlier move hides a verified peer (open)
-- [hang-287-superseded-directory-refuted](hang-287-superseded-directory-refuted.md): An intact directory was refuted by incarnations that a copy had given it
+- [hang-287-superseded-directory-refuted](hang-287-superseded-directory-refuted.md): An intact directory is refuted by incarnations that a copy gave it (open)
 - [hang-288-moved-voter-withholds-a-committed-batch](hang-288-moved-voter-withholds-a-committed-batch.md): A moved voter waited to copy a batch of which it had the only good copy
 - [hang-290-interrupted-recovery-keeps-former-addresses](hang-290-interrupted-recovery-keeps-former-addresses.md): A restart during a recovery kept addresses in use among the former ones
 - [hang-310-requests-in-parts-deadlock](hang-310-requests-in-parts-deadlock.md): Produce requests in parts deadlocked a small gateway

@@ -1,8 +1,8 @@
-# hang-287: An intact directory was refuted by incarnations that a copy had given it
+# hang-287: An intact directory is refuted by incarnations that a copy gave it (open)
 
 - **Found by:** The simulator's seeds in CI.
-- **Symptom:** In seed 531038662 at `29c9367a`, three voters made no progress after healing. The only one with the log stated that its directory came from a copy, and advised an empty one.
+- **Symptom:** Three voters made no progress after healing. The only one with the log stated that its directory came from a copy, and advised an empty one.
 - **Cause:** From the trace: a copy's directory had superseded the running voter, which stored the copy's incarnations. One peer lagged and the other was rolled back, so after a power cut both seemed never to have run with it.
-- **Fix:** The first refutation does not apply to a directory that was superseded at its start. That voter asks for a takeover, as other superseded ones do. It was not reproduced on real processes.
-- **Cost:** A copy's directory that has stored a supersession asks about its origin instead of being refuted.
-- **Tests:** `TestIncarnationsOfASupersededDirectoryDoNotRefuteIt`. The seed passes too, but its schedule changes with the fix.
+- **Fix:** Exempting superseded directories from the first refutation ended the wait. It caused [loss-287](loss-287-superseded-copy-escapes-refutation.md), and was undone.
+- **Cost:** None.
+- **Tests:** Seed 531038662. The seeds report this one failure of the progress check as expected: a superseded voter is refuted although every voter has its own directory. It was not reproduced on real processes.

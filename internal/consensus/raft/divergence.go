@@ -53,8 +53,6 @@ type provenance struct {
 	// stored is the vector that this process found on its disk. Its peers' entries stay there until
 	// isSettled, so that a restart does not erase the evidence.
 	stored Vector
-	// wasSuperseded is true if the disk was superseded at the start. The message that did so can have put a copy's incarnations into stored.
-	wasSuperseded bool
 	// isSupersessionUnconfirmed is true while HardState.IsSuperseded rests only on untrusted peers, which may repeat a copy's
 	// vector. It is not stored until isSettled either. After a restart, the peers state a true supersession again.
 	isSupersessionUnconfirmed bool

@@ -62,7 +62,7 @@ func (r *Replica) isOriginRefuted() bool {
 		return !s.flags.Has(FlagProvisional) && (s.incarnation != p.stored[id] || s.flags.Has(FlagReportedIncarnation))
 	}
 	deniesDirectory := func(id VoterID, s *peerStatement) bool {
-		return !p.wasSuperseded && isUnrecognized(id, s) && s.incarnation.Number <= p.stored[id].Number && s.term < r.log.getLast().Term
+		return isUnrecognized(id, s) && s.incarnation.Number <= p.stored[id].Number && s.term < r.log.getLast().Term
 	}
 	hasCommittedConflict := func(id VoterID, s *peerStatement) bool {
 		sharesBatch := func(_ VoterID, other *peerStatement) bool { return other.last == s.last && other.term == s.last.Term }

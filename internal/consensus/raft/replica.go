@@ -115,7 +115,7 @@ func NewReplica(config Config, now clock.Instant, image DiskImage) *Replica {
 	}
 	r.nonce = r.drawNonce()
 	r.bootstrap.restoredFrom, r.bootstrap.restoreSibling = image.RestoredFrom, image.RestoreSibling
-	r.provenance = provenance{stored: image.State.Vector, wasSuperseded: image.State.IsSuperseded, isSettled: !image.State.IsEstablished}
+	r.provenance = provenance{stored: image.State.Vector, isSettled: !image.State.IsEstablished}
 	for id := range VoterID(config.VoterCount) {
 		if id != config.Self {
 			r.peerIDs = append(r.peerIDs, id)

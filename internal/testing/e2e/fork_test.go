@@ -184,6 +184,8 @@ func TestFollowerOfACopySpreadsNoFork(t *testing.T) {
 	for _, name := range []string{"follower-2", "follower-3"} {
 		requireLogData(t, own.GetMember(name), ownData...)
 	}
+	// The other voters suffice for the appends, so voter-1 may not listen yet.
+	own.waitForStatus(func(service.Status) bool { return true }, "voter-1")
 	// Gossip still lists follower-1, and each new client selects a random follower.
 	for range 20 {
 		reader, err := client.New(client.Config{Servers: []string{own.GetMember("voter-1").Address}})

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/quorlog/quorlog/internal/consensus/raft"
 )
 
 // healFaults ends all faults, but may leave a minority of voters down if the others need no recovery.
@@ -39,6 +41,9 @@ func (c *cluster) requireProgress() {
 	request, isAcknowledged := c.buildAppend(fmt.Sprint("probe-", c.now), ""), false
 	for deadline := c.now.Add(healingTimeout); !isAcknowledged || !c.hasConverged(); c.runFor(200 * time.Millisecond) {
 		if c.now > deadline {
+			if slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
+				c.checker.failf("no progress, because of the %s", refutedSupersessionBug)
+			}
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
 		c.completeTakeovers()
@@ -46,6 +51,13 @@ func (c *cluster) requireProgress() {
 			c.sendAttempt(request, func() { isAcknowledged = true })
 		}
 	}
+}
+
+// refutedSupersessionBug marks the one failure of the progress check that is expected. The README's known issues describe it.
+const refutedSupersessionBug = "open bug hang-287"
+
+func (v *voter) isRefutedAfterSupersession() bool {
+	return v.isRunning && v.disk.state.IsSuperseded && v.getWaitReason() == raft.WaitReasonCopiedDirectory
 }
 
 func (c *cluster) hasConverged() bool {

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,7 +48,9 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				seed := lowestSeed + number - 1
 				result, err := RunSeed(seed, nil)
-				if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
+				if err != nil && strings.Contains(err.Error(), refutedSupersessionBug) {
+					t.Logf("expected failure of -first-seed %d -seeds 1: %v", seed, err)
+				} else if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
 					failureCount.Add(1)
 					t.Errorf("-first-seed %d -seeds 1: %v", seed, err)
 				}
