@@ -5,4 +5,4 @@
 - **Cause:** From the trace: a copy's directory had superseded the running voter, which stored the copy's incarnations. One peer lagged and the other was rolled back, so after a power cut both seemed never to have run with it.
 - **Fix:** Exempting superseded directories from the first refutation ended the wait. It caused [loss-287](loss-287-superseded-copy-escapes-refutation.md), and was undone.
 - **Cost:** None.
-- **Tests:** Seed 531038662. The seeds report this one failure of the progress check as expected: a superseded voter is refuted although every voter has its own directory. It was not reproduced on real processes.
+- **Tests:** Seed 531038662. The seeds report this one failure of the progress check as expected, at most twice and once more for each 20,000 seeds: after a misplaced directory, no majority is verified, and a superseded voter with the committed log is refuted. It was not reproduced on real processes.

@@ -24,7 +24,7 @@ var (
 	errHistoryUnknown = fmt.Errorf("this voter cannot read the archived batch at that voter's commit position, and so must assume that %w", errDiverged)
 	// errPeerHistoryUnknown means that the peer has errHistoryUnknown. It affects only the status.
 	errPeerHistoryUnknown = errors.New("that voter cannot read the archived batch at this voter's commit position")
-	// errOwnerUndecided ends a connection without a verdict, so that no status reports a conflict.
+	// errOwnerUndecided ends a connection after an empty verdict, so that no status reports a conflict.
 	errOwnerUndecided = errors.New("that voter is at a former address, and its name may still run at another")
 )
 

@@ -70,6 +70,8 @@ type cluster struct {
 	// hasHadLostDisk is true for a name once its disk was wiped, rolled back or corrupted, or it had a second machine.
 	// A misplaced directory has incarnations of every name.
 	hasHadLostDisk [raft.MaxVoters]bool
+	// hasMisplacedDirectory is true once a voter has had the directory of a copy or of another cluster.
+	hasMisplacedDirectory bool
 	// featureLevel is what the voters report to their replicas.
 	featureLevel wire.FeatureLevel
 	// copyNumberIncrement, unless 0, is what a copy of the cluster adds to the numbers of its incarnations.

@@ -41,8 +41,8 @@ func (c *cluster) requireProgress() {
 	request, isAcknowledged := c.buildAppend(fmt.Sprint("probe-", c.now), ""), false
 	for deadline := c.now.Add(healingTimeout); !isAcknowledged || !c.hasConverged(); c.runFor(200 * time.Millisecond) {
 		if c.now > deadline {
-			if slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
-				c.checker.failf("no progress, because of the %s", refutedSupersessionBug)
+			if c.hasMisplacedDirectory && c.countVoters((*voter).isVerified) < c.getMajority() && slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
+				c.checker.failf("no progress, because of the %s\n%s", refutedSupersessionBug, c.describeMembers())
 			}
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
@@ -56,8 +56,10 @@ func (c *cluster) requireProgress() {
 // refutedSupersessionBug marks the one failure of the progress check that is expected. The README's known issues describe it.
 const refutedSupersessionBug = "open bug hang-287"
 
+// isRefutedAfterSupersession also requires that the voter has the committed log, so that a restore would lose nothing.
 func (v *voter) isRefutedAfterSupersession() bool {
-	return v.isRunning && v.disk.state.IsSuperseded && v.getWaitReason() == raft.WaitReasonCopiedDirectory
+	return v.isRunning && v.disk.state.IsSuperseded && v.getWaitReason() == raft.WaitReasonCopiedDirectory &&
+		!v.disk.store.Log().Tip().IsBehind(v.cluster.checker.getCommit())
 }
 
 func (c *cluster) hasConverged() bool {

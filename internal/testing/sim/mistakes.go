@@ -70,6 +70,7 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 func (v *voter) misplaceDirectory(other *vfs.Memory) {
 	v.kill()
 	v.cluster.tracef("%s gets a forked or foreign directory", v.name)
+	v.cluster.hasMisplacedDirectory = true
 	original := v.disk.data
 	v.replaceDisk(other)
 	v.disk.setAside = original

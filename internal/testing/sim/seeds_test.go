@@ -41,14 +41,14 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	if *isSafetyOnly {
 		maxFailureCount = 1
 	}
-	var startedCount, failureCount, eventCount, electionCount, stepCount, forwardedBatchCount atomic.Uint64
+	var startedCount, failureCount, expectedFailureCount, eventCount, electionCount, stepCount, forwardedBatchCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				seed := lowestSeed + number - 1
 				result, err := RunSeed(seed, nil)
-				if err != nil && strings.Contains(err.Error(), refutedSupersessionBug) {
+				if err != nil && strings.Contains(err.Error(), refutedSupersessionBug) && expectedFailureCount.Add(1) <= 2+*seedCount/20_000 {
 					t.Logf("expected failure of -first-seed %d -seeds 1: %v", seed, err)
 				} else if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
 					failureCount.Add(1)
