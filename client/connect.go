@@ -186,7 +186,12 @@ func (s *serverSet) raceConnections(ctx context.Context, race connectionRace) (*
 			startedCount++
 			delay := hedgeDelay
 			if startedCount < len(candidates) {
-				delay = max(delay, candidates[startedCount].minHedgeDelay)
+				minDelay := candidates[startedCount].minHedgeDelay
+				if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+					// The preceding candidate may be silent, so the next one needs time to answer.
+					minDelay = min(minDelay, time.Until(deadline)/2)
+				}
+				delay = max(delay, minDelay)
 			}
 			hedge = time.After(delay)
 		}

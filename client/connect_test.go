@@ -212,3 +212,25 @@ func TestRaceEndsAtTheDescriptorLimit(t *testing.T) {
 		t.Errorf("raceConnections returned %v after %d attempts, expected EMFILE after 1", err, attempts.Load())
 	}
 }
+
+func TestLaggingServerIsDialedBeforeAShortDeadline(t *testing.T) {
+	for timeout, expectedDelay := range map[time.Duration]time.Duration{3 * time.Second: 1500 * time.Millisecond, time.Minute: laggingHedgeDelays.Max} {
+		synctest.Test(t, func(t *testing.T) {
+			candidates := []server{{address: "silent"}, {address: "lagging", minHedgeDelay: laggingHedgeDelays.Max}}
+			open := func(_ context.Context, address string) (*session, error) {
+				if address == "lagging" {
+					return new(session), nil
+				}
+				<-t.Context().Done()
+				return nil, ErrUnreachable
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			startTime := time.Now()
+			_, err := (&serverSet{ctx: t.Context(), measureSchedulingDelay: func() time.Duration { return 0 }}).connectToFirst(ctx, candidates, open)
+			if delay := time.Since(startTime); err != nil || delay < expectedDelay || delay > expectedDelay+firstHedgeDelay {
+				t.Errorf("with a timeout of %s, the race ended after %s with error %v, expected a session after %s", timeout, delay, err, expectedDelay)
+			}
+		})
+	}
+}
