@@ -18,6 +18,8 @@ type ReadSupport struct {
 	ObserveRead func(request ReadRequest, duration time.Duration, err error)
 	// TailCount is the number of open tails, and FilteredTailCount that of those with a filter.
 	TailCount, FilteredTailCount atomic.Int64
+	// SlowKeys are looked up with one read of the log at a time.
+	SlowKeys SlowKeySet
 	// SentBytes and MemoryWaitCount are totals since the member started.
 	SentBytes, MemoryWaitCount atomic.Int64
 }

@@ -3,6 +3,7 @@ package readfilter
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/quorlog/quorlog/internal/base/budget"
 	"github.com/quorlog/quorlog/internal/base/event"
@@ -14,6 +15,8 @@ type keyedReader struct {
 	log   service.Reader
 	index service.KeyIndex
 	key   []byte
+	// slowKeys outlives the request, so that its retry does not repeat parallel reads that timed out.
+	slowKeys *service.SlowKeySet
 	// memory covers the parts of a page while they are read.
 	memory *budget.Budget
 	// candidates is the result of the last search, and is valid from the offset searchedFrom.
@@ -36,9 +39,17 @@ func (r *keyedReader) Read(ctx context.Context, request service.ReadRequest) (se
 		return page, err
 	}
 	r.updateCandidates(ctx, service.OffsetSpan{From: page.From, End: page.EndOffset}, request.Limit)
+	startTime := time.Now()
+	if r.slowKeys.ContainsKey(r.key, startTime) {
+		r.parallelSpanCount = 1
+	}
 	var spans []service.OffsetSpan
 	spans, page.NextOffset = r.selectSpans(service.OffsetSpan{From: page.From, End: min(r.candidates.End, page.EndOffset)}, request.Limit)
 	err = r.readSpans(ctx, &page, spans)
+	if err != nil && len(spans) > 1 && time.Since(startTime) >= minSlowReadDuration {
+		// The page needs its first span, from which the others may have taken the bandwidth.
+		r.slowKeys.AddKey(r.key, time.Now().Add(slowKeyLifetime))
+	}
 	return page, err
 }
 

@@ -19,7 +19,7 @@ func NewSource(log service.Reader, support *service.ReadSupport, memory *budget.
 		source = coalescingReader{Reader: source, tailCount: &support.FilteredTailCount}
 	}
 	if request.Filter.Key != nil && support.KeyIndex != nil {
-		source = &keyedReader{log: source, index: support.KeyIndex, memory: memory, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
+		source = &keyedReader{log: source, index: support.KeyIndex, slowKeys: &support.SlowKeys, memory: memory, key: request.Filter.Key, mergedGapEvents: minMergedGapEvents, parallelSpanCount: maxParallelSpans}
 	}
 	if request.Filter.HasTopic() && support.Topics != nil {
 		source = &topicStartReader{source: source, topics: support.Topics, name: request.Filter.Topic}

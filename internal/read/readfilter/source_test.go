@@ -301,3 +301,49 @@ func TestPeriodBeforeATopicEndsAtItsOwnLastEvent(t *testing.T) {
 		}
 	}
 }
+
+// slowLinkLog shares a link of one read a second equally among concurrent reads of events.
+type slowLinkLog struct {
+	*servicetest.Log
+	readCount atomic.Int64
+}
+
+func (l *slowLinkLog) Read(ctx context.Context, request service.ReadRequest) (service.Page, error) {
+	if !request.OmitsEvents {
+		l.readCount.Add(1)
+		defer l.readCount.Add(-1)
+		time.Sleep(time.Millisecond)
+		select {
+		case <-time.After(time.Duration(l.readCount.Load()) * time.Second):
+		case <-ctx.Done():
+			return service.Page{}, ctx.Err()
+		}
+	}
+	return l.Log.Read(ctx, request)
+}
+
+func TestRetriedLookupProgressesOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount, eventsPerBatch = 200, 100
+		log, index := &slowLinkLog{Log: servicetest.FillLog(t, batchCount, eventsPerBatch, 1)}, listIndex{end: batchCount * eventsPerBatch}
+		for offset := event.Offset(450); offset < index.end; offset += 500 {
+			index.spans = append(index.spans, service.OffsetSpan{From: offset, End: offset + 1})
+		}
+		support := &service.ReadSupport{KeyIndex: index}
+		checkBatchCount := func(key string, timeout time.Duration, expectedCount int) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			request := service.ReadRequest{Limit: 1000, Filter: event.Filter{Key: []byte(key)}}
+			page, err := NewSource(log, support, newMemory(budget.DefaultClientBytes), request).Read(ctx, request)
+			if len(page.Batches) != expectedCount || (err != nil) != (expectedCount == 0) || err == nil && page.NextOffset != index.spans[expectedCount].From {
+				t.Fatalf("key %q has %d batches up to %d and error %v, expected %d batches", key, len(page.Batches), page.NextOffset, err, expectedCount)
+			}
+		}
+		checkBatchCount("y", service.DefaultTimeout, 0)
+		checkBatchCount("y", service.DefaultTimeout, 1)
+		checkBatchCount("other", time.Minute, maxParallelSpans)
+		time.Sleep(slowKeyLifetime)
+		checkBatchCount("y", time.Minute, maxParallelSpans)
+	})
+}

@@ -30,6 +30,9 @@ const (
 	maxCandidateSpans = 1024
 	// maxParallelSpans is how many reads of the log one lookup has in flight.
 	maxParallelSpans = 16
+	// After parallel reads have failed no sooner than minSlowReadDuration, their key is read sequentially for slowKeyLifetime.
+	minSlowReadDuration = time.Second
+	slowKeyLifetime     = time.Minute
 	// maxKeyedPageBytes bounds the uncompressed batches of those reads, as the log bounds a page.
 	maxKeyedPageBytes = 4 << 20
 	// minMergedGapEvents is the gap between candidates that costs about as much to read as a second request.
