@@ -1,8 +1,8 @@
-# promise-284: A tail with a short timeout exits beside silent voters (open)
+# promise-284: A tail with a short timeout exits beside silent voters
 
 - **Found by:** An independent model tester.
 - **Symptom:** `tail --key K --timeout 3s` exited 21 s after three voters were paused, although four other members answered.
-- **Cause:** From reading: the race of connections starts with a silent member, and its delay before the next can exceed the timeout, so no answer renews the deadline.
-- **Fix:** None was attempted.
-- **Cost:** None.
-- **Tests:** `key_tail_with_short_timeout_exits_beside_paused_voters`, which is expected to fail. It depends on the order of the candidates.
+- **Cause:** A member that has answered `lagging` repeatedly is dialled up to 4 s after the preceding candidate ([hang-96](hang-96-fast-lagging-server-wins-every-race.md)). If that candidate was silent, no answer renewed the deadline in time.
+- **Fix:** That delay is at most half of the time until the deadline.
+- **Cost:** With under 8 s left, a slow server whose handshake needs over half of that time loses the race against a fast one that lags.
+- **Tests:** `TestLaggingServerIsDialedBeforeAShortDeadline`, and the case `key_tail_with_short_timeout_exits_beside_paused_voters`.
