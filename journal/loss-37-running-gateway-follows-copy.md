@@ -46,3 +46,6 @@ The row in bold and the two after it show the member the same messages, so no ru
 **Cost.** The wait in bold, where v0.2.0 served. An announcement has 8 more bytes, from wire version 3. With voters of v0.2.0, only `--join` confirms such a move.
 
 **Tests.** `TestVoterWithNewIncarnationConfirmsNoMove`, `TestVoterIgnoresLeaderOfCopyAtAPeersAddress`, `TestSeedAtAStatedAddressMayBeANamesake`, and the case `running_gateway_follows_copy_at_address_of_stopped_voter`.
+
+**Voters of v0.2.0 still show it.** Beside a current copy at a stopped voter's address, they answered leader reads with `no_quorum`, also after the copy had stopped, while appends and follower reads succeeded.
+Their logs show that the uplink disputed the leadership of a voter that had never led the original, so it had evidently adopted the copy's higher term. A restart of a voter ended that for it, and current voters are not affected.
