@@ -113,7 +113,7 @@ func (c *consensus) findRemedyLocked(waitReason raft.WaitReason) (found remedy, 
 			peerNames = append(peerNames, name)
 		}
 	}
-	if found, exists = remedies[waitReason]; found.noneMissingText != "" && len(peerNames) > 0 {
+	if found, exists = remedies[waitReason]; (found.noneMissingText != "" || found.attestation == service.AttestNotRestored) && len(peerNames) > 0 {
 		found = remedy{text: strings.ReplaceAll(contradictionText, "PEERS", strings.Join(peerNames, ", "))}
 	}
 	return found, exists
@@ -133,6 +133,23 @@ func (c *consensus) describeWaitLocked(remedy remedy, absentIDs []raft.VoterID) 
 	return strings.ReplaceAll(remedy.text, "MISSING", strings.Join(names, ", "))
 }
 
+// takeoverQuestions is the set of wait reasons for which a status has asked for a takeover since the last request for one.
+type takeoverQuestions []raft.WaitReason
+
+func (q *takeoverQuestions) recordQuestion(waitReason raft.WaitReason) {
+	if !slices.Contains(*q, waitReason) {
+		*q = append(*q, waitReason)
+	}
+}
+
+// consumeChange empties the set. It reports whether a takeover for waitReason states more than the loss of
+// another directory, although the operator may have read another question. A request does not name its question.
+func (q *takeoverQuestions) consumeChange(waitReason raft.WaitReason) bool {
+	hasOtherQuestion := slices.ContainsFunc(*q, func(asked raft.WaitReason) bool { return asked != waitReason })
+	*q = nil
+	return hasOtherQuestion && (waitReason == raft.WaitReasonUnprovenOrigin || waitReason == raft.WaitReasonInterruptedRecovery)
+}
+
 // Attest implements service.Recoverer.
 func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 	c := r.consensus
@@ -143,6 +160,11 @@ func (r *statusReporter) Attest(attestation service.Attestation) (err error) {
 			err = problem.Errorf(problem.InvalidRequest, "%s is not waiting for the attestation %q; see `quorlog status`", c.names[c.self], attestation)
 			return
 		case attestation == service.AttestTakeover:
+			if r.takeoverQuestions.consumeChange(waitReason) {
+				err = problem.Errorf(problem.InvalidRequest, "%s has changed its question since an earlier status, so the takeover was not applied; "+
+					"repeat it only if it answers this warning: %s", c.names[c.self], c.describeWaitLocked(remedy, nil))
+				return
+			}
 			c.replica.AttestTakeover()
 		default:
 			c.replica.AttestIntact()

@@ -23,6 +23,8 @@ type statusReporter struct {
 	host      *member.Host
 	consensus *consensus
 	storage   *storage
+	// takeoverQuestions is guarded by consensus.mutex.
+	takeoverQuestions takeoverQuestions
 }
 
 func (r *statusReporter) getStatus() service.Status {
@@ -98,7 +100,9 @@ func (r *statusReporter) addReplicaStatus(status *service.Status) {
 	}
 	// A voter with a mismatch is running already, and has its own warning below.
 	if remedy, exists := c.findRemedyLocked(waitReason); exists && (len(absentIDs) > 0 || len(missing) == 0) {
-		status.AcceptedAttestation = remedy.attestation
+		if status.AcceptedAttestation = remedy.attestation; remedy.attestation == service.AttestTakeover {
+			r.takeoverQuestions.recordQuestion(waitReason)
+		}
 		if len(missing) == 0 || slices.ContainsFunc(missing, func(id raft.VoterID) bool { return !c.mesh.isWaitingForArchiveLocked(id) }) {
 			status.Warnings = append(status.Warnings, c.describeWaitLocked(remedy, absentIDs))
 		} else if remedy.attestation == service.AttestTakeover {
