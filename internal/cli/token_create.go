@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,19 +35,23 @@ func addIssueFlags(command *cobra.Command, defaultValidity string) *issueOptions
 }
 
 // issueToken gives the result of buildClaims a new ID and the expiry of --valid-for, and outputs its token.
-func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(context.Context, tokenSession) (auth.Claims, error)) error {
+func (o *issueOptions) issueToken(command *cobra.Command, buildClaims func(ctx context.Context, session tokenSession, signingKeyID string) (auth.Claims, error)) error {
 	if o.validity < 0 {
 		return fmt.Errorf("--valid-for is %s; use a positive duration such as 720h", o.validity)
 	}
 	return runTokenSession(command.Context(), o.connection, func(ctx context.Context, session tokenSession) error {
-		claims, err := buildClaims(ctx, session)
+		key, err := session.readSigningKey(o.keyPath)
+		if err != nil {
+			return err
+		}
+		claims, err := buildClaims(ctx, session, auth.ComputeKeyID(key.Public().(ed25519.PublicKey)))
 		if err != nil {
 			return err
 		}
 		if claims.ID = auth.NewTokenID(); o.validity > 0 {
 			claims.ExpiresAt = time.Now().Add(o.validity)
 		}
-		token, err := session.createToken(ctx, claims, o.keyPath)
+		token, err := session.createToken(ctx, claims, key)
 		if err != nil {
 			return err
 		}
@@ -83,7 +89,7 @@ func newTokenCreateCommand() *cobra.Command {
 		if err := validateClaims(claims, flags); err != nil {
 			return err
 		}
-		return options.issueToken(command, func(context.Context, tokenSession) (auth.Claims, error) { return claims, nil })
+		return options.issueToken(command, func(context.Context, tokenSession, string) (auth.Claims, error) { return claims, nil })
 	}
 	return command
 }
@@ -121,7 +127,7 @@ func newTokenRenewCommand() *cobra.Command {
 	}
 	options := addIssueFlags(command, "until the other token expires")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return options.issueToken(command, func(ctx context.Context, session tokenSession) (auth.Claims, error) {
+		return options.issueToken(command, func(ctx context.Context, session tokenSession, signingKeyID string) (auth.Claims, error) {
 			record, matches, err := session.findRecord(ctx, arguments[0], true)
 			switch {
 			case err != nil:
@@ -133,7 +139,7 @@ func newTokenRenewCommand() *cobra.Command {
 			case record.HasExpired(time.Now()) && options.validity == 0:
 				err = fmt.Errorf("the token with ID %s has expired; pass --valid-for", record.ID)
 			default:
-				err = validateRenewal(record, matches, options.validity, time.Now())
+				err = cmp.Or(validateRenewal(record, matches, options.validity, time.Now()), validateKeyChange(record, matches, signingKeyID, time.Now()))
 			}
 			return record.Claims, err
 		})
@@ -152,6 +158,24 @@ func validateRenewal(selected tokenstore.Record, matches []tokenstore.Record, va
 			return fmt.Errorf("the token %s with ID %s is revoked, and no unrevoked one of that name expires as late; to renew one regardless, use its ID from `quorlog token list`", other.Name, other.ID)
 		case validity == 0 && !other.IsRevoked && !other.ExpiresAt.Equal(selected.ExpiresAt):
 			return fmt.Errorf("the tokens named %s expire at different times; pass --valid-for, or use an ID from `quorlog token list`", other.Name)
+		}
+	}
+	return nil
+}
+
+// validateKeyChange returns an error if selected has another key than signingKeyID, and a revoked record in matches has that key and no replacement with it.
+// Such a renewal extends access even without --valid-for, because a rotation ends the validity of selected.
+func validateKeyChange(selected tokenstore.Record, matches []tokenstore.Record, signingKeyID string, now time.Time) error {
+	if selected.KeyID == signingKeyID {
+		return nil
+	}
+	for _, revoked := range matches {
+		isReplacement := func(other tokenstore.Record) bool {
+			expiresAsLate := !revoked.ExpiresAt.IsZero() && !other.ExpiresAt.Before(revoked.ExpiresAt)
+			return !other.IsRevoked && other.KeyID == signingKeyID && (!other.HasExpired(now) || expiresAsLate)
+		}
+		if revoked.IsRevoked && revoked.KeyID == signingKeyID && !slices.ContainsFunc(matches, isReplacement) {
+			return fmt.Errorf("the token %s with ID %s is revoked, and no valid one of that name has the signing key %s; to renew one regardless, use its ID from `quorlog token list`", revoked.Name, revoked.ID, signingKeyID)
 		}
 	}
 	return nil

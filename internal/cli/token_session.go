@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -81,19 +82,25 @@ func (f *connectionFlags) readRequestIDPrefix() string {
 	return session.ownClaims.RequestIDPrefix
 }
 
-// createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked,
-// and once the members know it, so that it works without a quorum.
-func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, keyPath string) (string, error) {
+// readSigningKey reads keyPath, or the key beside the CA file if keyPath is empty.
+func (s tokenSession) readSigningKey(keyPath string) (ed25519.PrivateKey, error) {
 	key, err := credentials.ReadTokenKey(cmp.Or(keyPath, filepath.Join(filepath.Dir(s.source.CAFile), credentials.TokenKeyFileName)))
 	if err != nil {
-		return "", fmt.Errorf("creating a token needs the signing key in the admin directory from `quorlog init`: %w", err)
+		return nil, fmt.Errorf("creating a token needs the signing key in the admin directory from `quorlog init`: %w", err)
 	}
+	return key, nil
+}
+
+// createToken returns a token only once the cluster lists it, so that every token in use can be found and revoked,
+// and once the members know it, so that it works without a quorum.
+func (s tokenSession) createToken(ctx context.Context, claims auth.Claims, key ed25519.PrivateKey) (string, error) {
 	claims.Cluster = s.ownClaims.Cluster
 	token := auth.SignToken(claims, key)
 	if len(token) > auth.MaxTokenBytes {
 		return "", fmt.Errorf("the token would have %d bytes and the limit is %d; use fewer --topics or shorter prefixes", len(token), auth.MaxTokenBytes)
 	}
-	if claims, err = auth.ReadClaims(token); err != nil {
+	claims, err := auth.ReadClaims(token)
+	if err != nil {
 		return "", err
 	}
 	identity := &transport.Identity{}

@@ -57,3 +57,29 @@ func TestValidateRenewalChecksOtherTokensOfTheName(t *testing.T) {
 		}
 	}
 }
+
+func TestValidateKeyChangeChecksTokensOfTheSigningKey(t *testing.T) {
+	now := time.Now()
+	newRecord := func(keyID string, validity time.Duration, isRevoked bool) tokenstore.Record {
+		return tokenstore.Record{Claims: auth.Claims{KeyID: keyID, ExpiresAt: now.Add(validity)}, IsRevoked: isRevoked}
+	}
+	former, current, revoked := newRecord("former", time.Hour, false), newRecord("current", time.Hour, false), newRecord("current", time.Hour, true)
+	expired := newRecord("current", -time.Hour, false)
+	for name, test := range map[string]struct {
+		// The first record is the selected one.
+		matches   []tokenstore.Record
+		isRefused bool
+	}{
+		"first renewal or renewal by ID":     {[]tokenstore.Record{former}, false},
+		"revoked token of the former key":    {[]tokenstore.Record{former, newRecord("former", time.Hour, true)}, false},
+		"revoked token of the signing key":   {[]tokenstore.Record{former, revoked}, true},
+		"valid replacement":                  {[]tokenstore.Record{former, revoked, current}, false},
+		"expired predecessor":                {[]tokenstore.Record{former, revoked, expired}, true},
+		"expired replacement":                {[]tokenstore.Record{former, newRecord("current", -2*time.Hour, true), expired}, false},
+		"selected token has the signing key": {[]tokenstore.Record{expired, revoked}, false},
+	} {
+		if err := validateKeyChange(test.matches[0], test.matches, "current", now); (err != nil) != test.isRefused {
+			t.Errorf("%s: validateKeyChange returned %v, expected isRefused = %t", name, err, test.isRefused)
+		}
+	}
+}
