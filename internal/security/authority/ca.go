@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorlog/quorlog/internal/base/auth"
@@ -48,10 +49,15 @@ func ReadCA(certificatePath, keyPath string) (*CA, error) {
 // ReplaceCACertificates replaces each trusted CA certificate with the one in renewed that has its subject and key.
 // It refuses any other, which could make former certificates valid again. IssueCredentials saves the result.
 func (a *Authority) ReplaceCACertificates(renewed *CA) error {
-	for _, encoded := range renewed.Certificates {
-		replacement, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return err
+	replacements, err := x509.ParseCertificates(slices.Concat(renewed.Certificates...))
+	if err != nil {
+		return err
+	}
+	// Of several with one subject and key, the one that expires last is installed last.
+	slices.SortStableFunc(replacements, func(first, second *x509.Certificate) int { return first.NotAfter.Compare(second.NotAfter) })
+	for _, replacement := range replacements {
+		if time.Now().Before(replacement.NotBefore) {
+			return fmt.Errorf("--ca-cert has the certificate %q, which members reject before %s; repeat the command then", replacement.Subject.CommonName, replacement.NotBefore.Format(time.RFC3339))
 		}
 		isTrusted := false
 		for _, ca := range a.state.CAs {
@@ -61,7 +67,7 @@ func (a *Authority) ReplaceCACertificates(renewed *CA) error {
 					return err
 				}
 				if bytes.Equal(previous.RawSubject, replacement.RawSubject) && bytes.Equal(previous.RawSubjectPublicKeyInfo, replacement.RawSubjectPublicKeyInfo) {
-					ca.Certificates[index], isTrusted = encoded, true
+					ca.Certificates[index], isTrusted = replacement.Raw, true
 					a.recordCertificate(previousEncoded)
 				}
 			}

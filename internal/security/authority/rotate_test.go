@@ -184,3 +184,28 @@ func requireNoError(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestReplaceCACertificatesInstallsTheLatestValidOne(t *testing.T) {
+	root := createTestCA(t, "root", nil)
+	first := createTestCA(t, "first", root)
+	template, err := x509.ParseCertificate(first.Certificates[0])
+	requireNoError(t, err)
+	template.NotAfter = template.NotAfter.Add(2 * time.Hour)
+	renewed, err := root.signCertificate(template, template.PublicKey.(*ecdsa.PublicKey))
+	requireNoError(t, err)
+	template.NotBefore = time.Now().Add(time.Hour)
+	postdated, err := root.signCertificate(template, template.PublicKey.(*ecdsa.PublicKey))
+	requireNoError(t, err)
+	previous := first.Certificates[0]
+	issuer, err := Create(t.TempDir(), first, time.Hour)
+	requireNoError(t, err)
+	if issuer.ReplaceCACertificates(&CA{Certificates: [][]byte{postdated}}) == nil {
+		t.Error("a certificate with a NotBefore in the future is accepted")
+	}
+	for index, certificates := range [][][]byte{{renewed, previous}, {previous, renewed}} {
+		requireNoError(t, issuer.ReplaceCACertificates(&CA{Certificates: certificates}))
+		if !slices.Equal(issuer.state.CAs[0].Certificates[0], renewed) {
+			t.Errorf("the renewed certificate at index %d is not installed", index)
+		}
+	}
+}
