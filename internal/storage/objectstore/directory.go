@@ -145,3 +145,21 @@ func (d directoryStore) walkKeys(ctx context.Context, directory string, visit fu
 		return ctx.Err()
 	})
 }
+
+// ListEmptyDirectories returns the directories of store that match one of patterns and have no entry. A bucket has none.
+// Only a failed write, an operator's deletion or an absent mount leaves one. Errors are left to ListKeys, which reads the same directories.
+func ListEmptyDirectories(store Store, patterns ...string) (empty []string) {
+	directory, isDirectory := store.(directoryStore)
+	if !isDirectory {
+		return nil
+	}
+	for _, pattern := range patterns {
+		matches, _ := fs.Glob(os.DirFS(directory.root), pattern)
+		for _, match := range matches {
+			if entries, err := os.ReadDir(filepath.Join(directory.root, match)); err == nil && len(entries) == 0 {
+				empty = append(empty, match)
+			}
+		}
+	}
+	return empty
+}

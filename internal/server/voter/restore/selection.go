@@ -14,6 +14,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/consensus/voterstore"
 	"github.com/quorlog/quorlog/internal/state/tokenstore"
+	"github.com/quorlog/quorlog/internal/storage/objectstore"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
 )
 
@@ -84,6 +85,9 @@ func (s *selection) addDirectories(config Config) error {
 func (s *selection) addArchive(ctx context.Context, reader *archive.Reader, config Config) error {
 	listings, err := reader.ListClusters(ctx, event.ClusterID{})
 	if err != nil {
+		return err
+	}
+	if err := checkMountPoints(config); err != nil {
 		return err
 	}
 	s.listings = maps.Clone(listings)
@@ -162,6 +166,21 @@ func (s *selection) checkStoreIdentity(config Config, recorded []archive.Catalog
 	}
 	return fmt.Errorf("%s holds no archive of cluster %s, whose archive may have later events than the --source directories; mount it, or use the --archive of the voters. "+
 		"If that archive is destroyed or never existed, omit --archive and unset QUORLOG_ARCHIVE, or state the end of the log with --end-offset", config.Store, s.clusterID)
+}
+
+// checkMountPoints fails if an empty directory of the archive may hide the newest objects of a cluster that config could select.
+func checkMountPoints(config Config) error {
+	if config.EndOffset != nil {
+		return nil
+	}
+	for _, directory := range objectstore.ListEmptyDirectories(config.Store, "*", "*/objects", "*/objects/*") {
+		name, _, _ := strings.Cut(directory, "/")
+		if id, err := event.ParseClusterID(name); err == nil && (config.ClusterID.IsZero() || config.ClusterID == id) {
+			return fmt.Errorf("%s/%s is an empty directory, and may be the mount point of later events; mount it. "+
+				"If it is no mount point, remove it with rmdir, or state the end of the log with --end-offset", config.Store, directory)
+		}
+	}
+	return nil
 }
 
 // listRecordedCatalogs returns the longest catalog in the directories' checkpoints, if any.
