@@ -2,7 +2,7 @@
 """Steps: the voters' fdatasync takes 10 ms, and a gateway runs with --client-window 64KiB. One Go Producer with default settings uploads
 4 KB events through it for 30 s. There is no fault and no other client.
 Expected: a full window only delays an append, and a client above the window keeps getting at least 16 KiB at a time, so the Producer
-never waits 2 s for its next receipt.
+never waits 2 s for its next receipt. The log holds each request ID at the offset of its receipt.
 With CONTROL=1 the Producer's MaxPendingBytes is below the window."""
 import json
 import os
@@ -31,7 +31,7 @@ def check_producer_makes_progress():
     gateway = cluster.add_member("gateway")
     gateway.flags = ["--client-window", "64KiB"]
     cluster.start_until_ready()
-    process = start_process("backlog.log", "bin/backlog", "-servers", gateway.address, "-event-bytes", 4000,
+    process = start_process("backlog.log", "bin/backlog", "-servers", gateway.address, "-event-bytes", 4000, "-verify",
                             "-max-pending-bytes", 60_000 if IS_CONTROL else 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     time.sleep(DURATION_SECONDS)
     result = json.loads(process.communicate(timeout=120)[0])

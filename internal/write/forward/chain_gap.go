@@ -1,40 +1,42 @@
 package forward
 
-// chainGap is the first append of a chain that this member has refused without sending it. The leader
-// does not know of that refusal, and would hold the later appends until their deadlines. They would
-// fill their sender's window, behind which the resent append waits.
+// chainGap spans the appends of a chain that this member has refused without sending them. The leader
+// does not know of those refusals, and would hold the later appends until their deadlines. They would
+// fill their sender's window, behind which the resent appends wait.
 type chainGap struct {
-	sequence uint64
-	exists   bool
+	// sequence is the first such append, and endSequence follows the last. The gap is empty unless sequence < endSequence.
+	sequence, endSequence uint64
 }
 
 // recordChainGap takes an append that is refused before its first copy.
 func (f *Forwarder[Token]) recordChainGap(a *attempt[Token]) {
 	// Another member's appends may have taken another route since.
-	if position := a.operation.ChainPosition; !position.IsZero() && !a.isForPeer && a.operation.Origin.Gateway == "" && !f.isBehindChainGap(a) {
-		f.chainGaps.Set(position.ChainID, chainGap{sequence: position.Sequence, exists: true})
+	if position := a.operation.ChainPosition; !position.IsZero() && !a.isForPeer && a.operation.Origin.Gateway == "" {
+		gap, exists := f.getChainGap(a)
+		if !exists {
+			gap = chainGap{sequence: position.Sequence}
+		}
+		f.chainGaps.Set(position.ChainID, chainGap{sequence: min(gap.sequence, position.Sequence), endSequence: max(gap.endSequence, position.Sequence+1)})
 	}
 }
 
-// isBehindChainGap is false once the refused append is known to be settled, as through another member.
-func (f *Forwarder[Token]) isBehindChainGap(a *attempt[Token]) bool {
+// getChainGap omits the predecessors of a that are known to be settled, as through another member.
+func (f *Forwarder[Token]) getChainGap(a *attempt[Token]) (gap chainGap, exists bool) {
 	position := a.operation.ChainPosition
-	gap := f.chainGaps.Get(position.ChainID)
-	if !gap.exists {
-		return false
+	if gap = f.chainGaps.Get(position.ChainID); gap.sequence < gap.endSequence {
+		f.settledCounts.UpdatePosition(&position)
+		gap.sequence = max(gap.sequence, position.SettledCount)
 	}
-	f.settledCounts.UpdatePosition(&position)
-	return position.SettledCount <= gap.sequence && gap.sequence < position.Sequence
+	return gap, gap.sequence < gap.endSequence
 }
 
-// admitChainPosition reports whether an append that leaves the queue may be sent, and closes the gap that it fills.
+// admitChainPosition reports whether an append that leaves the queue may be sent, and removes it from its chain's gap.
+// The rest of the gap remains, because a client can send new appends before it has received all refusals.
 func (f *Forwarder[Token]) admitChainPosition(a *attempt[Token]) bool {
-	if f.isBehindChainGap(a) {
-		return false
-	}
 	position := a.operation.ChainPosition
-	if gap := f.chainGaps.Get(position.ChainID); gap.exists && position.Sequence >= gap.sequence {
-		f.chainGaps.Set(position.ChainID, chainGap{})
+	gap, exists := f.getChainGap(a)
+	if exists && position.Sequence == gap.sequence {
+		f.chainGaps.Set(position.ChainID, chainGap{sequence: gap.sequence + 1, endSequence: gap.endSequence})
 	}
-	return true
+	return !exists || position.Sequence <= gap.sequence
 }

@@ -47,3 +47,19 @@ func TestChainContinuesAfterAnotherMemberHasFilledItsGap(t *testing.T) {
 	h.submitChainAppend(2, 2, time.Second)
 	h.requireSends("a", "2")
 }
+
+func TestNewAppendIsRefusedUntilAllUnsentPredecessorsAreResent(t *testing.T) {
+	h := newChainGapHarness(t)
+	// The client has received the refusal of append 1, but not yet that of append 2.
+	h.submitChainAppend(1, 1, time.Second)
+	h.submitChainAppend(3, 1, time.Second)
+	h.submitChainAppend(2, 1, time.Second)
+	h.answerCopy(h.requireSends("a", "1")[0], "")
+	second := h.requireSends("a", "2")[0]
+	h.requireResult("3", problem.Overloaded)
+	h.submitChainAppend(3, 1, time.Second)
+	h.submitChainAppend(4, 1, time.Second)
+	h.answerCopy(second, "")
+	h.answerCopy(h.requireSends("a", "3")[0], "")
+	h.requireSends("a", "4")
+}
