@@ -45,3 +45,14 @@ No stall failed an append. No catch-up caused a false suspicion, or copied from 
 | Share of the spare rate, % | The same | 89, 88, 87 | 88, 86, 80 |
 
 The run with 2.04 waited longest for its host's CPUs: 181 s, against 11 to 124 s in the others.
+
+## Overload after the fix of hang-230
+
+The same method, five times each, with `scripts/measure-waits --duration=12s overload-burst`. Every run passed its checks of the promises, and none had an election.
+
+| Figure | v0.2.0 | `5360185` |
+|---|---|---|
+| Failed appends | 0, 0, 0, 0, 0 | 0, **39,031**, **1**, 0, 0 |
+| Worst wait, s | 4.1, 3.4, 4.2, 2.6, 3.1 | 4.7, 12.0, 7.1, 7.0, 6.9 |
+
+The ranges of the worst wait do not overlap, so the fixes have made the wait in this overload longer. Which of them did is unknown. [hang-160](hang-160-overload-burst.md) stays open.

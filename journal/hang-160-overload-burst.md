@@ -6,6 +6,7 @@
   With all voters on one CPU and a steady capacity of about 25,000 a second, a burst of 40,000 failed no append. When other processes took that CPU, the goodput fell to 0 and stayed there.
 - **Fix:** That of hang-230. Voters that were built with the race detector and shared one CPU got 6,000 appends a second for 8 s, over twice their capacity.
   From the burst's end, the gateways acknowledged none without the fix, and 60 to 2,600 a second with it, in two pairs of runs on a busy machine. Two pairs with ordinary voters and a dip of 4 s recovered alike with and without it.
-- **What remains:** The scenario was not run again at peak load, which needs an idle machine. It also fails without any collapse if the capacity falls so far that an append waits 10 s.
+- **What remains:** With that fix, 2 of 5 runs at peak load still failed appends, 39,031 and 1, against none of 5 runs of v0.2.0. [Those runs](cost-of-fixes.md#overload-after-the-fix-of-hang-230) were not traced.
+  The scenario also fails without any collapse if the capacity falls so far that an append waits 10 s.
 - **Cost:** See hang-230.
 - **Tests:** `quorlog-chaos run --peak --enforce-targets overload-burst`, which needs 32 idle cores and fails only now and then. The case of hang-230 shows the collapse every time without its fix.
