@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Steps: with no fault, a topic with two partitions gets one record, and the log then gets 1 GB of other events, which is 4 to 15 s of the brief's peak load.
+"""Steps: with no fault, a topic with two partitions gets one record, and the log then gets 1 GB of other events, which is 4 to 15 s of peak load.
 Eight kcat consumers start at times just before that record. For the partition without a record, each search scans the log to its end.
 Expected: each consumer prints the record. A search that is limited to 256 MiB or 3 s, and then returns an earlier offset, achieves that.
 With CONTROL=1, both partitions get a record."""

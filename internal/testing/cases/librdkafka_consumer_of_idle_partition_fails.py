@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Steps: with no fault, kcat consumes the topic `payments` with default settings, once alone and once in a group. The topic is idle while the log gets
-1,050,000 other events, which is 15 s of the brief's peak load. Each 65,536 events, the member sends an empty batch. librdkafka takes a response without
+1,050,000 other events, which is 15 s of peak load. Each 65,536 events, the member sends an empty batch. librdkafka takes a response without
 a record for a truncated one, and doubles its fetch size. From the eleventh, it reports MSG_SIZE_TOO_LARGE to the application, and kcat exits with 1.
 Expected: the empty batches only move the consumers, which then print the topic's next record.
 With CONTROL=1, the topic gets a record every 50,000 events, so its partition is never idle."""
