@@ -43,6 +43,8 @@ const (
 	// WaitReasonInterruptedRecovery means that this directory's last recovery is not known to be complete, and may hide a replacement of an earlier release.
 	// The missing voters remove it, and AttestTakeover makes AttestIntact available.
 	WaitReasonInterruptedRecovery
+	// WaitReasonFounderProposals means that all voters of a new cluster have started, but some propose no cluster ID, as after a loss of data.
+	WaitReasonFounderProposals
 )
 
 // FindWaitReason returns the current wait reason and the voters whose absence causes it.
@@ -116,6 +118,7 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 	isEstablished := func(id VoterID) bool { return !b.establishedIDs[id].IsZero() && !r.isForeignTo(b.establishedIDs[id]) }
 	isMissing = func(id VoterID) bool { return b.founders[id].Nonce == 0 && !isEstablished(id) }
 	hasOtherLog := func(id VoterID) bool { return b.hasOtherLog[id] }
+	lacksProposal := func(id VoterID) bool { return b.proposals[id].IsZero() }
 	switch {
 	case r.countPeers(func(id VoterID) bool { return r.isForeignTo(b.establishedIDs[id]) }) >= r.majority:
 		return WaitReasonForeignDirectory, func(VoterID) bool { return false }
@@ -127,6 +130,8 @@ func (r *Replica) findBootstrapWaitReason() (waitReason WaitReason, isMissing fu
 		return WaitReasonFounderLogs, hasOtherLog
 	case b.isHeld && r.countPeers(isMissing) == 0:
 		return WaitReasonNone, isMissing // The driver reports why it holds the bootstrap.
+	case r.countPeers(isMissing) == 0 && r.countPeers(lacksProposal) > 0:
+		return WaitReasonFounderProposals, lacksProposal
 	}
 	return WaitReasonFounders, isMissing
 }

@@ -37,12 +37,17 @@ const interruptedRecoveryText = "this voter's last recovery did not complete, or
 const noReplacementText = "only if you know that no other data directory has run under this voter's name since this one last served, " +
 	"attest a takeover with `quorlog recover`, while most voters run"
 
+const incompleteRestoreText = "If a voter has an incomplete copy of the result of `quorlog restore`, stop it, " +
+	"empty its data and runtime directories, and copy the result again"
+
 var remedies = map[raft.WaitReason]remedy{
 	raft.WaitReasonFounders: {text: "this voter has no data, and a new cluster forms only when all its voters are running; start MISSING"},
+	raft.WaitReasonFounderProposals: {text: "a new cluster forms only when all its voters propose it, and these have started but do not: MISSING; " +
+		"check that they run and reach all voters, and follow their warnings. " + incompleteRestoreText},
 	raft.WaitReasonFounderLogs: {text: "the logs of MISSING end differently from this voter's, so no cluster can form; " +
 		"stop all voters, and give each an empty data directory and the result of the same `quorlog restore`"},
 	raft.WaitReasonNoEstablishedPeer: {text: "this voter lost its data directory and no reachable voter knows the cluster; start a voter that has its data. " +
-		"To abandon that log and start an empty one, stop all members and empty their data and runtime directories"},
+		incompleteRestoreText + ". To abandon the log and start an empty one, stop all members and empty their data and runtime directories"},
 	raft.WaitReasonUnprovenDisk: {
 		text: "after a reboot this voter cannot prove that its disk is current; start MISSING, " +
 			"or attest with `quorlog recover` that no voter's disk was restored from an image",

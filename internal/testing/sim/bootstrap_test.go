@@ -47,3 +47,13 @@ func TestNewClusterWaitsForAllVoters(t *testing.T) {
 		s.expectWaitReason(s.a, raft.WaitReasonFounders, s.e)
 	})
 }
+
+func TestNewClusterNamesTheVoterThatProposesNoClusterID(t *testing.T) {
+	runScriptFromEmptyDisks(t, func(s *script) {
+		s.holdMessages(raft.KindBootstrap, s.d, s.e)
+		s.startAll()
+		s.expectNoElection()
+		s.expectWaitReason(s.a, raft.WaitReasonFounderProposals, s.e)
+		s.expectWaitReason(s.e, raft.WaitReasonFounders, s.d)
+	})
+}
