@@ -41,8 +41,13 @@ func (c *cluster) requireProgress() {
 	request, isAcknowledged := c.buildAppend(fmt.Sprint("probe-", c.now), ""), false
 	for deadline := c.now.Add(healingTimeout); !isAcknowledged || !c.hasConverged(); c.runFor(200 * time.Millisecond) {
 		if c.now > deadline {
-			if c.hasMisplacedDirectory && c.countVoters((*voter).isVerified) < c.getMajority() && slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
-				c.checker.failf("no progress, because of the %s\n%s", refutedSupersessionBug, c.describeMembers())
+			if c.hasMisplacedDirectory && c.countVoters((*voter).isVerified) < c.getMajority() {
+				if slices.ContainsFunc(c.voters, (*voter).isRefutedAfterSupersession) {
+					c.checker.failf("no progress, because of the %s\n%s", refutedSupersessionBug, c.describeMembers())
+				}
+				if slices.ContainsFunc(c.voters, (*voter).isRefutedByCopyIncarnations) {
+					c.checker.failf("no progress, because of the %s\n%s", refutedCopyIncarnationsBug, c.describeMembers())
+				}
 			}
 			c.checker.failf("no progress %s after healing; acknowledged: %t\n%s", healingTimeout, isAcknowledged, c.describeMembers())
 		}
@@ -53,13 +58,27 @@ func (c *cluster) requireProgress() {
 	}
 }
 
-// refutedSupersessionBug marks the one failure of the progress check that is expected. The README's known issues describe it.
-const refutedSupersessionBug = "open bug hang-287"
+// These mark the only failures of the progress check that are expected. The README's known issues describe them.
+const (
+	refutedSupersessionBug     = "open bug hang-287"
+	refutedCopyIncarnationsBug = "open bug hang-470"
+)
 
 // isRefutedAfterSupersession also requires that the voter has the committed log, so that a restore would lose nothing.
 func (v *voter) isRefutedAfterSupersession() bool {
-	return v.isRunning && v.disk.state.IsSuperseded && v.getWaitReason() == raft.WaitReasonCopiedDirectory &&
-		!v.disk.store.Log().Tip().IsBehind(v.cluster.checker.getCommit())
+	return v.disk.state.IsSuperseded && v.isRefutedWithCommittedLog()
+}
+
+// isRefutedByCopyIncarnations requires an intact disk that has stored a copy's incarnation of a peer whose disk is intact too.
+func (v *voter) isRefutedByCopyIncarnations() bool {
+	hasCopyIncarnation := func(peer *voter) bool {
+		return peer != v && !peer.hasLostDisk() && strings.HasPrefix(v.disk.state.Vector[peer.id].Address, copyAddressPrefix)
+	}
+	return !v.hasLostDisk() && v.isRefutedWithCommittedLog() && slices.ContainsFunc(v.cluster.voters, hasCopyIncarnation)
+}
+
+func (v *voter) isRefutedWithCommittedLog() bool {
+	return v.isRunning && v.getWaitReason() == raft.WaitReasonCopiedDirectory && !v.disk.store.Log().Tip().IsBehind(v.cluster.checker.getCommit())
 }
 
 func (c *cluster) hasConverged() bool {

@@ -32,6 +32,9 @@ func (v *voter) moveVolume(isReturning bool) {
 	v.address, d.runtime, d.bootCount, d.hasMarker = next.address, next.runtime, next.bootCount, false
 }
 
+// copyAddressPrefix starts the address of each incarnation that a voter took in a copy of the cluster.
+const copyAddressPrefix = "copy-"
+
 // buildForkedDirectory returns a copy of data after it ran in a copy of the cluster, where every voter but absentVoters took a
 // new incarnation and a leader wrote batchCount batches. With one batch, the directory knows of no further commit.
 // An empty data gives the directory of another cluster.
@@ -53,7 +56,7 @@ func (v *voter) buildForkedDirectory(data *vfs.Memory, batchCount int, absentVot
 	state.Term += drawElement[event.Term](c.random, 1, 5)
 	for id, copied := range c.voters {
 		if !slices.Contains(absentVoters, copied) {
-			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + max(1, c.copyNumberIncrement), Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint("copy-", id)}
+			state.Vector[id] = raft.Incarnation{Number: state.Vector[id].Number + max(1, c.copyNumberIncrement), Nonce: raft.Nonce(c.random.Uint64() | 1), Address: fmt.Sprint(copyAddressPrefix, id)}
 		}
 	}
 	write := raft.DiskWrite{Sequence: 1, State: &state}

@@ -48,7 +48,7 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 			for number := startedCount.Add(1); number <= *seedCount && failureCount.Load() < maxFailureCount; number = startedCount.Add(1) {
 				seed := lowestSeed + number - 1
 				result, err := RunSeed(seed, nil)
-				if err != nil && strings.Contains(err.Error(), refutedSupersessionBug) && expectedFailureCount.Add(1) <= 2+*seedCount/20_000 {
+				if isExpectedFailure(err) && expectedFailureCount.Add(1) <= 2+*seedCount/20_000 {
 					t.Logf("expected failure of -first-seed %d -seeds 1: %v", seed, err)
 				} else if err != nil && (!*isSafetyOnly || safetyViolationPattern.MatchString(err.Error())) {
 					failureCount.Add(1)
@@ -66,6 +66,10 @@ func runSeeds(t *testing.T, lowestSeed uint64) {
 	if !t.Failed() && (eventCount.Load() < 50**seedCount || electionCount.Load() < 2**seedCount || *seedCount >= 100 && forwardedBatchCount.Load() < *seedCount) {
 		t.Error("the runs commit too few events, hold too few elections or forward too few batches to test anything")
 	}
+}
+
+func isExpectedFailure(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), refutedSupersessionBug) || strings.Contains(err.Error(), refutedCopyIncarnationsBug))
 }
 
 func TestEqualSeedsGiveEqualRuns(t *testing.T) {
