@@ -148,7 +148,7 @@ func assembleConsensus(host *member.Host, names []string, store *voterstore.Stor
 		FS: host.NewFileSystem(), Scheduler: host.Scheduler, GetFeatureLevel: host.Identity.FeatureLevel,
 		IndexDirectory: filepath.Join(config.DataDirectory, dedup.DirectoryName), IndexMemoryBytes: config.Memory.IndexBytes,
 		Log: c.log, Codec: config.Codec, Propose: c.proposeBatch, SelectTimestamp: c.wallClocks.selectTimestamp, Logger: config.Logger,
-		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) },
+		GroupReplies: func(deliver func()) { c.uplinkServer.GroupReplies(deliver) }, ConfirmCommit: leaderService{consensus: c}.ConfirmCommit,
 	})
 	c.state = openState(host, c.log, c.tieredLog.Base)
 	c.features = newFeatureLevel(c, image.Committed.Index)

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
@@ -38,6 +41,32 @@ type Replies []reply
 func (r Replies) Deliver() {
 	for _, current := range r {
 		current.callback(current.receipt, current.err)
+	}
+}
+
+// SplitUnconfirmed separates the refusals which state that Append.After is not in the log. A deposed leader lacks
+// the appends of later terms, so those hold only if it confirms its leadership afterwards. It modifies r.
+func (r Replies) SplitUnconfirmed() (final, unconfirmed Replies) {
+	for _, current := range r {
+		if current.needsConfirmation() {
+			unconfirmed = append(unconfirmed, current)
+		}
+	}
+	if len(unconfirmed) == 0 {
+		return r, nil
+	}
+	return slices.DeleteFunc(r, reply.needsConfirmation), unconfirmed
+}
+
+// needsConfirmation is false for the uses of problem.PredecessorMissing that every sender retries.
+func (r reply) needsConfirmation() bool {
+	return r.err != nil && errors.Is(r.err, problem.PredecessorMissing) && !errors.Is(r.err, errChainIncomplete) && !errors.Is(r.err, errOverlapsUncommitted)
+}
+
+// ReplaceErrors makes err the answer to each request of r.
+func (r Replies) ReplaceErrors(err error) {
+	for i := range r {
+		r[i].err = err
 	}
 }
 

@@ -1,6 +1,8 @@
 package sequencing
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,10 @@ type driver struct {
 	isStopped  bool
 	arrived    node.Inputs
 	deliveries errgroup.Group
+	// term is that of the latest StartTerm.
+	term event.Term
+	// confirmations is separate from deliveries, so that sequencing never waits for a heartbeat round.
+	confirmations sync.WaitGroup
 	// indexedOffset is what sequencing last received.
 	indexedOffset event.Offset
 
@@ -36,6 +42,7 @@ func (d *driver) run() {
 	d.deliveries.SetLimit(maxDeliveryCount)
 	d.expiryTimer = time.AfterFunc(0, d.inbox.wakeup.Notify)
 	defer d.expiryTimer.Stop()
+	defer d.confirmations.Wait()
 	for !d.isStopped {
 		d.arrived.Requests = d.inbox.requests.takeRequests(d.arrived.Requests, maxStepRequests)
 		hasBacklog := len(d.arrived.Requests) == maxStepRequests
@@ -69,7 +76,7 @@ func (d *driver) proposeBatch() (hasProposed bool) {
 }
 
 func (d *driver) StartTerm(tip event.Tip) {
-	d.proposer = newProposer(&d.config, d.inbox.wakeup, tip)
+	d.proposer, d.term = newProposer(&d.config, d.inbox.wakeup, tip), tip.Term
 	d.index.CheckLeaderTip(tip)
 	d.indexer.requestMaintenanceIfDue()
 }
@@ -91,10 +98,26 @@ func (d *driver) SelectTimestamp(now clock.Instant, logTime event.Timestamp) eve
 // StartDelivery calls the callbacks on another goroutine, because they encode replies and may
 // write to sockets.
 func (d *driver) StartDelivery(replies sequencer.Replies) {
+	final, unconfirmed := replies.SplitUnconfirmed()
 	d.deliveries.Go(func() error {
-		d.config.GroupReplies(replies.Deliver)
+		d.config.GroupReplies(final.Deliver)
 		return nil
 	})
+	if term := d.term; len(unconfirmed) > 0 {
+		d.confirmations.Go(func() { d.deliverAfterConfirmation(unconfirmed, term) })
+	}
+}
+
+// deliverAfterConfirmation delivers refusals unchanged if the voter still leads term, and otherwise with a temporary error.
+func (p *Pipeline) deliverAfterConfirmation(refusals sequencer.Replies, term event.Term) {
+	ctx, cancel := context.WithTimeout(context.Background(), refusalConfirmationTimeout)
+	defer cancel()
+	if tip, err := p.config.ConfirmCommit(ctx); err != nil {
+		refusals.ReplaceErrors(err)
+	} else if tip.Term != term {
+		refusals.ReplaceErrors(sequencer.ErrNotLeader)
+	}
+	p.config.GroupReplies(refusals.Deliver)
 }
 
 func (d *driver) StartLookup(lookup node.Lookup) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/quorlog/quorlog/internal/base/clock"
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/base/notify"
+	"github.com/quorlog/quorlog/internal/base/problem"
 	"github.com/quorlog/quorlog/internal/base/service"
 	"github.com/quorlog/quorlog/internal/base/wire"
 	"github.com/quorlog/quorlog/internal/server/voter/node"
@@ -49,7 +50,7 @@ func newLeader(t testing.TB, disk vfs.FS) *fakeVoter {
 // startPipeline gives the index four tables of 340 entries.
 // It uses S2 because a pooled zstd encoder has a channel, which synctest bubbles cannot share.
 func (v *fakeVoter) startPipeline() {
-	v.Pipeline, v.stopPipeline = runPipeline(v.t, Config{FS: v.disk, IndexDirectory: testDirectory, IndexMemoryBytes: 64 << 10, Log: v, Codec: event.CodecS2, Propose: v.proposeBatch})
+	v.Pipeline, v.stopPipeline = runPipeline(v.t, Config{FS: v.disk, IndexDirectory: testDirectory, IndexMemoryBytes: 64 << 10, Log: v, Codec: event.CodecS2, Propose: v.proposeBatch, ConfirmCommit: v.confirmCommit})
 }
 
 func runPipeline(t testing.TB, config Config) (pipeline *Pipeline, stop func()) {
@@ -150,6 +151,17 @@ func (v *fakeVoter) proposeBatch(batch event.Batch) bool {
 		v.ApplyControl(node.Control{Kind: node.ControlCommit, Tip: v.committed})
 	}
 	return true
+}
+
+func (v *fakeVoter) confirmCommit(ctx context.Context) (event.Tip, error) {
+	for ctx.Err() == nil {
+		nextCommit, hasQuorum := v.commits.Subscribe(), false
+		if v.runLocked(func() { hasQuorum = !v.hasLostQuorum }); hasQuorum {
+			return v.Tip(), nil
+		}
+		notify.Wait(ctx, nextCommit)
+	}
+	return event.Tip{}, problem.Errorf(problem.NoQuorum, "no majority confirmed the leader")
 }
 
 func (v *fakeVoter) becomeLeader() {

@@ -63,6 +63,8 @@ type Config struct {
 	// Propose appends a batch to the replicated log. It returns false only if the voter no
 	// longer leads the batch's term; the batch then exists nowhere. It may call the Pipeline.
 	Propose func(event.Batch) bool
+	// ConfirmCommit is as in service.CommitConfirmer. It fails with problem.NotLeader or problem.NoQuorum unless the voter leads.
+	ConfirmCommit func(context.Context) (event.Tip, error)
 	// SelectTimestamp returns the timestamp of a batch that follows one with logTime. It must not block.
 	SelectTimestamp func(now clock.Instant, logTime event.Timestamp) event.Timestamp
 	// GroupReplies must call deliver, which calls the callbacks of appends that ended together.

@@ -50,7 +50,7 @@ func TestEveryAppendIsAnsweredByDeadlineOrShutdown(t *testing.T) {
 		voter.runLocked(func() { voter.hasLostQuorum = true })
 		start := time.Now()
 		proposed, held := voter.startAppend("x", ""), voter.startAppend("y", "missing")
-		voter.requireError(held, problem.PredecessorMissing)
+		voter.requireError(held, problem.NoQuorum)
 		voter.requireError(proposed, problem.OutcomeUnknown)
 		if elapsed := time.Since(start); elapsed != service.DefaultTimeout {
 			t.Fatalf("the reply took %v of virtual time, expected %v", elapsed, service.DefaultTimeout)

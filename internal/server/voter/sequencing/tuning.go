@@ -77,3 +77,7 @@ const (
 	// commit of large appends can exceed maxCurrentLagEvents, and must not cause a transfer.
 	maxTransientLagBatches = 256
 )
+
+// refusalConfirmationTimeout bounds the heartbeat round before a predecessor_missing. It equals the time
+// that the sequencer reserves for the commit of an append with a timeout of at least 1 s.
+const refusalConfirmationTimeout = 250 * time.Millisecond
