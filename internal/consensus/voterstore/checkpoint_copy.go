@@ -36,6 +36,16 @@ type CheckpointCopy struct {
 	stagedBytes []int64
 }
 
+// MarkCheckpointCopy creates an empty description unless there is one, which tells Verify that the request ID index is deleted on purpose.
+// It ignores errors, because a full disk has no space until that deletion.
+func (s *Store) MarkCheckpointCopy() {
+	_ = s.config.FS.MkdirAll(s.getPath(stagingDirectoryName, dedup.DirectoryName))
+	if file, err := openOrCreateFile(s.config.FS, s.getPath(stagingDirectoryName, incompleteName), 0); err == nil {
+		file.Close()
+		_ = s.config.FS.SyncDirectory(s.getPath(stagingDirectoryName))
+	}
+}
+
 // BeginCheckpointCopy keeps whatever an interrupted copy has staged of the same files. To free space, it
 // first removes the sealed segments that the source has already removed. RetainSegments keeps them until
 // they are found in the archive. The stored batches through storedIndex must be committed.

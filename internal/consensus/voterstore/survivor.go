@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/segment"
@@ -23,6 +24,8 @@ type Survivor struct {
 	Term       event.Term
 	// Addresses has each voter's address that the state file states.
 	Addresses map[string]string
+	// IncompleteReason, unless it is empty, says why the directory is a partial copy, whose original may have any number of later batches.
+	IncompleteReason string
 }
 
 // OpenSurvivor tolerates damage to any file. A restored directory that has not joined a cluster
@@ -62,5 +65,27 @@ func OpenSurvivor(fileSystem vfs.FS, dataDirectory string) (_ *Survivor, err err
 			addresses[state.voterNames[id]] = incarnation.Address
 		}
 	}
-	return &Survivor{Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term, Addresses: addresses}, nil
+	names, err := fileSystem.List(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	isRetained := filepath.Base(filepath.Dir(filepath.Clean(dataDirectory))) == retainedDirectoryName
+	return &Survivor{
+		Salvager: log, Closer: lock, Name: state.name, VoterCount: len(state.voterNames), Term: state.hardState.Term, Addresses: addresses,
+		IncompleteReason: findIncompleteReason(log, names, syncedIndex, isRetained),
+	}, nil
+}
+
+// findIncompleteReason returns Survivor.IncompleteReason. names are the data directory's entries, and syncedIndex is the result of readSyncedIndex.
+func findIncompleteReason(log *segment.Salvager, names []string, syncedIndex event.Index, isRetained bool) string {
+	switch {
+	case log.IsTruncated:
+		return "its last segment file is truncated"
+	case log.LacksNextSegment && syncedIndex != log.Last.Index:
+		return "its last segment file is missing"
+	// A voter creates the state files before the log directory. RetainedSegments have none.
+	case !isRetained && !slices.ContainsFunc(names, func(name string) bool { return name == OriginFileName || slices.Contains(stateFileNames[:], name) }):
+		return "it has no state files"
+	}
+	return ""
 }

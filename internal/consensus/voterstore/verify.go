@@ -118,6 +118,9 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 		if expectedIndex = max(expectedIndex, restored.tip.Index); !isInstalling && !hasWholeLog {
 			expectedIndex = max(expectedIndex, findOwnCheckpointIndex(fileSystem, dataDirectory, clusterID, segments.Tip))
 		}
+		if segments.LacksNextSegment {
+			expectedIndex = max(expectedIndex, segments.Tip.Index+1)
+		}
 	}
 	if expectedIndex > segments.Tip.Index {
 		segments.Damage = append(segments.Damage, segment.Damage{
@@ -164,6 +167,10 @@ func verifyVoter(fileSystem vfs.FS, dataDirectory string) (Report, error) {
 // verifyPrefixCoverage reports the checkpoints that do not cover the removed prefix of the log, which ends at base.
 // A missing one fails no checksum.
 func verifyPrefixCoverage(fileSystem vfs.FS, dataDirectory string, clusterID event.ClusterID, base event.Tip, addDamage func(path, detail string)) {
+	// To make room for the copy of a checkpoint, a voter deletes its index, and segments that its own checkpoints do not cover.
+	if _, err := vfs.ReadFile(fileSystem, filepath.Join(dataDirectory, stagingDirectoryName, incompleteName)); err == nil {
+		return
+	}
 	detail := fmt.Sprintf("it is missing or ends before offset %d, where the log starts; the voter rebuilds it", base.EndOffset)
 	if machine, err := logstate.ReadCheckpoint(fileSystem, dataDirectory, clusterID); err == nil && machine.Tip().Index < base.Index {
 		addDamage(filepath.Join(dataDirectory, logstate.CheckpointFileName), detail)

@@ -42,6 +42,7 @@ func (d *checkpointDownload) copyCurrentCheckpoint() (staged *voterstore.Checkpo
 		if err != nil || staged != nil && checkpoint.Base == stagedBase {
 			return staged, err
 		}
+		d.store.MarkCheckpointCopy()
 		d.discardIndex()
 		storedIndex := d.getSummary().StoredIndex
 		if err := d.retainSegments(checkpoint.Base.Index); err != nil {

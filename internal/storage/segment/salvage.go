@@ -49,6 +49,8 @@ type Salvager struct {
 	// DamagedTailBytes follow the record of Last, and are unreadable or fail verification. They are
 	// a torn write or batches that may have been acknowledged, and nothing in the file shows which.
 	DamagedTailBytes int64
+	// IsTruncated is true if the last segment's file ends within a record. LacksNextSegment is as in Report.
+	IsTruncated, LacksNextSegment bool
 
 	directory directory
 	segments  []descriptor
@@ -96,6 +98,10 @@ func (s *Salvager) inspectSegment(segment descriptor, hasTail bool) error {
 	s.SyncedIndex = max(s.SyncedIndex, result.syncedIndex, segment.getFirstIndex())
 	if err == nil && hasTail {
 		s.DamagedTailBytes, err = reader.countUsedBytes(result.index.end.position)
+	}
+	if err == nil && hasTail {
+		s.LacksNextSegment = s.directory.wasSealedAt(segment, s.Last)
+		s.IsTruncated, err = reader.endsWithinRecord(result.index.end.position)
 	}
 	return err
 }

@@ -1,8 +1,11 @@
 package segment
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/quorlog/quorlog/internal/base/event"
 	"github.com/quorlog/quorlog/internal/storage/vfs"
@@ -32,6 +35,8 @@ type Report struct {
 	// MayLackEnd is true if a log has no segment, or its last one was sealed or ends within a record.
 	// HasOpenSegment is true if, without those signs, the last segment has room for any batch, or the sparse index files look complete.
 	MayLackEnd, HasOpenSegment bool
+	// LacksNextSegment is true if a log's last segment was sealed at Tip, which happens only once its successor is durable.
+	LacksNextSegment bool
 }
 
 // Verify checks every checksum and the checksum chain of the log or cache in path, and writes nothing.
@@ -123,6 +128,9 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 		}
 		v.addDamage(segment, gap, detail)
 	}
+	if v.isCache() || len(later) > 0 {
+		v.verifyIndexFile(segment)
+	}
 	if !v.isCache() && (len(later) > 0 || v.endIndex != maxIndex) {
 		return nil
 	}
@@ -138,20 +146,60 @@ func (v *verifier) verifySegment(segment descriptor, later []descriptor) error {
 	return v.checkTail(segment, reader, result.index.end)
 }
 
-// inspectLogEnd sets MayLackEnd and HasOpenSegment. The intact records of the last segment end at position.
+// verifyIndexFile accepts a sparse index file that is missing or torn, because saveIndex is neither atomic nor durable.
+func (v *verifier) verifyIndexFile(segment descriptor) {
+	path := v.getIndexPath(segment)
+	contents, err := vfs.ReadFile(v.fileSystem, path)
+	if _, checksumErr := vfs.DecodeChecksummed(contents); errors.Is(err, syscall.EIO) || err == nil && checksumErr != nil && !isTornIndexFile(contents) {
+		v.report.Damage = append(v.report.Damage, Damage{File: path, Detail: "the sparse index fails verification; the member rebuilds it from its segment"})
+	}
+}
+
+// isTornIndexFile reports whether contents lack whole sectors: at the end, or as zeros.
+func isTornIndexFile(contents []byte) bool {
+	for sector := range slices.Chunk(contents, vfs.SectorBytes) {
+		if countNonZeroBytes(sector) == 0 {
+			return true
+		}
+	}
+	payloadBytes := int64(len(contents) - len(vfs.EncodeChecksummed(nil)))
+	return len(contents) == 0 || len(contents)%vfs.SectorBytes == 0 && int64(binary.LittleEndian.Uint32(contents)) > payloadBytes
+}
+
+// inspectLogEnd sets MayLackEnd, HasOpenSegment and LacksNextSegment. The intact records of the last segment end at position.
 func (v *verifier) inspectLogEnd(reader *fileReader, position int64) error {
-	header, err := reader.readRange(position, minRecordBytes)
+	isTruncated, err := reader.endsWithinRecord(position)
 	if err != nil {
 		return err
 	}
-	// length is 0 unless the header is intact.
-	length, _ := parseRecordLength(header, position)
 	unusedBytes, last := reader.size-position, len(v.segments)-1
-	isTruncated := unusedBytes < int64(length) || len(header) < minRecordBytes && (len(header) == 0 || countNonZeroBytes(header) > 0)
-	v.report.MayLackEnd = isTruncated || v.hasIndexFile(v.segments[last])
+	v.report.MayLackEnd = isTruncated || unusedBytes == 0 || v.hasIndexFile(v.segments[last])
+	v.report.LacksNextSegment = v.endIndex == maxIndex && v.wasSealedAt(v.segments[last], v.report.Tip)
 	// A segment with room for any batch is not sealed. Otherwise its missing index file counts only if that of its predecessor was copied.
 	v.report.HasOpenSegment = !v.report.MayLackEnd && (unusedBytes >= recordHeaderBytes+event.MaxBatchBytes || last > 0 && v.hasIndexFile(v.segments[last-1]))
 	return nil
+}
+
+// endsWithinRecord reports whether the file ends within its header, or within the record at position.
+// No write leaves that, because a Log allocates the space first.
+func (r *fileReader) endsWithinRecord(position int64) (bool, error) {
+	header, err := r.readRange(position, minRecordBytes)
+	if err != nil {
+		return false, err
+	}
+	// length is 0 unless the header is intact.
+	length, _ := parseRecordLength(header, position)
+	return r.size-position < int64(length) || len(header) < minRecordBytes && countNonZeroBytes(header) > 0, nil
+}
+
+// wasSealedAt reports whether the sparse index file of segment ends at tip. One that ends elsewhere may have outlasted a truncation.
+func (d directory) wasSealedAt(segment descriptor, tip event.Tip) bool {
+	payload, err := vfs.ReadChecksummedFile(d.fileSystem, d.getIndexPath(segment))
+	if err != nil {
+		return false
+	}
+	index, err := decodeSparseIndex(payload)
+	return err == nil && index.end.tip == tip
 }
 
 // hasIndexFile reports whether segment has a sparse index file, which is written when it is sealed.

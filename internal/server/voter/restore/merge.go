@@ -184,13 +184,23 @@ func (m *merger) acceptBatch(batch event.Batch, holders branch) {
 	}
 }
 
+// replacesLostEnd reports whether the files of an incomplete directory record batches that it lacks, and a complete one has the merged log's last batch.
+// The archive does not count, because it lags.
+func (m *merger) replacesLostEnd(incomplete *source) bool {
+	return incomplete.survivor.VoterCount > 0 && incomplete.syncedIndex > incomplete.last.Index && slices.ContainsFunc(m.holders, func(holder *source) bool {
+		return holder.survivor != nil && holder.survivor.VoterCount > 0 && holder.survivor.IncompleteReason == ""
+	})
+}
+
 // findGap returns an error if a source shows that the log continued, or may have, after the merged log's end.
 func (m *merger) findGap() error {
 	var details []string
 	verb := "may have continued"
 	for _, current := range m.sources {
 		if max(current.commitIndex, current.syncedIndex, current.last.Index) <= m.tip.Index {
-			if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
+			if current.survivor != nil && current.survivor.IncompleteReason != "" && !m.replacesLostEnd(current) {
+				details = append(details, fmt.Sprintf("%s is an incomplete copy: %s; copy it again. If the original is lost, pass the --end-offset below", current.name, current.survivor.IncompleteReason))
+			} else if current.survivor != nil && current.survivor.DamagedTailBytes > 0 {
 				details = append(details, current.name+" ends with damaged or unreadable bytes: acknowledged events, or a write that a crash interrupted")
 			}
 			continue

@@ -1,0 +1,47 @@
+package restore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/quorlog/quorlog/internal/base/event"
+	"github.com/quorlog/quorlog/internal/consensus/voterstore"
+	"github.com/quorlog/quorlog/internal/storage/segment/segmenttest"
+	"github.com/quorlog/quorlog/internal/storage/vfs"
+)
+
+func TestArchiveDoesNotHideAnIncompleteCopy(t *testing.T) {
+	t.Parallel()
+	log := buildLog(20)
+	store := newStore(t)
+	uploadLog(t, store, log[:19], 19)
+	endOffset := event.Offset(19)
+	for reason, modify := range map[string]func(directory, lastSegmentPath string) error{
+		"its last segment file is truncated": func(_, path string) error { return os.Truncate(path, 150) },
+		"its last segment file is missing":   func(_, path string) error { return os.Remove(path) },
+		"it has no state files": func(directory, _ string) error {
+			logDirectory := filepath.Join(directory, voterstore.LogDirectoryName)
+			return errors.Join(os.RemoveAll(directory), os.MkdirAll(logDirectory, 0o700))
+		},
+	} {
+		directory := writeVoter(t, "a", log)
+		segmenttest.RequireNoError(t, os.Remove(filepath.Join(directory, "synced"))) // v0.2.0 does not write it.
+		config := Config{SourceDirectories: []string{directory}, Store: store}
+		requireRestoredLog(t, config, log)
+		paths := segmenttest.ListPaths(t, vfs.OS, filepath.Join(directory, voterstore.LogDirectoryName), ".seg")
+		segmenttest.RequireNoError(t, modify(directory, paths[len(paths)-1]))
+		requireFailure(t, config, directory, reason, "--end-offset 19")
+		config.EndOffset = &endOffset
+		requireRestoredLog(t, config, log[:19])
+	}
+}
+
+func TestRetainedSegmentsAreNoIncompleteCopy(t *testing.T) {
+	t.Parallel()
+	log := buildLog(20)
+	directory := writeVoter(t, "a", log)
+	segmenttest.RequireNoError(t, voterstore.RetainSegments(directory, 0, 20))
+	requireRestoredLog(t, Config{SourceDirectories: []string{directory}}, log)
+}
